@@ -1,0 +1,2 @@
+/// The quillhouse command.
+package org.quillhouse.cli;

@@ -1,0 +1,2 @@
+/// The Java client library.
+package org.quillhouse.laptop;

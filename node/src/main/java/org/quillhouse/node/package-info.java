@@ -1,0 +1,2 @@
+/// The edges of a server: sockets, disk, membership, HTTP and sign-in.
+package org.quillhouse.node;

@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.quillhouse</groupId>
+    <artifactId>quillhouse</artifactId>
+    <version>1.0</version>
+  </parent>
+
+  <artifactId>quillhouse-sync</artifactId>
+  <description>The replication protocol, as single-threaded state machines.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.quillhouse</groupId>
+      <artifactId>quillhouse-text</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

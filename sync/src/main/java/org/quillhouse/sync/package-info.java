@@ -1,0 +1,2 @@
+/// The replication protocol, as single-threaded state machines.
+package org.quillhouse.sync;

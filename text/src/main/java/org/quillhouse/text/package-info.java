@@ -1,0 +1,2 @@
+/// The CRDT: edits, versions, runs, hold-back and their encoding.
+package org.quillhouse.text;
