@@ -1,0 +1,62 @@
+package org.quillhouse.cli;
+
+import org.quillhouse.node.config.SetupException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/// The `quillhouse` command. Results go to stdout and all else to stderr. The exit status is 0 when
+/// done, 1 on failure and 2 for wrong usage.
+@Command(
+    name = "quillhouse",
+    description = "A replicated text editor for a breaking-news desk.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Quillhouse {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  private Quillhouse() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Quillhouse())
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((wrong, _) -> wrongUsage(wrong))
+        .setExecutionExceptionHandler(Quillhouse::failed);
+  }
+
+  private static int wrongUsage(ParameterException wrong) {
+    CommandLine command = wrong.getCommandLine();
+    command.getErr().println("quillhouse: " + wrong.getMessage());
+    if (command.getSubcommands().isEmpty()) {
+      command.getErr().print("Usage: " + command.getHelp().synopsis("Usage: ".length()));
+    } else {
+      command.usage(command.getErr());
+    }
+    command.getErr().flush();
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int failed(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    if (!(failure instanceof SetupException)) {
+      throw failure;
+    }
+    command.getErr().println("quillhouse: " + failure.getMessage());
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

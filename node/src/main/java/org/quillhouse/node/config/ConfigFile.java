@@ -1,0 +1,100 @@
+package org.quillhouse.node.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Names;
+
+/// A node's `node.json`, field for field; [NodeConfig] says what each means. Paths are relative to
+/// the file, so a node's folder can be copied to its machine as it is.
+public record ConfigFile(
+    String cluster,
+    String name,
+    String data,
+    String secret,
+    @Nullable Tls tls,
+    long replaceAfterSeconds,
+    List<Member> keepers,
+    List<Member> members,
+    List<Member> founders) {
+
+  public record Tls(String certificate, String key, String ca) {}
+
+  public static ConfigFile read(Path file) {
+    return Json.read(file, ConfigFile.class);
+  }
+
+  NodeConfig resolve(Path file) {
+    try {
+      check();
+      Path folder = file.toAbsolutePath().normalize().getParent();
+      if (folder == null) {
+        throw new IllegalArgumentException("it is not in a folder");
+      }
+      Member self =
+          members.stream()
+              .filter(member -> member.name().equals(name))
+              .findAny()
+              .orElseThrow(() -> new IllegalArgumentException(name + " is not among the members"));
+      return new NodeConfig(
+          cluster,
+          self,
+          List.copyOf(founders),
+          List.copyOf(members),
+          List.copyOf(keepers),
+          folder.resolve(data),
+          ClusterSecret.read(folder.resolve(secret)),
+          tls == null
+              ? null
+              : new TlsFiles(
+                  folder.resolve(tls.certificate()),
+                  folder.resolve(tls.key()),
+                  folder.resolve(tls.ca())),
+          Duration.ofSeconds(replaceAfterSeconds));
+    } catch (IllegalArgumentException e) {
+      throw new SetupException(file + " is not valid", e);
+    }
+  }
+
+  private void check() {
+    require(cluster != null && data != null && secret != null, "cluster, data or secret is null");
+    require(
+        tls == null || (tls.certificate() != null && tls.key() != null && tls.ca() != null),
+        "tls needs a certificate, a key and a ca");
+    require(replaceAfterSeconds > 0, "replaceAfterSeconds must be positive");
+    checkMembers(keepers);
+    checkMembers(members);
+    checkMembers(founders);
+    require(
+        founders.stream().map(Member::rack).distinct().count() >= 3,
+        "the founders must be in at least three racks");
+  }
+
+  private void checkMembers(@Nullable List<Member> list) {
+    if (list == null) {
+      throw new IllegalArgumentException("keepers, members or founders is null");
+    }
+    var names = new HashSet<String>();
+    String scheme = tls == null ? "http://" : "https://";
+    for (Member member : list) {
+      require(
+          member != null && member.name() != null && member.rack() != null && member.url() != null,
+          "each node needs a name, a rack and a url");
+      require(
+          Names.isValid(member.name()) && Names.isValid(member.rack()),
+          "the name of a node or a rack is " + Names.RULE);
+      require(names.add(member.name()), member.name() + " is listed twice");
+      require(member.url().startsWith(scheme), member.url() + " should start with " + scheme);
+      Address.of(member.url());
+    }
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

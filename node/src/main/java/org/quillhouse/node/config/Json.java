@@ -1,0 +1,37 @@
+package org.quillhouse.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/// The JSON that operators read and write. Strict, so that a misspelled setting is not ignored.
+public final class Json {
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .build();
+
+  private Json() {}
+
+  public static <T> T read(Path file, Class<T> type) {
+    try {
+      T value = MAPPER.readValue(Files.readAllBytes(file), type);
+      if (value == null) {
+        throw new SetupException(file + " is not valid: it is empty");
+      }
+      return value;
+    } catch (IOException e) {
+      throw new SetupException("cannot read " + file.getFileName(), e);
+    } catch (JacksonException e) {
+      throw new SetupException(file + " is not valid", e);
+    }
+  }
+
+  public static String pretty(Object value) {
+    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
+  }
+}

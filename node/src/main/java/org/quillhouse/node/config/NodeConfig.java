@@ -1,0 +1,37 @@
+package org.quillhouse.node.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Member;
+
+/// All that one node is told before it starts. [ConfigFile] says how it is spelled on disk.
+///
+/// @param clusterId drawn by `init`; keeps one cluster's nodes, tokens and data from another's
+/// @param founders the nodes given to `init`, from which the first placement follows. Never
+///   changes.
+/// @param members whom to dial until the disk or the cluster says otherwise; includes `self`
+/// @param keepers the members that run ZooKeeper and a controller, one in each of three racks
+/// @param data holds all that the node writes, and nothing that it needs in order to start
+/// @param tls null if traffic is plaintext
+/// @param replaceAfter how long a node may be dead before its shards are given to others
+public record NodeConfig(
+    String clusterId,
+    Member self,
+    List<Member> founders,
+    List<Member> members,
+    List<Member> keepers,
+    Path data,
+    ClusterSecret secret,
+    @Nullable TlsFiles tls,
+    Duration replaceAfter) {
+
+  public static NodeConfig read(Path file) {
+    return ConfigFile.read(file).resolve(file);
+  }
+
+  public Address address() {
+    return Address.of(self.url());
+  }
+}
