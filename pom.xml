@@ -12,6 +12,7 @@
   <modules>
     <module>text</module>
     <module>sync</module>
+    <module>web</module>
     <module>node</module>
     <module>laptop</module>
     <module>cli</module>
