@@ -1,0 +1,209 @@
+package org.quillhouse.trials.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// A cluster as seen by whoever has the folder that `init` wrote: its nodes, tokens for it, and its
+/// HTTP API. The nodes may run anywhere. Any thread may call it.
+public class ClusterDirectory implements AutoCloseable {
+  private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+
+  /// An entry of `cluster.json`.
+  public record Node(String name, String rack, String url, Path config, Path data) {}
+
+  /// An HTTP answer. Status 0 means that none came, and the body then says why.
+  public record Answer(int status, String body) {}
+
+  private final Path dir;
+  private final @Nullable Path ca;
+  private final HttpClient http;
+  private final String adminToken;
+  private volatile List<Node> nodes;
+
+  public ClusterDirectory(Path dir) {
+    this.dir = dir.toAbsolutePath();
+    JsonNode description = describe(this.dir);
+    nodes = nodesOf(description);
+    ca = description.path("ca").isString() ? Path.of(description.get("ca").asString()) : null;
+    var client =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(HTTP_TIMEOUT);
+    http = (ca == null ? client : client.sslContext(trusting(ca))).build();
+    adminToken = token("trials", "admin");
+  }
+
+  public final Path dir() {
+    return dir;
+  }
+
+  /// The certificate authority's PEM file, or null without TLS.
+  public final @Nullable Path ca() {
+    return ca;
+  }
+
+  public final List<Node> nodes() {
+    return nodes;
+  }
+
+  /// Reads `cluster.json` again, after nodes were added or retired.
+  public final void reload() {
+    nodes = nodesOf(describe(dir));
+  }
+
+  public final Node node(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findAny().orElseThrow();
+  }
+
+  public final List<String> urls() {
+    return nodes.stream().map(Node::url).toList();
+  }
+
+  public final String adminToken() {
+    return adminToken;
+  }
+
+  public final String token(String user, String role) {
+    return tokens(List.of(user), role).getFirst();
+  }
+
+  /// A token for each user, for the price of starting one JVM.
+  public final List<String> tokens(List<String> users, String role) {
+    var arguments = new ArrayList<>(List.of("token", "--dir", dir.toString(), "--role", role));
+    users.forEach(user -> arguments.addAll(List.of("--user", user)));
+    return Launcher.run(arguments.toArray(String[]::new)).orThrow().lines().toList();
+  }
+
+  /// A request for `path` on a node, with no token yet.
+  public final HttpRequest.Builder request(Node node, String path) {
+    return HttpRequest.newBuilder(URI.create(node.url() + path)).timeout(HTTP_TIMEOUT);
+  }
+
+  /// The client behind [#get], which trusts the cluster's authority.
+  public final HttpClient http() {
+    return http;
+  }
+
+  /// A GET as an admin. The future never fails.
+  public final CompletableFuture<Answer> get(Node node, String path) {
+    var request = request(node, path).header("Authorization", "Bearer " + adminToken).build();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString(UTF_8))
+        .orTimeout(2 * HTTP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+        .thenApply(response -> new Answer(response.statusCode(), response.body()))
+        .exceptionally(failure -> new Answer(0, failure.toString()));
+  }
+
+  public final Answer text(Node node, String story) {
+    return get(node, "/api/stories/" + story + "/text").join();
+  }
+
+  /// The node's own copy, read without starting any repair.
+  public final Answer localText(Node node, String story) {
+    return get(node, "/api/stories/" + story + "/text?copy=local").join();
+  }
+
+  /// The story's homes, as the first node that answers knows them.
+  public final List<Node> homes(String story) {
+    for (Node node : nodes) {
+      Answer answer = get(node, "/api/stories/" + story + "/homes").join();
+      if (answer.status() == 200) {
+        JsonNode homes = JsonMapper.shared().readTree(answer.body()).path("homes");
+        return homes.valueStream().map(name -> node(name.asString())).toList();
+      }
+    }
+    throw new IllegalStateException("no node names the homes of " + story);
+  }
+
+  /// The sum of the samples whose line starts with `name`, which may go on into the labels.
+  public final double metric(Node node, String name) {
+    return get(node, "/metrics")
+        .join()
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(name))
+        .filter(line -> name.contains("{") || "{ ".indexOf(line.charAt(name.length())) >= 0)
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
+  }
+
+  public final boolean isReady(Node node) {
+    return get(node, "/ready").join().status() == 200;
+  }
+
+  public final void awaitReady(Node node) {
+    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+    while (!isReady(node)) {
+      checkStillStarting(node);
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException(node.name() + " is not ready after " + READY_TIMEOUT);
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+    }
+  }
+
+  public final void awaitReady() {
+    nodes.forEach(this::awaitReady);
+  }
+
+  /// Throws if it is known that the node will never be ready.
+  void checkStillStarting(Node node) {}
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private static JsonNode describe(Path dir) {
+    return JsonMapper.shared().readTree(dir.resolve("cluster.json"));
+  }
+
+  private static List<Node> nodesOf(JsonNode description) {
+    return description
+        .path("nodes")
+        .valueStream()
+        .map(node ->
+            new Node(
+                node.path("name").asString(),
+                node.path("rack").asString(),
+                node.path("url").asString(),
+                Path.of(node.path("config").asString()),
+                Path.of(node.path("data").asString())))
+        .toList();
+  }
+
+  private static SSLContext trusting(Path ca) {
+    try (var pem = Files.newInputStream(ca)) {
+      var store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      store.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(store);
+      var context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalStateException("cannot trust " + ca, e);
+    }
+  }
+}

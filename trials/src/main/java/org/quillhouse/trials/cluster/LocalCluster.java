@@ -1,0 +1,249 @@
+package org.quillhouse.trials.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/// A cluster of real node processes on this machine, and the faults that can be done to them.
+///
+/// ```java
+/// try (var cluster = LocalCluster.of(3).start()) { cluster.kill(cluster.node("n1")); }
+/// ```
+///
+/// Node `i` is named `n{i+1}` and stands in rack `r{i%3+1}`. Closing kills every node, and deletes
+/// the folder if none was given. Different threads may work on different nodes.
+public final class LocalCluster extends ClusterDirectory {
+  private static final int RACKS = 3;
+
+  private final Options options;
+  private final List<PortBlock> ports;
+  private final Map<String, Process> processes = new ConcurrentHashMap<>();
+
+  /// How a cluster is to be made.
+  public static final class Options {
+    private final int count;
+    private @Nullable Path dir;
+    private IntFunction<String> hosts = _ -> "127.0.0.1";
+    private boolean tls;
+    private List<String> initOptions = List.of();
+    private List<String> jvmOptions = List.of();
+    private Function<Node, List<String>> wrapper = _ -> List.of();
+
+    private Options(int count) {
+      this.count = count;
+    }
+
+    /// Keeps the cluster and its logs in this folder, also after closing.
+    public Options in(Path folder) {
+      dir = folder;
+      return this;
+    }
+
+    /// Uses TLS, by running the nodes at an address of this machine that is not loopback.
+    public Options tls() {
+      String address = OwnAddress.find();
+      hosts = _ -> address;
+      tls = true;
+      return this;
+    }
+
+    /// Gives each node, by its index, an address. Traffic is plain unless [#tls] came first.
+    public Options hosts(IntFunction<String> addresses) {
+      hosts = addresses;
+      return this;
+    }
+
+    public Options initOptions(String... more) {
+      initOptions = List.of(more);
+      return this;
+    }
+
+    public Options jvmOptions(String... more) {
+      jvmOptions = List.of(more);
+      return this;
+    }
+
+    /// Puts a command that ends by `exec`ing its arguments, such as `taskset`, before each node's.
+    public Options wrapper(Function<Node, List<String>> command) {
+      wrapper = command;
+      return this;
+    }
+
+    /// Runs `init`, and starts no node.
+    public LocalCluster init() {
+      Path folder = dir == null ? temporaryFolder() : dir;
+      var ports = new ArrayList<PortBlock>();
+      var arguments = new ArrayList<>(List.of("init", "--dir", folder.toString()));
+      try {
+        for (int i = 0; i < count; i++) {
+          ports.add(PortBlock.claim());
+          arguments.add("--node");
+          arguments.add(
+              "n%d,r%d,%s:%d"
+                  .formatted(i + 1, i % RACKS + 1, hosts.apply(i), ports.getLast().first()));
+        }
+        if (!tls) {
+          arguments.add("--plaintext");
+        }
+        arguments.addAll(initOptions);
+        Launcher.run(arguments.toArray(String[]::new)).orThrow();
+        return new LocalCluster(this, folder, ports);
+      } catch (RuntimeException e) {
+        ports.forEach(PortBlock::close);
+        throw e;
+      }
+    }
+
+    /// Runs `init`, starts every node, and waits until all are ready.
+    public LocalCluster start() {
+      LocalCluster cluster = init();
+      try {
+        cluster.nodes().forEach(cluster::start);
+        cluster.awaitReady();
+        return cluster;
+      } catch (RuntimeException e) {
+        cluster.close();
+        throw e;
+      }
+    }
+  }
+
+  private LocalCluster(Options options, Path dir, List<PortBlock> ports) {
+    super(dir);
+    this.options = options;
+    this.ports = ports;
+  }
+
+  public static Options of(int nodes) {
+    return new Options(nodes);
+  }
+
+  /// Starts a node that is not running, without waiting for it to be ready.
+  public void start(Node node) {
+    if (isRunning(node)) {
+      throw new IllegalStateException(node.name() + " is running already");
+    }
+    var builder =
+        Launcher.quillhouse(options.jvmOptions, List.of("node", node.config().toString()))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log(node).toFile()));
+    builder.command().addAll(0, options.wrapper.apply(node));
+    processes.put(node.name(), Launcher.start(builder));
+  }
+
+  public boolean isRunning(Node node) {
+    Process process = processes.get(node.name());
+    return process != null && process.isAlive();
+  }
+
+  /// The node's latest process.
+  public Process process(Node node) {
+    return Objects.requireNonNull(processes.get(node.name()), "never started");
+  }
+
+  /// Where the node's output goes, over all its starts.
+  public Path log(Node node) {
+    return dir().resolve(node.name() + ".log");
+  }
+
+  /// `kill -9`, and waits until the process is gone.
+  public void kill(Node node) {
+    kill(List.of(node));
+  }
+
+  /// Signals all of them before waiting for any.
+  public void kill(List<Node> nodes) {
+    nodes.forEach(node -> process(node).toHandle().destroyForcibly());
+    nodes.forEach(node -> process(node).onExit().join());
+  }
+
+  /// Asks the node to stop, with SIGTERM, and waits until it has.
+  public void stop(Node node) {
+    process(node).toHandle().destroy();
+    process(node).onExit().join();
+  }
+
+  public void pause(Node node) {
+    Launcher.signal(process(node), "STOP");
+  }
+
+  public void resume(Node node) {
+    Launcher.signal(process(node), "CONT");
+  }
+
+  /// Kills the node, starts it, and waits until it is ready.
+  public void restart(Node node) {
+    kill(node);
+    start(node);
+    awaitReady(node);
+  }
+
+  /// Deletes a stopped node's data folder.
+  public void wipe(Node node) {
+    Folders.delete(node.data());
+  }
+
+  /// Copies a stopped or paused node's data folder.
+  public void copyData(Node node, Path backup) {
+    Folders.replace(backup, node.data());
+  }
+
+  /// Gives a stopped node the disk that it had when `backup` was made.
+  public void restoreData(Node node, Path backup) {
+    Folders.replace(node.data(), backup);
+  }
+
+  /// The story on a stopped node's disk, or nothing if it holds no copy.
+  public Optional<String> inspect(Node node, String story) {
+    var result = Launcher.run("inspect", node.data().toString(), "--story", story);
+    return result.status() == 1 && result.stderr().contains("no copy")
+        ? Optional.empty()
+        : Optional.of(result.orThrow());
+  }
+
+  @Override
+  void checkStillStarting(Node node) {
+    if (!isRunning(node)) {
+      throw new IllegalStateException(node.name() + " is not running:\n" + endOfLog(node));
+    }
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    processes.values().forEach(process -> process.toHandle().destroyForcibly());
+    processes.values().forEach(process -> process.onExit().join());
+    ports.forEach(PortBlock::close);
+    if (options.dir == null) {
+      Folders.delete(dir());
+    }
+  }
+
+  private String endOfLog(Node node) {
+    try {
+      List<String> lines = Files.readAllLines(log(node));
+      return String.join("\n", lines.subList(Math.max(0, lines.size() - 40), lines.size()));
+    } catch (IOException e) {
+      return e.toString();
+    }
+  }
+
+  private static Path temporaryFolder() {
+    try {
+      return Files.createTempDirectory("quillhouse-cluster");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
