@@ -50,15 +50,13 @@ public final class LocalCluster extends ClusterDirectory {
       return this;
     }
 
-    /// Uses TLS, by running the nodes at an address of this machine that is not loopback.
+    /// Uses TLS, although the nodes are on loopback.
     public Options tls() {
-      String address = OwnAddress.find();
-      hosts = _ -> address;
       tls = true;
       return this;
     }
 
-    /// Gives each node, by its index, an address. Traffic is plain unless [#tls] came first.
+    /// Gives each node, by its index, an address.
     public Options hosts(IntFunction<String> addresses) {
       hosts = addresses;
       return this;
@@ -93,9 +91,7 @@ public final class LocalCluster extends ClusterDirectory {
               "n%d,r%d,%s:%d"
                   .formatted(i + 1, i % RACKS + 1, hosts.apply(i), ports.getLast().first()));
         }
-        if (!tls) {
-          arguments.add("--plaintext");
-        }
+        arguments.add(tls ? "--tls" : "--plaintext");
         arguments.addAll(initOptions);
         Launcher.run(arguments.toArray(String[]::new)).orThrow();
         return new LocalCluster(this, folder, ports);
