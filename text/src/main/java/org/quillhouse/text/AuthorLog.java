@@ -1,0 +1,175 @@
+package org.quillhouse.text;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/// One author's steps, packed as *spans*: steps that could have been a single edit.
+///
+/// A span is five ints and the characters are bytes, so there is no object for an edit, let alone
+/// for a character. Other authors are named by their index in the [History] that owns this log.
+final class AuthorLog {
+  /// The target author of a span at the root, or of one with no target.
+  static final int NOBODY = -1;
+
+  /// What a span does to its target. Later steps of an insert each follow the one before.
+  enum Kind {
+    INSERT_RIGHT,
+    INSERT_LEFT,
+    DELETE_FORWARD,
+    DELETE_BACKWARD,
+    /// A field change or a sign-off, whose target step is its place in the history's [Notes].
+    NOTE
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final int KIND_BITS = 3;
+
+  private static final int START = 0;
+  private static final int TARGET_AUTHOR_AND_KIND = 1;
+  private static final int TARGET_STEP = 2;
+  private static final int ARRIVAL = 3;
+  private static final int BURST = 4;
+  private static final int STRIDE = 5;
+
+  final Author author;
+  final int index;
+  final Characters characters = new Characters();
+
+  private int count;
+  private int[] spans = new int[STRIDE];
+  private int spanCount;
+
+  /// The steps that inserted nothing; null while there are none.
+  private @Nullable BitSet holes;
+
+  /// Where the steps that are all characters begin, so that typing on need not read `holes`.
+  private int afterLastHole;
+
+  AuthorLog(Author author, int index) {
+    this.author = author;
+    this.index = index;
+  }
+
+  int count() {
+    return count;
+  }
+
+  int spanCount() {
+    return spanCount;
+  }
+
+  /// Starts an empty span, which the caller extends at once.
+  void open(Kind kind, int targetAuthor, int targetStep, int arrival, int burst) {
+    int at = spanCount * STRIDE;
+    if (at == spans.length) {
+      spans = Arrays.copyOf(spans, (spanCount + spanCount / 4 + 2) * STRIDE);
+    }
+    spans[at + START] = count;
+    spans[at + TARGET_AUTHOR_AND_KIND] = (targetAuthor << KIND_BITS) | kind.ordinal();
+    spans[at + TARGET_STEP] = targetStep;
+    spans[at + ARRIVAL] = arrival;
+    spans[at + BURST] = burst;
+    spanCount++;
+  }
+
+  void extendWithText(String text, int length) {
+    characters.put(count, text);
+    count += length;
+  }
+
+  void extendWithHoles(int length) {
+    if (holes == null) {
+      holes = new BitSet();
+    }
+    holes.set(count, count + length);
+    count += length;
+    afterLastHole = count;
+  }
+
+  /// A delete of one character has no direction until a second follows it.
+  void turnLastSpanBackward() {
+    int span = spanCount - 1;
+    spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] =
+        (targetAuthor(span) << KIND_BITS) | Kind.DELETE_BACKWARD.ordinal();
+  }
+
+  boolean areCharacters(int from, int to) {
+    if (holes != null) {
+      for (int step = from; step < Math.min(to, afterLastHole); step++) {
+        if (holes.get(step)) {
+          return false;
+        }
+      }
+    }
+    return to <= count;
+  }
+
+  /// The span that holds `step`: O(1) for the last one, else O(log spans).
+  int spanOf(int step) {
+    int low = 0;
+    int high = spanCount - 1;
+    if (start(high) <= step) {
+      return high;
+    }
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (start(middle) <= step) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  int start(int span) {
+    return spans[span * STRIDE + START];
+  }
+
+  int end(int span) {
+    return span + 1 == spanCount ? count : start(span + 1);
+  }
+
+  Kind kind(int span) {
+    return KINDS[spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] & ((1 << KIND_BITS) - 1)];
+  }
+
+  boolean isDelete(int span) {
+    return kind(span) == Kind.DELETE_FORWARD || kind(span) == Kind.DELETE_BACKWARD;
+  }
+
+  int targetAuthor(int span) {
+    return spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] >> KIND_BITS;
+  }
+
+  /// What the span's first step refers to.
+  int targetStep(int span) {
+    return spans[span * STRIDE + TARGET_STEP];
+  }
+
+  /// The lowest step that a delete span's steps from `from` up to `to` delete.
+  int lowestDeleted(int span, int from, int to) {
+    return kind(span) == Kind.DELETE_FORWARD
+        ? targetStep(span) + (from - start(span))
+        : targetStep(span) - (to - 1 - start(span));
+  }
+
+  /// The span's place among all of the story's spans. Whatever it refers to came earlier.
+  int arrival(int span) {
+    return spans[span * STRIDE + ARRIVAL];
+  }
+
+  /// The burst that the span is part of, as [Bursts] names it.
+  int burst(int span) {
+    return spans[span * STRIDE + BURST];
+  }
+
+  int lastBurst() {
+    return spanCount == 0 ? Bursts.NONE : burst(spanCount - 1);
+  }
+
+  boolean opensBurst(int span) {
+    return burst(span) != (span == 0 ? Bursts.NONE : burst(span - 1));
+  }
+}

@@ -1,0 +1,191 @@
+package org.quillhouse.text;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// One story's stamps, and what follows from them: Lamport times, and who had seen what.
+///
+/// A burst is named by the offset of its stamp, which is kept as about ten bytes of varints. Its
+/// Lamport time is one more than the highest among the bursts that it saw and its author's previous
+/// one. That is worked out here and never sent, so it cannot be forged.
+///
+/// The *frontier* is the authors whose latest burst no other burst has named, newest first. It is
+/// what the next stamp made here has to say. Adding a stamp costs O(its length).
+final class Bursts {
+  /// The burst of steps that no stamp precedes. Its times are zero.
+  static final int NONE = -1;
+
+  /// A burst lasts no longer than this, so that the times shown to people are about right.
+  private static final int LONGEST_SECONDS = 10;
+
+  /// After this long, an edit in a new place is worth a new time even if nobody else has typed.
+  private static final int PAUSE_SECONDS = 3;
+
+  // What is kept for each author: the latest burst, and the links of the frontier.
+  private static final int START = 0;
+  private static final int LAMPORT = 1;
+  private static final int OLDER = 2;
+  private static final int NEWER = 3;
+  private static final int STRIDE = 4;
+  private static final int END = -1;
+  private static final int OUTSIDE = -2;
+
+  private final AuthorLogs logs;
+  private final ByteWriter stamps = new ByteWriter();
+  private long firstSeconds;
+  private int[] latest = {};
+  private int newest = END;
+
+  Bursts(AuthorLogs logs) {
+    this.logs = logs;
+  }
+
+  /// Opens a burst at `log`'s next step, and returns its name.
+  int open(AuthorLog log, Stamp stamp) {
+    makeRoom();
+    int burst = stamps.size();
+    if (burst == 0) {
+      firstSeconds = stamp.epochSeconds();
+    }
+    stamps.writeSigned(stamp.epochSeconds() - firstSeconds);
+    stamps.writeByte(stamp.saw().size());
+    int lamport = latest[log.index * STRIDE + LAMPORT];
+    for (Id seen : stamp.saw()) {
+      AuthorLog other = logs.of(seen.author());
+      stamps.writeVarint(other.index);
+      stamps.writeVarint(seen.number());
+      if (latest[other.index * STRIDE + START] <= seen.number()) {
+        lamport = Math.max(lamport, latest[other.index * STRIDE + LAMPORT]);
+        leaveFrontier(other.index);
+      } else {
+        lamport = Math.max(lamport, lamport(other.burst(other.spanOf(seen.number()))));
+      }
+    }
+    stamps.writeVarint(lamport + 1L);
+    latest[log.index * STRIDE + START] = log.count();
+    latest[log.index * STRIDE + LAMPORT] = lamport + 1;
+    leaveFrontier(log.index);
+    joinFrontier(log.index);
+    return burst;
+  }
+
+  Stamp stamp(int burst) {
+    ByteReader in = stamps.readerAt(burst);
+    long seconds = firstSeconds + in.readSigned();
+    var saw = new Id[in.readByte()];
+    for (int i = 0; i < saw.length; i++) {
+      saw[i] = new Id(logs.get(in.readInt()).author, in.readInt());
+    }
+    return new Stamp(seconds, List.of(saw));
+  }
+
+  long epochSeconds(int burst) {
+    return burst == NONE ? 0 : firstSeconds + stamps.readerAt(burst).readSigned();
+  }
+
+  int lamport(int burst) {
+    if (burst == NONE) {
+      return 0;
+    }
+    ByteReader in = stamps.readerAt(burst);
+    in.readVarint();
+    for (int varints = 2 * in.readByte(); varints > 0; varints--) {
+      in.readVarint();
+    }
+    return in.readInt();
+  }
+
+  /// The stamp for `author`'s next edit, or null if that can stay in the present burst.
+  @Nullable Stamp stampIfDue(Author author, long epochSeconds, boolean continuesLastEdit) {
+    AuthorLog log = logs.find(author);
+    if (log != null && log.lastBurst() != NONE) {
+      long age = Math.abs(epochSeconds - epochSeconds(log.lastBurst()));
+      boolean alone = newest == log.index && latest[newest * STRIDE + OLDER] == END;
+      if (continuesLastEdit ? age < LONGEST_SECONDS : alone && age < PAUSE_SECONDS) {
+        return null;
+      }
+    }
+    return newStamp(author, epochSeconds, null);
+  }
+
+  /// A stamp that names `rival`'s latest burst, if there is a rival, and then the frontier.
+  Stamp newStamp(Author author, long epochSeconds, @Nullable Author rival) {
+    var saw = new ArrayList<Id>(2);
+    if (rival != null && !rival.equals(author)) {
+      saw.add(new Id(rival, logs.of(rival).count() - 1));
+    }
+    for (int i = newest; i != END && saw.size() < Stamp.MAX_SAW; i = latest[i * STRIDE + OLDER]) {
+      AuthorLog other = logs.get(i);
+      if (!other.author.equals(author) && !other.author.equals(rival)) {
+        saw.add(new Id(other.author, other.count() - 1));
+      }
+    }
+    return new Stamp(epochSeconds, saw);
+  }
+
+  /// Whether stamps lead from the burst of `later` back to the burst of `earlier`. It costs O(spans
+  /// between the two), because nothing with a lower Lamport time can lead there.
+  boolean leadsTo(Id later, Id earlier) {
+    AuthorLog goal = logs.of(earlier.author());
+    int goalBurst = goal.burst(goal.spanOf(earlier.number()));
+    int floor = lamport(goalBurst);
+    var spansVisited = new int[logs.size()];
+    var pending = new ArrayDeque<>(List.of(later));
+    while (!pending.isEmpty()) {
+      Id id = pending.remove();
+      AuthorLog log = logs.of(id.author());
+      int top = log.spanOf(id.number());
+      if (log == goal && log.burst(top) >= goalBurst) {
+        return true;
+      }
+      for (int span = top;
+          span >= spansVisited[log.index] && lamport(log.burst(span)) > floor;
+          span--) {
+        if (log.opensBurst(span)) {
+          pending.addAll(stamp(log.burst(span)).saw());
+        }
+      }
+      spansVisited[log.index] = Math.max(spansVisited[log.index], top + 1);
+    }
+    return false;
+  }
+
+  private void makeRoom() {
+    int before = latest.length;
+    if (before < logs.size() * STRIDE) {
+      latest = Arrays.copyOf(latest, Math.max(logs.size() * STRIDE, 2 * before));
+      for (int at = before; at < latest.length; at += STRIDE) {
+        latest[at + NEWER] = OUTSIDE;
+      }
+    }
+  }
+
+  private void joinFrontier(int author) {
+    latest[author * STRIDE + OLDER] = newest;
+    latest[author * STRIDE + NEWER] = END;
+    if (newest != END) {
+      latest[newest * STRIDE + NEWER] = author;
+    }
+    newest = author;
+  }
+
+  private void leaveFrontier(int author) {
+    int older = latest[author * STRIDE + OLDER];
+    int newer = latest[author * STRIDE + NEWER];
+    if (newer == OUTSIDE) {
+      return;
+    }
+    if (newer == END) {
+      newest = older;
+    } else {
+      latest[newer * STRIDE + OLDER] = older;
+    }
+    if (older != END) {
+      latest[older * STRIDE + NEWER] = newer;
+    }
+    latest[author * STRIDE + NEWER] = OUTSIDE;
+  }
+}

@@ -1,0 +1,98 @@
+package org.quillhouse.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+
+/// The characters that one author inserted, indexed by step. Steps that inserted nothing leave a
+/// hole, which buys look-up with no search.
+///
+/// Each takes one byte until the author types something beyond Latin-1, then two, and three after
+/// the first beyond U+FFFF.
+final class Characters {
+  private static final byte[] NONE = {};
+
+  private byte[] bytes = NONE;
+  private int width = 1;
+
+  /// Stores `text` from `step` on.
+  void put(int step, String text) {
+    int at = step;
+    for (int i = 0; i < text.length(); at++) {
+      int character = text.codePointAt(i);
+      if (character >>> (8 * width) != 0) {
+        widen(character > 0xFFFF ? 3 : 2);
+      }
+      if ((at + 1) * width > bytes.length) {
+        int needed = at + text.length() - i;
+        bytes = Arrays.copyOf(bytes, (needed + at / 4 + 4) * width);
+      }
+      set(at, character);
+      i += Character.charCount(character);
+    }
+  }
+
+  int get(int step) {
+    int at = step * width;
+    int character = bytes[at] & 0xFF;
+    for (int i = 1; i < width; i++) {
+      character |= (bytes[at + i] & 0xFF) << (8 * i);
+    }
+    return character;
+  }
+
+  String text(int from, int to) {
+    if (isLatin1()) {
+      return new String(bytes, from, to - from, ISO_8859_1);
+    }
+    var text = new StringBuilder(to - from);
+    appendTo(text, from, to);
+    return text.toString();
+  }
+
+  void appendTo(StringBuilder text, int from, int to) {
+    for (int step = from; step < to; step++) {
+      text.appendCodePoint(get(step));
+    }
+  }
+
+  boolean isLatin1() {
+    return width == 1;
+  }
+
+  /// Only while `isLatin1`.
+  void copyLatin1(int from, byte[] target, int offset, int length) {
+    System.arraycopy(bytes, from, target, offset, length);
+  }
+
+  /// How many UTF-16 units the steps from `from` up to `to` take.
+  int utf16Length(int from, int to) {
+    int units = to - from;
+    if (width == 3) {
+      for (int step = from; step < to; step++) {
+        units += Character.charCount(get(step)) - 1;
+      }
+    }
+    return units;
+  }
+
+  private void set(int step, int character) {
+    int at = step * width;
+    bytes[at] = (byte) character;
+    for (int i = 1; i < width; i++) {
+      bytes[at + i] = (byte) (character >>> (8 * i));
+    }
+  }
+
+  private void widen(int wider) {
+    int steps = bytes.length / width;
+    var widened = new byte[steps * wider];
+    for (int step = 0; step < steps; step++) {
+      for (int i = 0; i < width; i++) {
+        widened[step * wider + i] = bytes[step * width + i];
+      }
+    }
+    bytes = widened;
+    width = wider;
+  }
+}

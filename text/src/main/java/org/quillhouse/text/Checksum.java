@@ -1,0 +1,120 @@
+package org.quillhouse.text;
+
+/// Tells whether two replicas hold the same contents under the same ids (R5).
+///
+/// The checksum of some steps is the sum, modulo 2^64, of a keyed mix of each one. So it does not
+/// depend on how they were cut into edits, and it can be kept up by adding and subtracting. The mix
+/// is not a cryptographic one: keep the key, and the checksums, from whoever might forge edits.
+public record Checksum(long key) {
+  private static final int LEFT_OF = 1;
+  private static final int RIGHT_OF = 2;
+  private static final int AT_ROOT = 3;
+  private static final int DELETE = 4;
+  private static final int FIELD = 5;
+  private static final int SIGN_OFF = 6;
+  private static final int STAMP = 7;
+
+  public long of(Edit edit) {
+    long author = absorb(0, edit.author());
+    long first = absorbStamp(author, edit);
+    int number = edit.number();
+    return switch (edit) {
+      case Edit.Insert insert -> {
+        String text = insert.text();
+        long state = absorbPlace(first, insert);
+        long sum = 0;
+        for (int i = 0, step = number; i < text.length(); step++, state = author) {
+          int character = text.codePointAt(i);
+          sum += absorbStep(state, step, character);
+          i += Character.charCount(character);
+        }
+        yield sum;
+      }
+      case Edit.Delete delete -> {
+        long target = absorb(DELETE, delete.target().author());
+        long sum = absorbStep(absorb(first, target), number, delete.targetOf(number));
+        long rest = absorb(author, target);
+        for (int step = number + 1; step < delete.end(); step++) {
+          sum += absorbStep(rest, step, delete.targetOf(step));
+        }
+        yield sum;
+      }
+      case Edit.Field field ->
+          absorbStep(absorb(absorb(absorb(first, FIELD), field.name()), field.value()), number, 0);
+      case Edit.SignOff signOff ->
+          absorbStep(absorb(absorb(first, SIGN_OFF), signOff.statement()), number, 0);
+    };
+  }
+
+  /// The checksum of the first `upTo` steps of `author`, at a cost that follows their number.
+  public long of(History history, Author author, int upTo) {
+    long sum = 0;
+    for (Edit edit : history.editsOf(author, 0, upTo)) {
+      sum += of(edit);
+    }
+    return sum;
+  }
+
+  @Override
+  public String toString() {
+    return "Checksum[key withheld]";
+  }
+
+  private long absorbStamp(long state, Edit edit) {
+    Stamp stamp = edit.stamp();
+    if (stamp == null) {
+      return state;
+    }
+    long mixed = absorbStep(absorb(state, STAMP), stamp.saw().size(), 0);
+    mixed = absorb(mixed, stamp.epochSeconds());
+    for (Id seen : stamp.saw()) {
+      mixed = absorb(absorb(mixed, seen.author()), seen.number());
+    }
+    return mixed;
+  }
+
+  /// A continuation adds nothing, so that it counts the same as it would inside a longer edit.
+  private long absorbPlace(long state, Edit.Insert insert) {
+    Id parent = insert.parent();
+    if (parent == null) {
+      return absorb(state, AT_ROOT);
+    }
+    if (insert.continuesRun()) {
+      return state;
+    }
+    long sided = absorb(state, insert.side() == Side.LEFT ? LEFT_OF : RIGHT_OF);
+    return absorb(absorb(sided, parent.author()), parent.number());
+  }
+
+  private long absorbStep(long state, int number, int content) {
+    return absorb(state, ((long) number << 32) | content);
+  }
+
+  private long absorb(long state, Author author) {
+    return absorb(absorb(state, author.user()), author.nonce());
+  }
+
+  private long absorb(long state, String text) {
+    long mixed = absorb(state, text.length());
+    for (int i = 0; i < text.length(); ) {
+      long word = 0;
+      for (int end = Math.min(i + 4, text.length()); i < end; i++) {
+        word = (word << 16) | text.charAt(i);
+      }
+      mixed = absorb(mixed, word);
+    }
+    return mixed;
+  }
+
+  /// Two rounds with the key before each, so a chosen difference does not come out as a known one.
+  private long absorb(long state, long word) {
+    return scramble(scramble((state ^ word) + key) ^ Long.rotateLeft(key, 32)) + state;
+  }
+
+  /// The finaliser of SplitMix64.
+  private static long scramble(long value) {
+    long z = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+    z = (z ^ (z >>> 27)) * 0x94D049BB133111EBL;
+    return z ^ (z >>> 31);
+  }
+}

@@ -1,0 +1,23 @@
+package org.quillhouse.text;
+
+/// The first byte of an encoded edit: its kind in the low three bits, and flags for what is left
+/// out because the reader can guess it.
+final class Head {
+  static final int KIND = 0x07;
+  static final int CONTINUE = 0;
+  static final int AT_ROOT = 1;
+  static final int RIGHT_OF = 2;
+  static final int LEFT_OF = 3;
+  static final int DELETE_FORWARD = 4;
+  static final int DELETE_BACKWARD = 5;
+  static final int FIELD = 6;
+  static final int SIGN_OFF = 7;
+
+  static final int STAMPED = 0x08;
+  static final int SAME_AUTHOR = 0x10;
+  static final int NEXT_NUMBER = 0x20;
+  static final int OWN_TARGET = 0x40;
+  static final int SIZE_ONE = 0x80;
+
+  private Head() {}
+}

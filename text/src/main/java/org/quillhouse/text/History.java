@@ -1,0 +1,293 @@
+package org.quillhouse.text;
+
+import static org.quillhouse.text.Checks.checkArgument;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.AuthorLog.Kind;
+
+/// Every edit of one story, without the order of its text. This is all that a server keeps.
+///
+/// Steps are stored in spans (see [AuthorLog]), numbered in the order of their arrival, and a span
+/// refers only to spans that arrived before it. A keystroke that continues its author's last span
+/// joins it in place, whoever typed in between, so 150 people typing at once still leave runs.
+///
+/// Applying an edit costs O(its length), and at worst a binary search. For one thread.
+public final class History implements Known {
+  final AuthorLogs logs = new AuthorLogs();
+  final Bursts bursts = new Bursts(logs);
+  private final Notes notes = new Notes();
+  private ObjIntConsumer<AuthorLog> onGrowth = (_, _) -> {};
+  private int arrivals;
+  private long weight;
+
+  public History() {}
+
+  /// Applies the part of `edit` that is new, if its [Prerequisites] are here.
+  public Admission apply(Edit edit) {
+    Admission admission = Prerequisites.check(edit, this);
+    if (admission instanceof Admission.Applied applied) {
+      append(applied.edit());
+    }
+    return admission;
+  }
+
+  public Version version() {
+    return logs.version();
+  }
+
+  @Override
+  public int count(Author author) {
+    AuthorLog log = logs.find(author);
+    return log == null ? 0 : log.count();
+  }
+
+  @Override
+  public boolean areCharacters(Author author, int from, int to) {
+    AuthorLog log = logs.find(author);
+    return log != null && log.areCharacters(from, to);
+  }
+
+  /// The total weight of the edits that `lacking` gives for the empty version.
+  public long weight() {
+    return weight;
+  }
+
+  /// The next edits for a replica that has `have`, in an order in which they apply; empty only if
+  /// it lacks nothing. Raise `have` by them and ask again for more.
+  ///
+  /// They weigh at most `maxWeight`, unless a single step weighs more. A run is cut only if it is
+  /// too heavy by itself. The cost follows the number of authors and the size of the answer.
+  public List<Edit> lacking(Version have, int maxWeight) {
+    return lacking(have, maxWeight, _ -> true);
+  }
+
+  /// The same for some of the authors. These edits may refer to steps of the others.
+  public List<Edit> lacking(Version have, int maxWeight, Predicate<Author> only) {
+    var walk = new SpanWalk(logs);
+    for (int index = 0; index < logs.size(); index++) {
+      AuthorLog log = logs.get(index);
+      int from = only.test(log.author) ? have.count(log.author) : log.count();
+      if (from < log.count()) {
+        walk.include(log, from);
+      }
+    }
+    var edits = new ArrayList<Edit>();
+    for (long room = maxWeight; !walk.isDone(); walk.advance()) {
+      AuthorLog log = walk.log();
+      int from = walk.from();
+      // A step weighs at least one, so there is no need to copy more of a long run than this.
+      int to = from + Math.clamp(room, 1, log.end(walk.span()) - from);
+      Edit edit = edit(log, walk.span(), from, to);
+      if (edit.weight() > room) {
+        return edits.isEmpty() ? List.of(shortened(edit, maxWeight)) : edits;
+      }
+      edits.add(edit);
+      room -= edit.weight();
+    }
+    return edits;
+  }
+
+  /// Those of `author`'s steps from `from` up to `to` that are here.
+  public List<Edit> editsOf(Author author, int from, int to) {
+    checkArgument(from >= 0, "a step number is negative");
+    var edits = new ArrayList<Edit>();
+    AuthorLog log = logs.find(author);
+    if (log != null) {
+      int end = Math.min(to, log.count());
+      for (int step = from, span = log.spanOf(from); step < end; step = log.end(span++)) {
+        edits.add(edit(log, span, step, Math.min(end, log.end(span))));
+      }
+    }
+    return edits;
+  }
+
+  /// The authors who are `user`, in their order.
+  public List<Author> authorsOf(String user) {
+    return logs.authorsOf(user);
+  }
+
+  /// The present value of each field that has been set.
+  public SortedMap<String, String> fields() {
+    return notes.fields();
+  }
+
+  /// The change that gave a field its present value.
+  public Edit.@Nullable Field field(String name) {
+    return notes.winner(name);
+  }
+
+  /// Every field change, in an order that all replicas agree on and that puts winners last.
+  public List<Edit.Field> fieldChanges() {
+    return notes.earliestFirst(Edit.Field.class);
+  }
+
+  /// Every sign-off, earliest first, in an order that all replicas agree on.
+  public List<Edit.SignOff> signOffs() {
+    return notes.earliestFirst(Edit.SignOff.class);
+  }
+
+  /// The edit that would set a field as `author`'s next step. It is not applied.
+  public Edit.Field nextField(Author author, String name, String value, long epochSeconds) {
+    Edit.Field winner = notes.winner(name);
+    Stamp stamp = bursts.newStamp(author, epochSeconds, winner == null ? null : winner.author());
+    return new Edit.Field(author, count(author), stamp, name, value);
+  }
+
+  /// The edit that would sign the story off as `author`'s next step. It is not applied.
+  public Edit.SignOff nextSignOff(Author author, String statement, long epochSeconds) {
+    Stamp stamp = bursts.newStamp(author, epochSeconds, null);
+    return new Edit.SignOff(author, count(author), stamp, statement);
+  }
+
+  /// When the burst that holds `step` began, by its author's clock.
+  public long epochSecondsOf(Id step) {
+    checkKnown(step);
+    AuthorLog log = logs.of(step.author());
+    return bursts.epochSeconds(log.burst(log.spanOf(step.number())));
+  }
+
+  /// Whether `later`'s author had seen the burst of `earlier` begin, on beginning `later`'s burst.
+  public boolean hadSeen(Id later, Id earlier) {
+    checkKnown(later);
+    checkKnown(earlier);
+    return later.author().equals(earlier.author())
+        ? later.number() > earlier.number()
+        : bursts.leadsTo(later, earlier);
+  }
+
+  /// Whether two authors took these steps each without having seen the other's burst.
+  public boolean areConcurrent(Id one, Id other) {
+    return !one.equals(other) && !hadSeen(one, other) && !hadSeen(other, one);
+  }
+
+  /// Has `listener` told of each log that grows, with the count that it had before.
+  void onGrowth(ObjIntConsumer<AuthorLog> listener) {
+    onGrowth = listener;
+  }
+
+  /// Appends an edit that is its author's next, and whose prerequisites are here.
+  void append(Edit edit) {
+    AuthorLog log = logs.findOrAdd(edit.author());
+    int spansBefore = log.spanCount();
+    switch (edit) {
+      case Edit.Insert insert -> appendInsert(log, insert);
+      case Edit.Delete delete -> appendDelete(log, delete);
+      case Edit.Field _, Edit.SignOff _ -> {
+        open(log, edit, Kind.NOTE, AuthorLog.NOBODY, notes.size());
+        log.extendWithHoles(1);
+        notes.add(edit, bursts.lamport(log.lastBurst()));
+      }
+    }
+    weight += edit.weight() - (log.spanCount() == spansBefore ? Edit.BASE_WEIGHT : 0);
+    onGrowth.accept(log, edit.number());
+  }
+
+  /// Whether `author`'s last step deleted a character numbered next to `target`.
+  boolean lastDeletedBeside(Author author, IdRange target) {
+    AuthorLog log = logs.find(author);
+    if (log == null) {
+      return false;
+    }
+    int last = lastDeleted(log, logs.of(target.author()));
+    return last >= 0 && (last == target.from() - 1 || last == target.to());
+  }
+
+  private void appendInsert(AuthorLog log, Edit.Insert insert) {
+    if (insert.stamp() != null || !insert.continuesRun()) {
+      Kind kind = insert.side() == Side.LEFT ? Kind.INSERT_LEFT : Kind.INSERT_RIGHT;
+      Id parent = insert.parent();
+      if (parent == null) {
+        open(log, insert, kind, AuthorLog.NOBODY, 0);
+      } else {
+        open(log, insert, kind, logs.of(parent.author()).index, parent.number());
+      }
+    }
+    log.extendWithText(insert.text(), insert.length());
+  }
+
+  private void appendDelete(AuthorLog log, Edit.Delete delete) {
+    AuthorLog owner = logs.of(delete.target().author());
+    int first = delete.targetOf(delete.number());
+    if (!joinsLastSpan(log, owner, delete)) {
+      Kind kind = delete.backward() ? Kind.DELETE_BACKWARD : Kind.DELETE_FORWARD;
+      open(log, delete, kind, owner.index, first);
+    } else if (first < log.targetStep(log.spanCount() - 1)) {
+      log.turnLastSpanBackward();
+    }
+    log.extendWithHoles(delete.length());
+  }
+
+  private static boolean joinsLastSpan(AuthorLog log, AuthorLog owner, Edit.Delete delete) {
+    int last = lastDeleted(log, owner);
+    if (last < 0 || delete.stamp() != null) {
+      return false;
+    }
+    int span = log.spanCount() - 1;
+    int stride = delete.targetOf(delete.number()) - last;
+    boolean backward = stride == -1;
+    return Math.abs(stride) == 1
+        && (delete.length() == 1 || delete.backward() == backward)
+        && (last == log.targetStep(span) || (log.kind(span) == Kind.DELETE_BACKWARD) == backward)
+        // Otherwise the span would come to refer to one that arrived after it.
+        && (backward || owner.arrival(owner.spanOf(delete.target().to() - 1)) < log.arrival(span));
+  }
+
+  /// The character of `owner` that `log`'s last step deleted, or -1 if it did something else.
+  private static int lastDeleted(AuthorLog log, AuthorLog owner) {
+    int span = log.spanCount() - 1;
+    return span >= 0 && log.isDelete(span) && log.targetAuthor(span) == owner.index
+        ? log.lowestDeleted(span, log.count() - 1, log.count())
+        : -1;
+  }
+
+  private void open(AuthorLog log, Edit edit, Kind kind, int targetAuthor, int targetStep) {
+    Stamp stamp = edit.stamp();
+    int burst = stamp == null ? log.lastBurst() : bursts.open(log, stamp);
+    log.open(kind, targetAuthor, targetStep, arrivals++, burst);
+  }
+
+  private Edit edit(AuthorLog log, int span, int from, int to) {
+    boolean atStart = from == log.start(span);
+    Stamp stamp = atStart && log.opensBurst(span) ? bursts.stamp(log.burst(span)) : null;
+    int owner = log.targetAuthor(span);
+    Kind kind = log.kind(span);
+    return switch (kind) {
+      case INSERT_RIGHT, INSERT_LEFT -> {
+        Id parent =
+            !atStart
+                ? new Id(log.author, from - 1)
+                : owner == AuthorLog.NOBODY
+                    ? null
+                    : new Id(logs.get(owner).author, log.targetStep(span));
+        Side side = atStart && kind == Kind.INSERT_LEFT ? Side.LEFT : Side.RIGHT;
+        yield new Edit.Insert(log.author, from, stamp, parent, side, log.characters.text(from, to));
+      }
+      case DELETE_FORWARD, DELETE_BACKWARD -> {
+        int lowest = log.lowestDeleted(span, from, to);
+        var target = new IdRange(logs.get(owner).author, lowest, lowest + to - from);
+        yield new Edit.Delete(log.author, from, stamp, target, kind == Kind.DELETE_BACKWARD);
+      }
+      case NOTE -> notes.get(log.targetStep(span));
+    };
+  }
+
+  /// A beginning of `edit` that weighs at most `maxWeight`, or else its first step.
+  private static Edit shortened(Edit edit, int maxWeight) {
+    Edit part = edit;
+    while (part.weight() > maxWeight && part.length() > 1) {
+      // A step weighs one or two, so this never drops more than it must.
+      long surplus = ((long) part.weight() - maxWeight + 1) / 2;
+      part = part.slice(part.number(), (int) Math.max(part.number() + 1, part.end() - surplus));
+    }
+    return part;
+  }
+
+  private void checkKnown(Id step) {
+    checkArgument(step.number() < count(step.author()), "that step has not arrived");
+  }
+}

@@ -1,0 +1,129 @@
+package org.quillhouse.text;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Function;
+
+/// Edits that came before something they refer to, filed under the step that each waits for (R7).
+///
+/// Every held edit is paid for from a [Budget], so a sender that crashes mid-stream costs a bounded
+/// amount until its owner calls `clear`. Holding or waking an edit costs O(log held). For one
+/// thread.
+public final class HoldBack {
+  /// The objects that keep an edit in memory, beyond its weight.
+  private static final int OVERHEAD_BYTES = 160;
+
+  public enum Outcome {
+    HELD,
+    /// Nothing was kept. That loses nothing: a sender keeps each edit until it is saved.
+    FULL
+  }
+
+  private record Held(Edit edit, Id missing, long arrival) implements Comparable<Held> {
+    @Override
+    public int compareTo(Held other) {
+      int byStep = Integer.compare(missing.number(), other.missing.number());
+      return byStep != 0 ? byStep : Long.compare(arrival, other.arrival);
+    }
+  }
+
+  private final Budget budget;
+  private final Map<Author, PriorityQueue<Held>> waitingFor = new LinkedHashMap<>();
+  private long heldBytes;
+  private long arrivals;
+
+  public HoldBack(Budget budget) {
+    this.budget = budget;
+  }
+
+  public Outcome hold(Edit edit, Id missing) {
+    if (!budget.tryTake(cost(edit))) {
+      return Outcome.FULL;
+    }
+    heldBytes += cost(edit);
+    file(edit, missing);
+    return Outcome.HELD;
+  }
+
+  /// Removes and returns the edits that waited for a step of `author` below `count`. Some may turn
+  /// out to wait for something else as well.
+  public List<Edit> wake(Author author, int count) {
+    List<Edit> woken = take(author, count);
+    woken.forEach(this::refund);
+    return woken;
+  }
+
+  /// Offers to `apply` all that waited for the edit just `applied`, and all that waited for those.
+  /// An edit that still misses something stays held.
+  public void release(Edit applied, Function<Edit, Admission> apply) {
+    if (isEmpty()) {
+      return;
+    }
+    var ready = new ArrayDeque<>(take(applied.author(), applied.end()));
+    while (!ready.isEmpty()) {
+      Edit edit = ready.remove();
+      switch (apply.apply(edit)) {
+        case Admission.Missing(Id missing) -> file(edit, missing);
+        case Admission.Duplicate _, Admission.Invalid _ -> refund(edit);
+        case Admission.Applied _ -> {
+          refund(edit);
+          ready.addAll(take(edit.author(), edit.end()));
+        }
+      }
+    }
+  }
+
+  /// For each author that is waited for, the earliest such step.
+  public List<Id> missing() {
+    return waitingFor.values().stream().map(queue -> queue.element().missing()).toList();
+  }
+
+  public boolean isEmpty() {
+    return waitingFor.isEmpty();
+  }
+
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  /// Forgets every held edit, and gives the budget back.
+  public void clear() {
+    waitingFor.clear();
+    budget.giveBack(heldBytes);
+    heldBytes = 0;
+  }
+
+  private void file(Edit edit, Id missing) {
+    waitingFor
+        .computeIfAbsent(missing.author(), _ -> new PriorityQueue<>(2))
+        .add(new Held(edit, missing, arrivals++));
+  }
+
+  private List<Edit> take(Author author, int count) {
+    PriorityQueue<Held> queue = waitingFor.get(author);
+    if (queue == null) {
+      return List.of();
+    }
+    var taken = new ArrayList<Edit>();
+    while (!queue.isEmpty() && queue.element().missing().number() < count) {
+      taken.add(queue.remove().edit());
+    }
+    if (queue.isEmpty()) {
+      waitingFor.remove(author);
+    }
+    return taken;
+  }
+
+  private void refund(Edit edit) {
+    heldBytes -= cost(edit);
+    budget.giveBack(cost(edit));
+  }
+
+  private static long cost(Edit edit) {
+    return (long) OVERHEAD_BYTES + edit.weight();
+  }
+}

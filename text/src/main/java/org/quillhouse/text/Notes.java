@@ -1,0 +1,59 @@
+package org.quillhouse.text;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/// One story's edits that are not text: field changes and sign-offs. They are few, and kept whole.
+/// Of two, the later is the one with the higher Lamport time, and then the higher id.
+final class Notes {
+  private record Note(Edit edit, int lamport) {}
+
+  private static final Comparator<Note> EARLIEST_FIRST =
+      Comparator.comparingInt(Note::lamport)
+          .thenComparing(note -> new Id(note.edit().author(), note.edit().number()));
+
+  private final List<Note> all = new ArrayList<>();
+  private final Map<String, Note> winners = new TreeMap<>();
+
+  int size() {
+    return all.size();
+  }
+
+  Edit get(int index) {
+    return all.get(index).edit();
+  }
+
+  void add(Edit edit, int lamport) {
+    var note = new Note(edit, lamport);
+    all.add(note);
+    if (edit instanceof Edit.Field field) {
+      winners.merge(field.name(), note, BinaryOperator.maxBy(EARLIEST_FIRST));
+    }
+  }
+
+  Edit.@Nullable Field winner(String name) {
+    Note note = winners.get(name);
+    return note == null ? null : (Edit.Field) note.edit();
+  }
+
+  SortedMap<String, String> fields() {
+    var fields = new TreeMap<String, String>();
+    winners.forEach((name, note) -> fields.put(name, ((Edit.Field) note.edit()).value()));
+    return Collections.unmodifiableSortedMap(fields);
+  }
+
+  <T extends Edit> List<T> earliestFirst(Class<T> kind) {
+    return all.stream()
+        .filter(note -> kind.isInstance(note.edit()))
+        .sorted(EARLIEST_FIRST)
+        .map(note -> kind.cast(note.edit()))
+        .toList();
+  }
+}

@@ -1,0 +1,65 @@
+package org.quillhouse.text;
+
+/// A piece of a run, packed in a `long`: consecutive characters of one author that stand together
+/// in the text, each the right child of the one before, and all visible or all markers.
+///
+/// A character is named by a *key*: its author's index above its 28-bit step. A piece never crosses
+/// a multiple of 256 steps. That keeps its length to a byte, and lets [LeafIndex] be a plain array.
+final class Piece {
+  static final int BLOCK_BITS = 8;
+  static final int BLOCK = 1 << BLOCK_BITS;
+
+  private static final int STEP_BITS = 28;
+  private static final int KEY_SHIFT = BLOCK_BITS + 1;
+
+  /// The key of the root, which belongs to no author.
+  static final long ROOT = key((1 << 26) - 1, 0);
+
+  private Piece() {}
+
+  static long key(int author, int step) {
+    return ((long) author << STEP_BITS) | step;
+  }
+
+  static int author(long key) {
+    return (int) (key >>> STEP_BITS);
+  }
+
+  static int step(long key) {
+    return (int) key & ((1 << STEP_BITS) - 1);
+  }
+
+  /// How far `key` is into its block.
+  static int offset(long key) {
+    return (int) key & (BLOCK - 1);
+  }
+
+  static long of(long first, int length, boolean deleted) {
+    return (first << KEY_SHIFT) | ((length - 1L) << 1) | (deleted ? 1 : 0);
+  }
+
+  static long first(long piece) {
+    return piece >>> KEY_SHIFT;
+  }
+
+  static long last(long piece) {
+    return first(piece) + length(piece) - 1;
+  }
+
+  static int length(long piece) {
+    return (((int) piece >>> 1) & (BLOCK - 1)) + 1;
+  }
+
+  static boolean isDeleted(long piece) {
+    return (piece & 1) != 0;
+  }
+
+  /// The length, or zero for markers, without a branch: leaves are scanned with this.
+  static int visible(long piece) {
+    return length(piece) & (((int) piece & 1) - 1);
+  }
+
+  static boolean contains(long piece, long key) {
+    return Long.compareUnsigned(key - first(piece), length(piece)) < 0;
+  }
+}

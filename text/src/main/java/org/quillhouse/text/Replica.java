@@ -1,0 +1,292 @@
+package org.quillhouse.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.quillhouse.text.Checks.checkArgument;
+import static org.quillhouse.text.Checks.checkState;
+import static org.quillhouse.text.PieceTree.NOWHERE;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/// One copy of a story that can be read and edited: a [History], and the order of its text.
+///
+/// Replicas with the same edits have the same text, whatever order those came in. Positions count
+/// code points. A bad argument gets an `IllegalArgumentException` and changes nothing.
+///
+/// An edit or a look-up costs O(log n) and its own length. Edits applied with no listener are put
+/// in order by the next call that reads the text, so even reading is for one thread.
+public final class Replica {
+  private final History history = new History();
+  private final TextOrder order = new TextOrder(history);
+
+  public Replica() {}
+
+  /// A replica of standalone `batches`, which must apply in the order given.
+  ///
+  /// @throws MalformedException if one is bad or refers to something that none before it holds
+  public static Replica load(List<byte[]> batches) {
+    var replica = new Replica();
+    for (byte[] batch : batches) {
+      for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
+        switch (replica.apply(edit)) {
+          case Admission.Applied _, Admission.Duplicate _ -> {}
+          case Admission.Missing(Id id) -> throw new MalformedException(id + " is missing");
+          case Admission.Invalid(String reason) -> throw new MalformedException(reason);
+        }
+      }
+    }
+    return replica;
+  }
+
+  /// Every edit, as one packed batch.
+  public byte[] snapshot() {
+    return Batch.pack(history.lacking(Version.EMPTY, Integer.MAX_VALUE));
+  }
+
+  public History history() {
+    return history;
+  }
+
+  public Admission apply(Edit edit) {
+    return history.apply(edit);
+  }
+
+  /// Applies `edit`, and tells `listener` what that did to the text.
+  public Admission apply(Edit edit, ChangeListener listener) {
+    order.catchUp(null);
+    Admission admission = history.apply(edit);
+    order.catchUp(listener);
+    return admission;
+  }
+
+  /// Types `text` at position `at`, and returns the edit for other replicas.
+  public Edit.Insert insert(Author author, int at, String text, long epochSeconds) {
+    checkRange(at, at);
+    TextOrder.Anchor anchor = order.anchorAt(author, at);
+    int number = history.count(author);
+    var insert = new Edit.Insert(author, number, null, anchor.parent(), anchor.side(), text);
+    Stamp stamp = history.bursts.stampIfDue(author, epochSeconds, insert.continuesRun());
+    if (stamp != null) {
+      insert = new Edit.Insert(author, number, stamp, anchor.parent(), anchor.side(), text);
+    }
+    history.append(insert);
+    return insert;
+  }
+
+  /// Deletes the characters from `from` up to `to`, and returns an edit for each range of ids.
+  public List<Edit> delete(Author author, int from, int to, long epochSeconds) {
+    List<IdRange> targets = idsBetween(from, to);
+    checkArgument(from < to, "there is nothing to delete");
+    int number = history.count(author);
+    boolean continues = history.lastDeletedBeside(author, targets.getFirst());
+    Stamp stamp = history.bursts.stampIfDue(author, epochSeconds, continues);
+    var edits = new ArrayList<Edit>(targets.size());
+    for (IdRange target : targets) {
+      edits.add(new Edit.Delete(author, number, edits.isEmpty() ? stamp : null, target, false));
+      number += target.length();
+    }
+    edits.forEach(history::append);
+    return edits;
+  }
+
+  /// Sets a field, over every value for it that this replica has seen.
+  public Edit.Field setField(Author author, String name, String value, long epochSeconds) {
+    Edit.Field field = history.nextField(author, name, value, epochSeconds);
+    history.append(field);
+    return field;
+  }
+
+  public Edit.SignOff signOff(Author author, String statement, long epochSeconds) {
+    Edit.SignOff signOff = history.nextSignOff(author, statement, epochSeconds);
+    history.append(signOff);
+    return signOff;
+  }
+
+  public int length() {
+    return order.pieces().length();
+  }
+
+  public String text() {
+    return text(0, length());
+  }
+
+  public String text(int from, int to) {
+    checkRange(from, to);
+    var text = new TextBuilder(to - from);
+    forEachVisible(from, to, text);
+    return text.toString();
+  }
+
+  /// The text as it was for a replica at `version`, which this one must cover. O(story).
+  public String textAt(Version version) {
+    checkArgument(history.version().covers(version), "that version has not arrived");
+    AuthorLogs logs = history.logs;
+    var counts = new int[logs.size()];
+    var deleted = new BitSet[logs.size()];
+    for (int index = 0; index < logs.size(); index++) {
+      counts[index] = version.count(logs.get(index).author);
+      deleted[index] = new BitSet();
+    }
+    for (int index = 0; index < logs.size(); index++) {
+      markDeleted(logs.get(index), counts[index], deleted);
+    }
+    var text = new StringBuilder();
+    PieceTree pieces = order.pieces();
+    for (int place = pieces.next(0); place != NOWHERE; place = pieces.next(place)) {
+      long piece = pieces.piece(place);
+      int author = Piece.author(Piece.first(piece));
+      int end = Math.min(counts[author], Piece.step(Piece.last(piece)) + 1);
+      for (int step = Piece.step(Piece.first(piece)); step < end; step++) {
+        if (!deleted[author].get(step)) {
+          text.appendCodePoint(logs.get(author).characters.get(step));
+        }
+      }
+    }
+    return text.toString();
+  }
+
+  /// The identity of the character at `position`, which says who wrote it.
+  public Id idAt(int position) {
+    checkRange(position, position + 1);
+    return order.id(order.pieces().keyAt(position));
+  }
+
+  /// The identities of the characters from `from` up to `to`, in the order of the text.
+  public List<IdRange> idsBetween(int from, int to) {
+    checkRange(from, to);
+    var ranges = new ArrayList<IdRange>(1);
+    forEachVisible(
+        from,
+        to,
+        (log, start, end) -> {
+          boolean adjoins =
+              !ranges.isEmpty()
+                  && ranges.getLast().to() == start
+                  && ranges.getLast().author().equals(log.author);
+          ranges.add(new IdRange(log.author, adjoins ? ranges.removeLast().from() : start, end));
+        });
+    return ranges;
+  }
+
+  public Caret caretAt(int position) {
+    return position == 0 ? Caret.START : new Caret(idAt(position - 1));
+  }
+
+  /// Whether `caret`, which may come from another replica, sticks to a character that is here.
+  public boolean knows(Caret caret) {
+    Id left = caret.left();
+    return left == null || history.areCharacters(left.author(), left.number(), left.number() + 1);
+  }
+
+  public int positionOf(Caret caret) {
+    checkArgument(knows(caret), "the caret's character has not arrived");
+    return caret.left() == null ? 0 : order.positionAfter(caret.left());
+  }
+
+  /// The offset of `position` in `text()` as a Java string. O(pieces before it).
+  public int utf16OffsetOf(int position) {
+    checkRange(0, position);
+    var units = new int[1];
+    forEachVisible(
+        0, position, (log, from, to) -> units[0] += log.characters.utf16Length(from, to));
+    return units[0];
+  }
+
+  /// The position of an offset in `text()`, which must not split a surrogate pair. O(offset).
+  public int positionOfUtf16(int offset) {
+    checkArgument(offset >= 0, "the offset is negative");
+    String start = text(0, Math.min(offset, length()));
+    checkArgument(offset <= start.length(), "the offset is past the end");
+    checkArgument(
+        offset == start.length() || !Character.isLowSurrogate(start.charAt(offset)),
+        "the offset splits a character");
+    return start.codePointCount(0, offset);
+  }
+
+  /// Checks the order against the history, for tests. O(story).
+  public void checkInvariants() {
+    order.pieces().checkInvariants();
+    checkState(textAt(history.version()).equals(text()), "the markers do not match the deletes");
+    long weight = 0;
+    var again = new History();
+    for (Edit edit : history.lacking(Version.EMPTY, Integer.MAX_VALUE)) {
+      checkState(again.apply(edit) instanceof Admission.Applied, "the spans are out of order");
+      weight += edit.weight();
+    }
+    checkState(weight == history.weight(), "the weight is wrong");
+  }
+
+  private interface StepsVisitor {
+    void visit(AuthorLog log, int from, int to);
+  }
+
+  private void forEachVisible(int from, int to, StepsVisitor visitor) {
+    if (from == to) {
+      return;
+    }
+    PieceTree pieces = order.pieces();
+    long key = pieces.keyAt(from);
+    int place = pieces.find(key);
+    for (int rest = to - from; ; ) {
+      int count = Math.min(rest, (int) (Piece.last(pieces.piece(place)) - key) + 1);
+      visitor.visit(history.logs.get(Piece.author(key)), Piece.step(key), Piece.step(key) + count);
+      rest -= count;
+      if (rest == 0) {
+        return;
+      }
+      place = pieces.next(place);
+      // A search steps over any number of markers at once.
+      if (Piece.isDeleted(pieces.piece(place))) {
+        place = pieces.find(pieces.keyAt(to - rest));
+      }
+      key = Piece.first(pieces.piece(place));
+    }
+  }
+
+  /// Copies bytes for as long as the text is Latin-1, which is several times faster than appending.
+  private static final class TextBuilder implements StepsVisitor {
+    private final byte[] latin1;
+    private final StringBuilder rest = new StringBuilder(0);
+    private int latin1Length;
+
+    TextBuilder(int length) {
+      latin1 = new byte[length];
+    }
+
+    @Override
+    public void visit(AuthorLog log, int from, int to) {
+      if (rest.isEmpty() && log.characters.isLatin1()) {
+        log.characters.copyLatin1(from, latin1, latin1Length, to - from);
+        latin1Length += to - from;
+      } else {
+        log.characters.appendTo(rest, from, to);
+      }
+    }
+
+    @Override
+    public String toString() {
+      var start = new String(latin1, 0, latin1Length, ISO_8859_1);
+      return rest.isEmpty() ? start : start + rest;
+    }
+  }
+
+  private static void markDeleted(AuthorLog log, int count, BitSet[] deleted) {
+    for (int span = 0; span < log.spanCount() && log.start(span) < count; span++) {
+      if (log.isDelete(span)) {
+        int from = log.start(span);
+        int to = Math.min(count, log.end(span));
+        int lowest = log.lowestDeleted(span, from, to);
+        deleted[log.targetAuthor(span)].set(lowest, lowest + to - from);
+      }
+    }
+  }
+
+  private void checkRange(int from, int to) {
+    int length = length();
+    if (from < 0 || from > to || to > length) {
+      String range = from == to ? "position " + from : "the range from " + from + " to " + to;
+      throw new IllegalArgumentException(range + " is outside a text of length " + length);
+    }
+  }
+}

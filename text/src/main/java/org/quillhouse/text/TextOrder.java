@@ -1,0 +1,235 @@
+package org.quillhouse.text;
+
+import static org.quillhouse.text.PieceTree.LEFT;
+import static org.quillhouse.text.PieceTree.NOWHERE;
+import static org.quillhouse.text.PieceTree.RIGHT;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/// Own-first Fugue: where each character of a [History] stands in the text.
+///
+/// Characters form a tree, and the text is its in-order walk. Rule R1 picks the parent of a new
+/// character (`anchorAt`). Rule R2 orders siblings: right children by the parent's own author come
+/// first, newest first, and all others go by ascending id (`placeRun`).
+///
+/// That tree is never built. Its walk is kept in a [PieceTree], whose depths give the bounds of any
+/// subtree: it ends before the first later character that is no more right edges deep, and starts
+/// after the last earlier one that is no more left edges deep. So a run is placed in O(log n),
+/// however deep the tree. A long tie gets a sorted set of its siblings, so it is never scanned
+/// twice.
+///
+/// The order lags behind the history until somebody reads it, and then places whole spans rather
+/// than keystrokes. The result is the same either way (R3).
+final class TextOrder {
+  /// Fewer siblings than this are found again by stepping from one to the next.
+  private static final int LONG_TIE = 4;
+
+  /// Where R1 hangs a new character.
+  record Anchor(@Nullable Id parent, Side side) {}
+
+  private final AuthorLogs logs;
+  private final PieceTree tree = new PieceTree();
+
+  /// The siblings that go by id, under twice their parent's key plus their side.
+  private final Map<Long, TreeSet<Id>> longTies = new HashMap<>();
+
+  /// For each author, how many steps are in the tree.
+  private int[] placed = {};
+
+  /// The authors who have more.
+  private int[] behind = {};
+
+  private int behindCount;
+  private final SpanWalk backlog;
+
+  TextOrder(History history) {
+    logs = history.logs;
+    backlog = new SpanWalk(logs);
+    history.onGrowth(this::fallBehind);
+  }
+
+  /// The pieces, with everything in the history placed.
+  PieceTree pieces() {
+    if (behindCount > 0) {
+      catchUp(null);
+    }
+    return tree;
+  }
+
+  /// Places everything in the history, and tells `listener` how the text changes.
+  void catchUp(@Nullable ChangeListener listener) {
+    while (behindCount > 0) {
+      AuthorLog log = logs.get(behind[--behindCount]);
+      backlog.include(log, placed[log.index]);
+      placed[log.index] = log.count();
+    }
+    for (; !backlog.isDone(); backlog.advance()) {
+      placeSpan(backlog.log(), backlog.span(), backlog.from(), listener);
+    }
+  }
+
+  /// Rule R1, for a character that `author` types at `position`.
+  Anchor anchorAt(Author author, int position) {
+    long left = position == 0 ? Piece.ROOT : pieces().keyAt(position - 1);
+    Id leftId = position == 0 ? null : id(left);
+    if (leftId == null || !leftId.author().equals(author)) {
+      int place = pieces().find(left);
+      if (left != Piece.last(tree.piece(place))) {
+        return new Anchor(id(left + 1), Side.LEFT);
+      }
+      int next = tree.next(place);
+      if (next != NOWHERE && tree.depth(next, RIGHT) > rightDepth(place, left)) {
+        return new Anchor(id(Piece.first(tree.piece(next))), Side.LEFT);
+      }
+    }
+    return new Anchor(leftId, Side.RIGHT);
+  }
+
+  /// How many visible characters there are up to and including `character`.
+  int positionAfter(Id character) {
+    long key = key(character);
+    int place = pieces().find(key);
+    long piece = tree.piece(place);
+    return tree.positionOf(place)
+        + (Piece.isDeleted(piece) ? 0 : (int) (key - Piece.first(piece)) + 1);
+  }
+
+  Id id(long key) {
+    return new Id(logs.get(Piece.author(key)).author, Piece.step(key));
+  }
+
+  long key(Id id) {
+    return Piece.key(logs.of(id.author()).index, id.number());
+  }
+
+  private void fallBehind(AuthorLog log, int countBefore) {
+    if (log.index == placed.length) {
+      placed = Arrays.copyOf(placed, 2 * log.index + 1);
+      behind = Arrays.copyOf(behind, placed.length);
+    }
+    if (placed[log.index] == countBefore) {
+      behind[behindCount++] = log.index;
+    }
+  }
+
+  private void placeSpan(AuthorLog log, int span, int from, @Nullable ChangeListener listener) {
+    int to = log.end(span);
+    int owner = log.targetAuthor(span);
+    switch (log.kind(span)) {
+      case INSERT_RIGHT, INSERT_LEFT -> {
+        long first = Piece.key(log.index, from);
+        if (from > log.start(span)) {
+          placeRun(first, to - from, first - 1, RIGHT);
+        } else {
+          long parent =
+              owner == AuthorLog.NOBODY ? Piece.ROOT : Piece.key(owner, log.targetStep(span));
+          int side = log.kind(span) == AuthorLog.Kind.INSERT_LEFT ? LEFT : RIGHT;
+          placeRun(first, to - from, parent, side);
+        }
+        if (listener != null) {
+          listener.changed(positionAfter(id(first)) - 1, 0, log.characters.text(from, to));
+        }
+      }
+      case DELETE_FORWARD, DELETE_BACKWARD ->
+          delete(Piece.key(owner, log.lowestDeleted(span, from, to)), to - from, listener);
+      case NOTE -> {}
+    }
+  }
+
+  /// Rule R2, for a run of `count` characters whose `first` is a child of `parent`.
+  private void placeRun(long first, int count, long parent, int side) {
+    int place = tree.find(parent);
+    int rightDepth = rightDepth(place, parent) + (side == RIGHT ? 1 : 0);
+    int leftDepth = tree.depth(place, LEFT) + (side == LEFT ? 1 : 0);
+    int after;
+    if (side == RIGHT && Piece.author(first) == Piece.author(parent)) {
+      // An author's steps apply in order, so this is the newest own child.
+      after = tree.cutAfter(place, parent);
+    } else {
+      int end =
+          side == RIGHT
+              ? tree.lastDeeperThan(place, rightDepth - 1)
+              : tree.previous(tree.cutBefore(place, parent));
+      after = amongSiblings(first, new Tie(parent, side, rightDepth, leftDepth), end);
+    }
+    tree.insertAfter(after, first, count, rightDepth, leftDepth);
+  }
+
+  /// The children on one side of one parent that go by id. They all have these depths.
+  private record Tie(long parent, int side, int rightDepth, int leftDepth) {}
+
+  /// The piece that `newcomer` goes after, given the `end` of its siblings' subtrees.
+  private int amongSiblings(long newcomer, Tie tie, int end) {
+    int sibling = lastSibling(tie, end);
+    if (sibling == NOWHERE) {
+      return end;
+    }
+    Long name = 2 * tie.parent() + tie.side();
+    TreeSet<Id> siblings = longTies.get(name);
+    if (siblings == null) {
+      siblings = new TreeSet<>();
+      for (; sibling != NOWHERE; sibling = lastSibling(tie, beforeSubtree(sibling))) {
+        siblings.add(id(Piece.first(tree.piece(sibling))));
+      }
+      if (siblings.size() >= LONG_TIE) {
+        longTies.put(name, siblings);
+      }
+    }
+    Id id = id(newcomer);
+    Id successor = siblings.higher(id);
+    siblings.add(id);
+    return successor == null ? end : beforeSubtree(tree.find(key(successor)));
+  }
+
+  /// The member of `tie` whose subtree ends with the piece at `end`, if there is one.
+  private int lastSibling(Tie tie, int end) {
+    if (tie.side() == LEFT && tree.depth(end, LEFT) < tie.leftDepth()) {
+      return NOWHERE;
+    }
+    int place = tree.backTo(end, RIGHT, tie.rightDepth());
+    boolean isParentOrOwnChild =
+        tie.side() == RIGHT
+            && Piece.author(Piece.first(tree.piece(place))) == Piece.author(tie.parent());
+    return isParentOrOwnChild ? NOWHERE : place;
+  }
+
+  /// The piece just before the subtree of the character that starts the piece at `place`.
+  private int beforeSubtree(int place) {
+    return tree.backTo(tree.previous(place), LEFT, tree.depth(place, LEFT));
+  }
+
+  private int rightDepth(int place, long key) {
+    return tree.depth(place, RIGHT) + (int) (key - Piece.first(tree.piece(place)));
+  }
+
+  private void delete(long first, int count, @Nullable ChangeListener listener) {
+    // Neighbouring pieces are reported as one change.
+    int at = 0;
+    int unreported = 0;
+    for (long key = first; key < first + count; ) {
+      int place = tree.find(key);
+      long last = Math.min(first + count - 1, Piece.last(tree.piece(place)));
+      if (!Piece.isDeleted(tree.piece(place))) {
+        place = tree.cutAfter(tree.cutBefore(place, key), last);
+        if (listener != null) {
+          int position = tree.positionOf(place);
+          if (position != at && unreported > 0) {
+            listener.changed(at, unreported, "");
+            unreported = 0;
+          }
+          at = position;
+          unreported += (int) (last - key) + 1;
+        }
+        tree.delete(place);
+      }
+      key = last + 1;
+    }
+    if (listener != null && unreported > 0) {
+      listener.changed(at, unreported, "");
+    }
+  }
+}
