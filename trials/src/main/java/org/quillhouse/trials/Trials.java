@@ -1,0 +1,31 @@
+package org.quillhouse.trials;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/// The part of the `quillhouse` command that puts the system on trial. The launcher sends these
+/// subcommands here, so that the product's own command does not depend on them.
+@Command(
+    name = "quillhouse",
+    description = "Benchmarks and fault runs.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      Bench.class,
+    })
+public final class Trials {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  private Trials() {}
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new Trials()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+  }
+}

@@ -1,0 +1,40 @@
+package org.quillhouse.trials.text;
+
+import java.util.random.RandomGenerator;
+
+/// An endless stream of made-up words in ASCII. Their frequencies follow Zipf's law, so that it
+/// compresses about as well as English does.
+public final class Prose {
+  private static final int VOCABULARY = 4000;
+  private static final String CONSONANTS = "bcddfghhllmmnnnprrrssstttvw";
+  private static final String VOWELS = "aaeeeiioouy";
+
+  private final RandomGenerator random;
+  private final String[] words = new String[VOCABULARY];
+  private final StringBuilder pending = new StringBuilder();
+
+  public Prose(RandomGenerator random) {
+    this.random = random;
+    for (int rank = 0; rank < VOCABULARY; rank++) {
+      var word = new StringBuilder();
+      // Common words are short.
+      for (int length = 2 + (int) random.nextDouble(1.2 * Math.log(rank + 2));
+          length > 0;
+          length--) {
+        String letters = length % 2 == 0 ? CONSONANTS : VOWELS;
+        word.append(letters.charAt(random.nextInt(letters.length())));
+      }
+      words[rank] = word + " ";
+    }
+  }
+
+  /// The next `length` characters.
+  public String next(int length) {
+    while (pending.length() < length) {
+      pending.append(words[(int) Math.pow(VOCABULARY, random.nextDouble()) - 1]);
+    }
+    String text = pending.substring(0, length);
+    pending.delete(0, length);
+    return text;
+  }
+}
