@@ -1,0 +1,15 @@
+package org.quillhouse.sync;
+
+/// Time, as a state machine is allowed to know it. Called only on the machine's own thread.
+public interface Clock {
+  /// Never goes back, and means nothing outside this process.
+  long nowMillis();
+
+  /// The time of day, which may jump. Nothing that keeps a promise depends on it.
+  long epochMillis();
+
+  /// Runs `task` on the machine's thread, never before this call returns. With no delay it runs
+  /// once the events that are already waiting have been handled, which is how work is batched
+  /// without waiting. There is no cancelling: a task checks whether it is still wanted.
+  void schedule(long delayMillis, Runnable task);
+}

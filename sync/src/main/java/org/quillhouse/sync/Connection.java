@@ -1,0 +1,23 @@
+package org.quillhouse.sync;
+
+/// The sending end of an ordered stream of messages. Called only on its state machine's thread.
+///
+/// Messages arrive whole and in order, up to the point where the connection ends. Sending never
+/// blocks and never calls back; on a connection that has ended it does nothing.
+public interface Connection {
+  /// Sends once the events now being handled are done, in one write with whatever else is waiting.
+  /// Nobody changes `message` afterwards, so many connections may share it.
+  void send(byte[] message);
+
+  /// Like [#send], but may wait up to 20 ms for another message to share a write with.
+  default void sendUnhurried(byte[] message) {
+    send(message);
+  }
+
+  /// What was sent here and has not yet been taken by the network.
+  long queuedBytes();
+
+  /// Ends the connection, after a brief try at sending what is queued. Its [Receiver] hears nothing
+  /// more, not even of the close.
+  void close();
+}

@@ -1,0 +1,91 @@
+package org.quillhouse.sync;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// A shard's three homes, with a number that only grows (R13).
+///
+/// @param replaced the node whose place the newest home took, and which may still hold the shard
+public record Placement(int shard, int number, List<Home> homes, @Nullable String replaced) {
+  public static final int HOMES = 3;
+
+  /// One of the three.
+  ///
+  /// @param since the number of the placement at which `name` became a home. A fit mark repeats it,
+  ///   so that the mark is void if the node leaves the shard and joins it anew.
+  public record Home(String name, int since) {}
+
+  public Placement {
+    homes = List.copyOf(homes);
+    if (shard < 0 || shard >= Shards.COUNT || number < 1) {
+      throw new IllegalArgumentException("no such shard or placement number");
+    }
+    if (homes.size() != HOMES || homes.stream().map(Home::name).distinct().count() != HOMES) {
+      throw new IllegalArgumentException("a shard has three different homes");
+    }
+  }
+
+  /// The first placement of every shard, for a cluster founded by these nodes.
+  public static List<Placement> first(Collection<Member> founders) {
+    return IntStream.range(0, Shards.COUNT)
+        .mapToObj(shard -> {
+          var homes = preferred(shard, founders).stream().map(m -> new Home(m.name(), 1));
+          return new Placement(shard, 1, homes.toList(), null);
+        })
+        .toList();
+  }
+
+  /// Where a shard belongs: on up to three of `members`, in different racks. This is rendezvous
+  /// hashing, so a node that comes or goes moves only its own share.
+  public static List<Member> preferred(int shard, Collection<Member> members) {
+    var racks = new HashSet<String>();
+    return members.stream()
+        .sorted(Comparator.comparingLong(member -> Shards.hash(shard + "/" + member.name())))
+        .filter(member -> racks.add(member.rack()))
+        .limit(HOMES)
+        .toList();
+  }
+
+  public List<String> names() {
+    return homes.stream().map(Home::name).toList();
+  }
+
+  public boolean hasHome(String node) {
+    return since(node) > 0;
+  }
+
+  /// When `node` became a home, or 0 if it is not one.
+  public int since(String node) {
+    for (Home home : homes) {
+      if (home.name().equals(node)) {
+        return home.since();
+      }
+    }
+    return 0;
+  }
+
+  /// The next placement, in which `joining` has the place of `leaving`.
+  public Placement replace(String leaving, String joining) {
+    var next = new ArrayList<>(homes);
+    next.set(names().indexOf(leaving), new Home(joining, number + 1));
+    return new Placement(shard, number + 1, next, leaving);
+  }
+
+  /// The same homes under the next number, which beats a rival that has this number.
+  public Placement renumber() {
+    return new Placement(shard, number + 1, homes, replaced);
+  }
+
+  /// Stands for this placement in messages. The number alone would not do: a ZooKeeper that has
+  /// lost its data can give one number out twice.
+  public long fingerprint() {
+    var spelled = new StringBuilder().append(shard).append(' ').append(number);
+    homes.forEach(home -> spelled.append(' ').append(home.name()).append(' ').append(home.since()));
+    return Shards.hash(spelled.toString());
+  }
+}

@@ -1,0 +1,235 @@
+package org.quillhouse.sync.wire;
+
+import static org.quillhouse.sync.wire.Parts.readEnum;
+import static org.quillhouse.sync.wire.Parts.readList;
+import static org.quillhouse.sync.wire.Parts.readShard;
+import static org.quillhouse.sync.wire.Parts.writeList;
+import static org.quillhouse.sync.wire.Requests.begin;
+
+import org.quillhouse.sync.Role;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.wire.Reply.Ack;
+import org.quillhouse.sync.wire.Reply.Chunk;
+import org.quillhouse.sync.wire.Reply.Company;
+import org.quillhouse.sync.wire.Reply.Differs;
+import org.quillhouse.sync.wire.Reply.Durable;
+import org.quillhouse.sync.wire.Reply.Edits;
+import org.quillhouse.sync.wire.Reply.Elsewhere;
+import org.quillhouse.sync.wire.Reply.Greeted;
+import org.quillhouse.sync.wire.Reply.Holds;
+import org.quillhouse.sync.wire.Reply.Homes;
+import org.quillhouse.sync.wire.Reply.Listing;
+import org.quillhouse.sync.wire.Reply.Live;
+import org.quillhouse.sync.wire.Reply.Moved;
+import org.quillhouse.sync.wire.Reply.Pong;
+import org.quillhouse.sync.wire.Reply.Pulse;
+import org.quillhouse.sync.wire.Reply.Refused;
+import org.quillhouse.sync.wire.Reply.Rejected;
+import org.quillhouse.sync.wire.Reply.Reopen;
+import org.quillhouse.sync.wire.Reply.Report;
+import org.quillhouse.sync.wire.Reply.Saved;
+import org.quillhouse.sync.wire.Reply.StoryDigest;
+import org.quillhouse.sync.wire.Reply.Summaries;
+import org.quillhouse.sync.wire.Reply.Summary;
+import org.quillhouse.sync.wire.Reply.Vote;
+import org.quillhouse.sync.wire.Reply.Welcome;
+import org.quillhouse.text.ByteReader;
+import org.quillhouse.text.ByteWriter;
+import org.quillhouse.text.MalformedException;
+import org.quillhouse.text.Version;
+
+/// The bytes of a [Reply]: one for its kind, then its fields in the order of its record.
+public final class Replies {
+  private Replies() {}
+
+  public static byte[] encode(Reply reply) {
+    var out = new ByteWriter();
+    switch (reply) {
+      case Edits(int link, byte[] batch) -> {
+        begin(out, 7, link);
+        out.writeBytes(batch);
+      }
+      case Saved(int link, var acks) -> {
+        begin(out, 8, link);
+        writeList(out, acks, Replies::writeAck);
+      }
+      case Welcome(String node, String user, Role role, var members) -> {
+        out.writeByte(1);
+        out.writeString(node);
+        out.writeString(user);
+        out.writeVarint(role.ordinal());
+        writeList(out, members, Parts::writeMember);
+      }
+      case Rejected(boolean retryable, String reason) -> {
+        out.writeByte(2);
+        out.writeBoolean(retryable);
+        out.writeString(reason);
+      }
+      case Pong(long id) -> begin(out, 3, id);
+      case Homes(int link, var names) -> {
+        begin(out, 4, link);
+        writeList(out, names, ByteWriter::writeString);
+      }
+      case Chunk(int link, long remainingWeight, boolean page, byte[] batch) -> {
+        begin(out, 5, link);
+        out.writeVarint(remainingWeight);
+        out.writeBoolean(page);
+        out.writeBytes(batch);
+      }
+      case Live(int link, var authors) -> {
+        begin(out, 6, link);
+        writeList(out, authors, ByteWriter::writeAuthor);
+      }
+      case Refused(int link, boolean retryable, String reason) -> {
+        begin(out, 9, link);
+        out.writeBoolean(retryable);
+        out.writeString(reason);
+      }
+      case Reopen(int link) -> begin(out, 10, link);
+      case Elsewhere(int link) -> begin(out, 11, link);
+      case Company(int link, var presences) -> {
+        begin(out, 12, link);
+        writeList(out, presences, Parts::writePresence);
+      }
+      case Greeted(Progress remembered, var placements) -> {
+        out.writeByte(32);
+        Parts.writeProgress(out, remembered);
+        writeList(out, placements, Parts::writePlacement);
+      }
+      case Pulse(Progress progress) -> {
+        out.writeByte(33);
+        Parts.writeProgress(out, progress);
+      }
+      case Moved(var placements) -> {
+        out.writeByte(34);
+        writeList(out, placements, Parts::writePlacement);
+      }
+      case Report report -> {
+        begin(out, 35, report.link());
+        out.writeVarint(report.probe());
+        out.writeLong(report.placement());
+        out.writeVarint(report.standing().ordinal());
+        out.writeBoolean(report.vouches());
+        report.version().write(out);
+      }
+      case Durable(int link, long placement, var votes) -> {
+        begin(out, 36, link);
+        out.writeLong(placement);
+        writeList(out, votes, Replies::writeVote);
+      }
+      case Differs(int link, var author, int number) -> {
+        begin(out, 37, link);
+        out.writeAuthor(author);
+        out.writeVarint(number);
+      }
+      case Summaries(var shards) -> {
+        out.writeByte(38);
+        writeList(out, shards, Replies::writeSummary);
+      }
+      case Listing(int shard, int bucket, var stories) -> {
+        begin(out, 39, shard);
+        out.writeVarint(bucket);
+        writeList(out, stories, Replies::writeStoryDigest);
+      }
+      case Holds(int shard, long placement) -> {
+        begin(out, 40, shard);
+        out.writeLong(placement);
+      }
+    }
+    return out.toBytes();
+  }
+
+  /// Reads a whole message.
+  ///
+  /// @throws MalformedException if `bytes` are not exactly one reply
+  public static Reply decode(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    int kind = in.readByte();
+    Reply reply =
+        switch (kind) {
+          case 1 ->
+              new Welcome(
+                  in.readString(),
+                  in.readString(),
+                  readEnum(in, Role.values()),
+                  readList(in, Parts::readMember));
+          case 2 -> new Rejected(in.readBoolean(), in.readString());
+          case 3 -> new Pong(in.readVarint());
+          case 4 -> new Homes(in.readInt(), readList(in, ByteReader::readString));
+          case 5 -> new Chunk(in.readInt(), in.readVarint(), in.readBoolean(), in.readBytes());
+          case 6 -> new Live(in.readInt(), readList(in, ByteReader::readAuthor));
+          case 7 -> new Edits(in.readInt(), in.readBytes());
+          case 8 -> new Saved(in.readInt(), readList(in, Replies::readAck));
+          case 9 -> new Refused(in.readInt(), in.readBoolean(), in.readString());
+          case 10 -> new Reopen(in.readInt());
+          case 11 -> new Elsewhere(in.readInt());
+          case 12 -> new Company(in.readInt(), readList(in, Parts::readPresence));
+          case 32 -> new Greeted(Parts.readProgress(in), readList(in, Parts::readPlacement));
+          case 33 -> new Pulse(Parts.readProgress(in));
+          case 34 -> new Moved(readList(in, Parts::readPlacement));
+          case 35 ->
+              new Report(
+                  in.readInt(),
+                  in.readVarint(),
+                  in.readLong(),
+                  readEnum(in, Standing.values()),
+                  in.readBoolean(),
+                  Version.read(in));
+          case 36 -> new Durable(in.readInt(), in.readLong(), readList(in, Replies::readVote));
+          case 37 -> new Differs(in.readInt(), in.readAuthor(), in.readInt());
+          case 38 -> new Summaries(readList(in, Replies::readSummary));
+          case 39 ->
+              new Listing(
+                  readShard(in),
+                  Parts.readBelow(in, Shards.BUCKETS),
+                  readList(in, Replies::readStoryDigest));
+          case 40 -> new Holds(readShard(in), in.readLong());
+          default -> throw new MalformedException("unknown kind of reply: " + kind);
+        };
+    in.expectEnd();
+    return reply;
+  }
+
+  private static void writeAck(ByteWriter out, Ack ack) {
+    out.writeLong(ack.nonce());
+    out.writeVarint(ack.count());
+  }
+
+  private static Ack readAck(ByteReader in) {
+    return new Ack(in.readLong(), in.readInt());
+  }
+
+  private static void writeVote(ByteWriter out, Vote vote) {
+    out.writeAuthor(vote.author());
+    out.writeVarint(vote.count());
+    out.writeLong(vote.checksum());
+  }
+
+  private static Vote readVote(ByteReader in) {
+    return new Vote(in.readAuthor(), in.readInt(), in.readLong());
+  }
+
+  private static void writeSummary(ByteWriter out, Summary summary) {
+    out.writeVarint(summary.shard());
+    out.writeLong(summary.placement());
+    out.writeVarint(summary.standing().ordinal());
+    writeList(out, summary.buckets(), ByteWriter::writeLong);
+  }
+
+  private static Summary readSummary(ByteReader in) {
+    return new Summary(
+        readShard(in),
+        in.readLong(),
+        readEnum(in, Standing.values()),
+        readList(in, ByteReader::readLong));
+  }
+
+  private static void writeStoryDigest(ByteWriter out, StoryDigest story) {
+    out.writeString(story.story());
+    out.writeLong(story.digest());
+  }
+
+  private static StoryDigest readStoryDigest(ByteReader in) {
+    return new StoryDigest(in.readString(), in.readLong());
+  }
+}

@@ -1,0 +1,100 @@
+package org.quillhouse.sync.wire;
+
+import java.util.List;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Role;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Version;
+
+/// What the node that was dialled says. A field named `placement` is a [Placement#fingerprint].
+public sealed interface Reply {
+  /// A reply about one open story. One for a link that has been closed is ignored.
+  sealed interface OnLink extends Reply {
+    int link();
+  }
+
+  /// A reply that a laptop never gets.
+  sealed interface ToNode extends Reply {}
+
+  record Welcome(String node, String user, Role role, List<Member> members) implements Reply {}
+
+  /// The last message of a connection that the node will not keep.
+  record Rejected(boolean retryable, String reason) implements Reply {}
+
+  /// Answers a [Request.Ping]. With id 0 it answers nothing, and only shows that the node is alive.
+  record Pong(long id) implements Reply {}
+
+  /// Where a laptop had best go if this node fails it.
+  record Homes(int link, List<String> names) implements OnLink {}
+
+  /// Saved edits that the asker lacked, as a standalone batch. Each is answered with
+  /// [Request.More].
+  ///
+  /// @param remainingWeight roughly how much is still to come, for a progress bar
+  /// @param page whether `batch` is one of the sender's pages, which a node may keep as its own
+  record Chunk(int link, long remainingWeight, boolean page, byte[] batch) implements OnLink {}
+
+  /// The asker has caught up. From here on it gets [Edits], whose table starts as `authors`.
+  record Live(int link, List<Author> authors) implements OnLink {}
+
+  /// Edits that have just been saved.
+  record Edits(int link, byte[] batch) implements OnLink {}
+
+  /// The acknowledgement: how far authors of the laptop's own user are saved.
+  record Saved(int link, List<Ack> acks) implements OnLink {}
+
+  record Ack(long nonce, int count) {}
+
+  /// Some offered edits were not taken. The sender still has them.
+  record Refused(int link, boolean retryable, String reason) implements OnLink {}
+
+  /// The node has closed the link, and the asker should open another.
+  record Reopen(int link) implements OnLink {}
+
+  /// The node cannot reach two homes of the story. The link stays, but another node may do better.
+  record Elsewhere(int link) implements OnLink {}
+
+  /// Who has come, moved or gone.
+  record Company(int link, List<Presence> presences) implements OnLink {}
+
+  /// Answers a [Request.Greet].
+  ///
+  /// @param remembered how far the asker's disk had got when this node last heard
+  record Greeted(Progress remembered, List<Placement> placements) implements ToNode {}
+
+  /// Answers a node's [Request.Ping], unless this node's disk is stuck.
+  record Pulse(Progress progress) implements ToNode {}
+
+  record Moved(List<Placement> placements) implements ToNode {}
+
+  /// All that this node has saved or has on its disk of a story, and what its word is worth.
+  ///
+  /// @param probe the latest [Request.Probe] on the link. A report is also sent unasked when the
+  ///   node starts or stops vouching.
+  record Report(
+      int link, long probe, long placement, Standing standing, boolean vouches, Version version)
+      implements OnLink, ToNode {}
+
+  /// A vouching home's vote: it has these authors' edits on its disk.
+  record Durable(int link, long placement, List<Vote> votes) implements OnLink, ToNode {}
+
+  record Vote(Author author, int count, long checksum) {}
+
+  /// This node has other content than was offered for the step `number` of `author`.
+  record Differs(int link, Author author, int number) implements OnLink, ToNode {}
+
+  record Summaries(List<Summary> shards) implements ToNode {}
+
+  /// How one shard stands.
+  ///
+  /// @param buckets the digest of each bucket, or none if the whole shard matches the asker's
+  record Summary(int shard, long placement, Standing standing, List<Long> buckets) {}
+
+  record Listing(int shard, int bucket, List<StoryDigest> stories) implements ToNode {}
+
+  record StoryDigest(String story, long digest) {}
+
+  /// This fit home has on its disk all that the asker has of the shard.
+  record Holds(int shard, long placement) implements ToNode {}
+}

@@ -1,0 +1,61 @@
+package org.quillhouse.sync.wire;
+
+import java.util.List;
+import org.quillhouse.sync.Member;
+import org.quillhouse.text.Version;
+
+/// What the side that dialled says: a laptop to a node, or a node to a node.
+public sealed interface Request {
+  /// A request about one open story. The asker numbers its links, and never reuses a number on a
+  /// connection.
+  sealed interface OnLink extends Request {
+    int link();
+  }
+
+  /// A request that a laptop may not make.
+  sealed interface FromNode extends Request {}
+
+  /// A laptop's first message, and how it hands over a renewed token.
+  record Hello(int protocol, String token) implements Request {}
+
+  record Ping(long id) implements Request {}
+
+  /// Asks for the saved edits that `version` lacks, and then for each one as it is saved.
+  record Open(int link, String story, Version version) implements OnLink {}
+
+  record Close(int link) implements OnLink {}
+
+  /// Makes room for one more [Reply.Chunk].
+  record More(int link) implements OnLink {}
+
+  /// Edits to be saved.
+  ///
+  /// @param standalone whether `batch` names its own authors, or adds to the link's table
+  record Offer(int link, boolean standalone, byte[] batch) implements OnLink {}
+
+  /// Says where the user is in the story, and asks to hear where the others are.
+  record Here(int link, byte[] whereabouts) implements OnLink {}
+
+  /// A node's first message.
+  record Greet(int protocol, Member from) implements FromNode {}
+
+  /// Asks for a [Reply.Report].
+  ///
+  /// @param urgent whether a person is waiting, so that a home that does not vouch for the story
+  ///   yet should catch up on it before the rest of its shard
+  record Probe(int link, long id, boolean urgent) implements OnLink, FromNode {}
+
+  /// Passes on the [Here] of the asker's laptops.
+  record Announce(int link, List<Presence> presences) implements OnLink, FromNode {}
+
+  /// Asks for a [Reply.Summary] of each shard, giving the asker's own digest of it.
+  record Compare(List<ShardDigest> shards) implements FromNode {}
+
+  record ShardDigest(int shard, long digest) {}
+
+  /// Asks for a [Reply.Listing].
+  record ListBucket(int shard, int bucket) implements FromNode {}
+
+  /// A former home asks a home to take all that it has of a shard, and then to say [Reply.Holds].
+  record Handover(int shard, long placement) implements FromNode {}
+}

@@ -1,0 +1,119 @@
+package org.quillhouse.sync.wire;
+
+import static org.quillhouse.sync.wire.Parts.readList;
+import static org.quillhouse.sync.wire.Parts.readShard;
+import static org.quillhouse.sync.wire.Parts.writeList;
+
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.wire.Request.Announce;
+import org.quillhouse.sync.wire.Request.Close;
+import org.quillhouse.sync.wire.Request.Compare;
+import org.quillhouse.sync.wire.Request.Greet;
+import org.quillhouse.sync.wire.Request.Handover;
+import org.quillhouse.sync.wire.Request.Hello;
+import org.quillhouse.sync.wire.Request.Here;
+import org.quillhouse.sync.wire.Request.ListBucket;
+import org.quillhouse.sync.wire.Request.More;
+import org.quillhouse.sync.wire.Request.Offer;
+import org.quillhouse.sync.wire.Request.Open;
+import org.quillhouse.sync.wire.Request.Ping;
+import org.quillhouse.sync.wire.Request.Probe;
+import org.quillhouse.sync.wire.Request.ShardDigest;
+import org.quillhouse.text.ByteReader;
+import org.quillhouse.text.ByteWriter;
+import org.quillhouse.text.MalformedException;
+import org.quillhouse.text.Version;
+
+/// The bytes of a [Request]: one for its kind, then its fields in the order of its record.
+public final class Requests {
+  private Requests() {}
+
+  public static byte[] encode(Request request) {
+    var out = new ByteWriter();
+    switch (request) {
+      case Hello(int protocol, String token) -> {
+        begin(out, 1, protocol);
+        out.writeString(token);
+      }
+      case Ping(long id) -> begin(out, 2, id);
+      case Open(int link, String story, Version version) -> {
+        begin(out, 3, link);
+        out.writeString(story);
+        version.write(out);
+      }
+      case Close(int link) -> begin(out, 4, link);
+      case More(int link) -> begin(out, 5, link);
+      case Offer(int link, boolean standalone, byte[] batch) -> {
+        begin(out, standalone ? 7 : 6, link);
+        out.writeBytes(batch);
+      }
+      case Here(int link, byte[] whereabouts) -> {
+        begin(out, 8, link);
+        out.writeBytes(whereabouts);
+      }
+      case Greet(int protocol, var from) -> {
+        begin(out, 32, protocol);
+        Parts.writeMember(out, from);
+      }
+      case Probe(int link, long id, boolean urgent) -> {
+        begin(out, 33, link);
+        out.writeVarint(id);
+        out.writeBoolean(urgent);
+      }
+      case Announce(int link, var presences) -> {
+        begin(out, 34, link);
+        writeList(out, presences, Parts::writePresence);
+      }
+      case Compare(var shards) -> {
+        out.writeByte(35);
+        writeList(out, shards, Requests::writeShardDigest);
+      }
+      case ListBucket(int shard, int bucket) -> {
+        begin(out, 36, shard);
+        out.writeVarint(bucket);
+      }
+      case Handover(int shard, long placement) -> {
+        begin(out, 37, shard);
+        out.writeLong(placement);
+      }
+    }
+    return out.toBytes();
+  }
+
+  /// Reads a whole message.
+  ///
+  /// @throws MalformedException if `bytes` are not exactly one request
+  public static Request decode(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    int kind = in.readByte();
+    Request request =
+        switch (kind) {
+          case 1 -> new Hello(in.readInt(), in.readString());
+          case 2 -> new Ping(in.readVarint());
+          case 3 -> new Open(in.readInt(), in.readString(), Version.read(in));
+          case 4 -> new Close(in.readInt());
+          case 5 -> new More(in.readInt());
+          case 6, 7 -> new Offer(in.readInt(), kind == 7, in.readBytes());
+          case 8 -> new Here(in.readInt(), in.readBytes());
+          case 32 -> new Greet(in.readInt(), Parts.readMember(in));
+          case 33 -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());
+          case 34 -> new Announce(in.readInt(), readList(in, Parts::readPresence));
+          case 35 -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
+          case 36 -> new ListBucket(readShard(in), Parts.readBelow(in, Shards.BUCKETS));
+          case 37 -> new Handover(readShard(in), in.readLong());
+          default -> throw new MalformedException("unknown kind of request: " + kind);
+        };
+    in.expectEnd();
+    return request;
+  }
+
+  static void begin(ByteWriter out, int kind, long firstField) {
+    out.writeByte(kind);
+    out.writeVarint(firstField);
+  }
+
+  private static void writeShardDigest(ByteWriter out, ShardDigest shard) {
+    out.writeVarint(shard.shard());
+    out.writeLong(shard.digest());
+  }
+}

@@ -1,0 +1,12 @@
+package org.quillhouse.sync.wire;
+
+/// What a node's copy of a shard can be trusted to hold (R11).
+public enum Standing {
+  /// Anything or nothing: the node is still copying, has lost its disk, or does not store the
+  /// shard.
+  UNFIT,
+  /// Nothing is missing from it, because the node is a founder that has never voted.
+  FRESH,
+  /// All that the node has ever voted for, and all that was saved before it joined.
+  FIT
+}
