@@ -1,0 +1,189 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.wire.Presence;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Admission;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.AuthorTable;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.MalformedException;
+import org.quillhouse.text.Replica;
+
+/// A story that is in a laptop's memory, because it is open or has edits to send.
+///
+/// This is where the user's edits, the node's and the disk's answers meet. It outlives its [Link]s,
+/// and so does its author, who is drawn at the first edit and never read from disk (R8).
+final class Copy {
+  /// What a copy needs from its laptop.
+  interface Owner {
+    /// The copy may now be ready to be opened, or to leave memory.
+    void onChange(Copy copy);
+
+    /// It has something to send, and no link.
+    void onLinkWanted(Copy copy);
+
+    /// Throws a [LaptopException] if the laptop takes no edits.
+    void checkWorking();
+
+    Author authorFor(String story);
+  }
+
+  private final Premises premises;
+  private final Owner owner;
+  private final String story;
+  private final StoredStory stored;
+  private final Replica replica;
+  private final Ledger ledger;
+
+  private @Nullable Link link;
+  private @Nullable Watcher watcher;
+  private byte @Nullable [] whereabouts;
+  private boolean loaded;
+
+  Copy(Premises premises, Owner owner, String story) {
+    this.premises = premises;
+    this.owner = owner;
+    this.story = story;
+    stored = new StoredStory(premises, story, this::onDurable, () -> owner.onChange(this));
+    replica = stored.replica();
+    ledger = stored.ledger();
+  }
+
+  String story() {
+    return story;
+  }
+
+  StoredStory stored() {
+    return stored;
+  }
+
+  boolean isLoaded() {
+    return loaded;
+  }
+
+  boolean isLive() {
+    return link != null && link.isLive();
+  }
+
+  boolean hasEditsToSend() {
+    return ledger.unsavedCount() > 0 || (link != null && link.unacknowledgedBytes() > 0);
+  }
+
+  void onLoaded() {
+    loaded = true;
+    if (ledger.unsavedCount() > 0) {
+      premises.shelf().markUnsaved(story);
+    }
+  }
+
+  void watch(@Nullable Watcher newWatcher) {
+    watcher = newWatcher;
+  }
+
+  void here(byte[] newWhereabouts) {
+    whereabouts = newWhereabouts;
+    if (link != null) {
+      link.announce(newWhereabouts);
+    }
+  }
+
+  void leave() {
+    watcher = null;
+    whereabouts = null;
+  }
+
+  /// Makes the edit that `make` applies to the replica, and returns its number.
+  long edit(Function<Author, List<? extends Edit>> make) {
+    owner.checkWorking();
+    Author author = owner.authorFor(story);
+    List<? extends Edit> parts = make.apply(author);
+    if (link != null) {
+      link.offerSoon(author, parts.getFirst().number());
+    } else {
+      owner.onLinkWanted(this);
+    }
+    premises.shelf().markUnsaved(story);
+    return stored.recordTyped(parts);
+  }
+
+  void linkTo(Session session) {
+    link = new Link(premises, session, this);
+    if (whereabouts != null) {
+      link.announce(whereabouts);
+    }
+  }
+
+  /// @param tellNode false if the node already knows
+  void unlink(boolean tellNode) {
+    if (link != null) {
+      link.end(tellNode);
+      link = null;
+    }
+  }
+
+  void offerAgain() {
+    if (link != null) {
+      link.offerAgain();
+    }
+  }
+
+  void offerNow() {
+    if (link != null) {
+      link.offer();
+    }
+  }
+
+  void onChunk(byte[] batch) {
+    apply(stored.takePage(batch, Wire.MAX_BATCH_WEIGHT));
+    // Asking for the length puts this chunk's text in order, so that no one step has it all to do.
+    replica.length();
+  }
+
+  void onEdits(byte[] batch, AuthorTable table) {
+    apply(stored.takeStreamed(batch, table, Wire.MAX_BATCH_WEIGHT));
+  }
+
+  void onLive(long downloadedBytes) {
+    stored.recordCaughtUp(downloadedBytes);
+    if (watcher != null) {
+      watcher.onLive();
+    }
+    owner.onChange(this);
+  }
+
+  void onCompany(List<Presence> presences) {
+    if (watcher != null) {
+      watcher.onCompany(presences);
+    }
+  }
+
+  void settle() {
+    if (ledger.settle()) {
+      stored.recordSaved();
+      premises.listener().onSaved(story, ledger.saved());
+    }
+    owner.onChange(this);
+  }
+
+  private void onDurable(long edit) {
+    ledger.onDurable(edit);
+    settle();
+  }
+
+  private void apply(List<Edit> edits) {
+    Watcher listener = watcher;
+    for (Edit edit : edits) {
+      Admission admission = listener == null ? replica.apply(edit) : replica.apply(edit, listener);
+      if (admission instanceof Admission.Applied(Edit part)) {
+        if (listener != null) {
+          listener.onApplied(part);
+        }
+      } else if (!StoredStory.fits(admission)) {
+        throw new MalformedException("a node sent an edit that does not apply: " + admission);
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.List;
+import org.quillhouse.sync.wire.Parts;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.ByteReader;
+import org.quillhouse.text.ByteWriter;
+import org.quillhouse.text.MalformedException;
+
+/// One thing that happened to a laptop's copy of a story. Replaying a file's entries in order gives
+/// the copy back, and so does replaying any prefix, as it then was.
+///
+/// Batches are kept as they came, so that receiving costs a copy of a few bytes and no encoding.
+sealed interface Entry {
+  /// Opens every file.
+  record Format(int version) implements Entry {
+    static final Format CURRENT = new Format(1);
+  }
+
+  /// A standalone batch: a chunk from a node, or a page of a compacted file.
+  record Page(byte[] batch) implements Entry {}
+
+  /// The copy has once been whole, and is no longer just part of a download.
+  record Whole() implements Entry {}
+
+  /// Starts the table that the [Streamed] entries after it use and add to.
+  record Table(List<Author> authors) implements Entry {}
+
+  record Streamed(byte[] batch) implements Entry {}
+
+  /// The laptop's own next edit, as a standalone batch.
+  record Typed(byte[] batch) implements Entry {}
+
+  /// The laptop's own edits are saved up to this one.
+  record Saved(long edit) implements Entry {}
+
+  /// Stands in a compacted file for the numbering of its [Typed] and [Saved] entries.
+  record Numbering(long saved, List<Ledger.Steps> unsaved) implements Entry {}
+
+  static void write(ByteWriter out, Entry entry) {
+    switch (entry) {
+      case Streamed(byte[] batch) -> writeBatch(out, 5, batch);
+      case Typed(byte[] batch) -> writeBatch(out, 6, batch);
+      case Page(byte[] batch) -> writeBatch(out, 2, batch);
+      case Format(int version) -> {
+        out.writeByte(1);
+        out.writeVarint(version);
+      }
+      case Whole _ -> out.writeByte(3);
+      case Table(var authors) -> {
+        out.writeByte(4);
+        Parts.writeList(out, authors, ByteWriter::writeAuthor);
+      }
+      case Saved(long edit) -> {
+        out.writeByte(7);
+        out.writeVarint(edit);
+      }
+      case Numbering(long saved, var unsaved) -> {
+        out.writeByte(8);
+        out.writeVarint(saved);
+        Parts.writeList(out, unsaved, Entry::writeSteps);
+      }
+    }
+  }
+
+  static Entry read(ByteReader in) {
+    int kind = in.readByte();
+    return switch (kind) {
+      case 1 -> new Format(in.readInt());
+      case 2 -> new Page(in.readBytes());
+      case 3 -> new Whole();
+      case 4 -> new Table(Parts.readList(in, ByteReader::readAuthor));
+      case 5 -> new Streamed(in.readBytes());
+      case 6 -> new Typed(in.readBytes());
+      case 7 -> new Saved(in.readVarint());
+      case 8 -> new Numbering(in.readVarint(), Parts.readList(in, Entry::readSteps));
+      default -> throw new MalformedException("unknown kind of entry: " + kind);
+    };
+  }
+
+  private static void writeBatch(ByteWriter out, int kind, byte[] batch) {
+    out.writeByte(kind);
+    out.writeBytes(batch);
+  }
+
+  private static void writeSteps(ByteWriter out, Ledger.Steps steps) {
+    out.writeAuthor(steps.author());
+    out.writeVarint(steps.from());
+    out.writeVarint(steps.to());
+  }
+
+  private static Ledger.Steps readSteps(ByteReader in) {
+    return new Ledger.Steps(in.readAuthor(), in.readInt(), in.readInt());
+  }
+}

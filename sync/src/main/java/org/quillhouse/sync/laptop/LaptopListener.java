@@ -1,0 +1,20 @@
+package org.quillhouse.sync.laptop;
+
+import org.jspecify.annotations.Nullable;
+
+/// Hears what becomes of a laptop's edits and of its connection. It is called on the laptop's
+/// thread, in the middle of the laptop's work: it must be quick, and must not call the laptop back.
+public interface LaptopListener {
+  /// This edit and all before it, also from before a restart, are on two homes and on this disk.
+  default void onSaved(String story, long edit) {}
+
+  /// A node refused edits. They stay here, and are offered again: soon if `retryable`, and
+  /// otherwise with the next token.
+  default void onRefused(String story, boolean retryable, String reason) {}
+
+  /// Edits now go to `node`, or the last connection has been lost.
+  default void onLink(@Nullable String node) {}
+
+  /// The laptop takes no more edits, since it could not keep them.
+  default void onDiskFailure(String reason) {}
+}

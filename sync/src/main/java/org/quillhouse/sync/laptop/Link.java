@@ -1,0 +1,278 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.AuthorTable;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.History;
+import org.quillhouse.text.MalformedException;
+import org.quillhouse.text.Version;
+
+/// One story on one connection: what has been offered to this node, and what it has answered.
+///
+/// Offers are cut from the replica's history when the window has room, so nothing queues here, and
+/// all of this may be thrown away with the connection.
+final class Link {
+  static final long NOT_WAITING = Long.MAX_VALUE;
+
+  /// A catch-up may wait behind hundreds of others.
+  private static final long CATCH_UP_MILLIS = 3_000;
+
+  /// A node repeats Elsewhere each second for as long as it means it.
+  private static final long ELSEWHERE_MILLIS = 1_500;
+
+  /// After this many refusals in a row, about five seconds' worth, another node gets a try.
+  private static final int MAX_REFUSALS = 10;
+
+  /// From this weight an offer is worth compressing, and says nothing about the round trip.
+  private static final int BULK_WEIGHT = 512;
+
+  private static final int MAX_TABLE_AUTHORS = 1024;
+
+  /// @param dueAtMillis when it has surely arrived, behind all that went up before it
+  private record Offer(Version ends, int weight, int bytes, long sentAtMillis, long dueAtMillis) {}
+
+  private final Premises premises;
+  private final Clock clock;
+  private final Session session;
+  private final Copy copy;
+  private final History history;
+  private final int number;
+  private final AuthorTable offerTable = new AuthorTable();
+  private final ArrayDeque<Offer> inFlight = new ArrayDeque<>();
+
+  // These three maps are only ever looked up or sorted, so their order does not matter.
+  /// How far the user's authors were believed to be saved at opening.
+  private final Map<Author, Integer> believed = new HashMap<>();
+
+  /// How far this node has said that they are.
+  private final Map<Author, Integer> acknowledged = new HashMap<>();
+
+  /// The authors that this link sends, and how far it has.
+  private final Map<Author, Integer> offered = new HashMap<>();
+
+  private @Nullable AuthorTable editsTable;
+  private List<String> homes = List.of();
+  private int inFlightWeight;
+  private int inFlightBytes;
+  private long downloadedBytes;
+  private long progressAtMillis;
+  private long catchUpAtMillis;
+  private long elsewhereUntilMillis = Long.MIN_VALUE;
+  private int refusals;
+  private boolean refused;
+  private boolean offerScheduled;
+  private boolean ended;
+
+  Link(Premises premises, Session session, Copy copy) {
+    this.premises = premises;
+    this.session = session;
+    this.copy = copy;
+    clock = premises.clock();
+    history = copy.stored().replica().history();
+    number = session.add(this);
+    progressAtMillis = clock.nowMillis();
+    catchUpAtMillis = progressAtMillis;
+    history.authorsOf(premises.settings().user()).forEach(a -> believed.put(a, history.count(a)));
+    offered.putAll(copy.stored().ledger().firstUnacknowledged());
+    believed.putAll(offered);
+    session.send(new Request.Open(number, copy.story(), history.version()));
+    offer();
+  }
+
+  int number() {
+    return number;
+  }
+
+  List<String> homes() {
+    return homes;
+  }
+
+  boolean isLive() {
+    return editsTable != null;
+  }
+
+  int unacknowledgedBytes() {
+    return inFlightBytes;
+  }
+
+  /// Since when the node has owed an answer.
+  long waitingSinceMillis() {
+    if (clock.nowMillis() < elsewhereUntilMillis || refusals >= MAX_REFUSALS) {
+      return session.welcomedAtMillis();
+    }
+    long since = isLive() ? NOT_WAITING : catchUpAtMillis + CATCH_UP_MILLIS;
+    return inFlight.isEmpty()
+        ? since
+        : Math.min(since, Math.max(inFlight.getFirst().dueAtMillis(), progressAtMillis));
+  }
+
+  void end(boolean tellNode) {
+    ended = true;
+    session.remove(number);
+    if (tellNode) {
+      session.send(new Request.Close(number));
+    }
+  }
+
+  void announce(byte[] whereabouts) {
+    session.send(new Request.Here(number, whereabouts));
+  }
+
+  /// Offers `author`'s new steps, together with any more that are made in this turn.
+  void offerSoon(Author author, int from) {
+    offered.putIfAbsent(author, from);
+    if (!offerScheduled) {
+      offerScheduled = true;
+      clock.schedule(0, this::offer);
+    }
+  }
+
+  /// Starts again from what the node has acknowledged.
+  void offerAgain() {
+    refused = false;
+    forgetOffers();
+    offered.replaceAll((author, _) ->
+        Math.max(acknowledged(author), isLive() ? 0 : believed.getOrDefault(author, 0)));
+    offer();
+  }
+
+  void offer() {
+    offerScheduled = false;
+    while (!ended && !refused && inFlightWeight <= Wire.WINDOW_WEIGHT - Wire.OFFER_WEIGHT) {
+      if (offered.entrySet().stream().allMatch(e -> e.getValue() >= history.count(e.getKey()))) {
+        return;
+      }
+      send(history.lacking(Version.of(offered), Wire.OFFER_WEIGHT, offered::containsKey));
+    }
+  }
+
+  void onReply(Reply.OnLink reply) {
+    switch (reply) {
+      case Reply.Edits(_, byte[] batch) -> {
+        if (editsTable == null) {
+          throw new MalformedException("edits came before the catch-up ended");
+        }
+        copy.onEdits(batch, editsTable);
+      }
+      case Reply.Saved(_, var acks) -> onSaved(acks);
+      case Reply.Chunk chunk -> {
+        // Asked for first, so that the next one travels while this one is applied.
+        session.send(new Request.More(number));
+        copy.onChunk(chunk.batch());
+        downloadedBytes += chunk.batch().length;
+        catchUpAtMillis = clock.nowMillis();
+      }
+      case Reply.Live(_, var authors) -> onLive(authors);
+      case Reply.Homes(_, var names) -> homes = names;
+      case Reply.Refused(_, boolean retryable, String reason) -> onRefused(retryable, reason);
+      case Reply.Reopen _ -> {
+        copy.unlink(false);
+        copy.linkTo(session);
+      }
+      case Reply.Elsewhere _ -> {
+        elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
+        session.uplink().reviewBy(clock.nowMillis());
+      }
+      case Reply.Company(_, var presences) -> copy.onCompany(presences);
+      case Reply.Report _, Reply.Durable _, Reply.Differs _ ->
+          throw new MalformedException("a reply that is meant for nodes");
+    }
+  }
+
+  private void send(List<Edit> edits) {
+    int weight = 0;
+    for (Edit edit : edits) {
+      weight += edit.weight();
+      offered.put(edit.author(), edit.end());
+    }
+    boolean standalone = weight >= BULK_WEIGHT || offerTable.size() >= MAX_TABLE_AUTHORS;
+    byte[] batch = standalone ? Batch.pack(edits) : Batch.encode(edits, offerTable);
+    int bytes = session.send(new Request.Offer(number, standalone, batch));
+    inFlightWeight += weight;
+    inFlightBytes += bytes;
+    long now = clock.nowMillis();
+    long dueAtMillis = now + session.uploadMillis();
+    inFlight.add(new Offer(Version.EMPTY.with(edits), weight, bytes, now, dueAtMillis));
+    session.uplink().reviewBy(dueAtMillis + session.uplink().patienceMillis());
+  }
+
+  private void onSaved(List<Reply.Ack> acks) {
+    for (Reply.Ack ack : acks) {
+      var author = new Author(premises.settings().user(), ack.nonce());
+      acknowledged.merge(author, ack.count(), Math::max);
+      // The node may have got these from an earlier connection.
+      offered.computeIfPresent(author, (_, sent) -> Math.max(sent, ack.count()));
+      copy.stored().ledger().onAcknowledged(author, ack.count());
+    }
+    long now = clock.nowMillis();
+    while (!inFlight.isEmpty() && isAcknowledged(inFlight.getFirst())) {
+      Offer offer = inFlight.removeFirst();
+      if (isLive() && inFlightWeight < BULK_WEIGHT) {
+        session.sample(now - offer.sentAtMillis());
+      }
+      inFlightWeight -= offer.weight();
+      inFlightBytes -= offer.bytes();
+      progressAtMillis = now;
+      refusals = 0;
+      elsewhereUntilMillis = Long.MIN_VALUE;
+    }
+    offer();
+    session.uplink().onProgress();
+    copy.settle();
+  }
+
+  private void onLive(List<Author> authors) {
+    try {
+      editsTable = new AuthorTable(authors);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("a bad table of authors", e);
+    }
+    elsewhereUntilMillis = Long.MIN_VALUE;
+    // R8: whatever of this user's the cluster lacks is sent, even if it was once acknowledged.
+    believed.entrySet().removeIf(entry -> entry.getValue() <= acknowledged(entry.getKey()));
+    if (!believed.isEmpty()) {
+      offered.putAll(believed);
+      offerAgain();
+    }
+    session.uplink().onProgress();
+    copy.onLive(downloadedBytes);
+  }
+
+  private void onRefused(boolean retryable, String reason) {
+    if (refused) {
+      return;
+    }
+    refused = true;
+    forgetOffers();
+    if (retryable) {
+      long mostMillis = Math.min(1_000, 25L << Math.min(++refusals, 6));
+      clock.schedule(mostMillis - premises.random().nextLong(mostMillis / 2), this::offerAgain);
+    }
+    premises.listener().onRefused(copy.story(), retryable, reason);
+  }
+
+  private void forgetOffers() {
+    inFlight.clear();
+    inFlightWeight = 0;
+    inFlightBytes = 0;
+  }
+
+  private boolean isAcknowledged(Offer offer) {
+    return offer.ends().counts().entrySet().stream()
+        .allMatch(end -> acknowledged(end.getKey()) >= end.getValue());
+  }
+
+  private int acknowledged(Author author) {
+    return acknowledged.getOrDefault(author, 0);
+  }
+}

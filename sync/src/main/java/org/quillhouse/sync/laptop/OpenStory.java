@@ -1,0 +1,103 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Replica;
+
+/// A story that a laptop has open. Called only on the laptop's thread.
+///
+/// An edit changes the text at once and returns its number, which [LaptopListener#onSaved] later
+/// repeats. A bad argument gets an `IllegalArgumentException`, and a closed story or a failed disk
+/// a [LaptopException]; then nothing has changed.
+public final class OpenStory {
+  /// The most characters that one edit may insert or delete.
+  public static final int MAX_EDIT_CHARACTERS = 4_000_000;
+
+  private final Copy copy;
+  private final Clock clock;
+  private final Runnable onClose;
+  private boolean closed;
+
+  OpenStory(Copy copy, Clock clock, Runnable onClose) {
+    this.copy = copy;
+    this.clock = clock;
+    this.onClose = onClose;
+  }
+
+  public String id() {
+    return copy.story();
+  }
+
+  /// For reading only. An edit made on it directly would be neither kept nor sent.
+  public Replica replica() {
+    return open().stored().replica();
+  }
+
+  public long insert(int at, String text) {
+    Replica replica = replica();
+    checkSize(text.codePointCount(0, text.length()));
+    return copy.edit(author -> List.of(replica.insert(author, at, text, epochSeconds())));
+  }
+
+  public long delete(int from, int to) {
+    Replica replica = replica();
+    checkSize((long) to - from);
+    return copy.edit(author -> replica.delete(author, from, to, epochSeconds()));
+  }
+
+  public long setField(String name, String value) {
+    Replica replica = replica();
+    return copy.edit(author -> List.of(replica.setField(author, name, value, epochSeconds())));
+  }
+
+  /// How many of this laptop's edits are not yet saved.
+  public int unsaved() {
+    return open().stored().ledger().unsavedCount();
+  }
+
+  /// Whether it has caught up with a node, and is getting each edit as it is saved.
+  public boolean isLive() {
+    return open().isLive();
+  }
+
+  /// Takes the place of any watcher before.
+  public void watch(@Nullable Watcher watcher) {
+    open().watch(watcher);
+  }
+
+  /// Tells the others where the user is, and asks to hear where they are.
+  public void here(byte[] whereabouts) {
+    if (whereabouts.length == 0 || whereabouts.length > Wire.MAX_WHEREABOUTS_BYTES) {
+      throw new IllegalArgumentException("whereabouts are 1 to 400 bytes");
+    }
+    open().here(whereabouts.clone());
+  }
+
+  /// Unsaved edits are still sent.
+  public void close() {
+    if (!closed) {
+      closed = true;
+      copy.leave();
+      onClose.run();
+    }
+  }
+
+  private Copy open() {
+    if (closed) {
+      throw new LaptopException("the story is closed");
+    }
+    return copy;
+  }
+
+  private long epochSeconds() {
+    return Math.max(0, clock.epochMillis() / 1000);
+  }
+
+  private static void checkSize(long characters) {
+    if (characters > MAX_EDIT_CHARACTERS) {
+      throw new IllegalArgumentException("one edit is at most 4,000,000 characters");
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.wire.Reply.Welcome;
+
+/// The URLs that a laptop may dial, and which of them it has lately had reason to doubt.
+///
+/// Machines fail by the rack, so doubt falls on a node's whole rack. The choice goes to the rack
+/// doubted longest ago, then to the node doubted longest ago, then to a home, and then to chance,
+/// which spreads a crowd. Choosing costs O(nodes).
+final class Routes {
+  private static final long MEMORY_MILLIS = 30_000;
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private final List<String> given;
+  private final boolean only;
+  private final RandomGenerator random;
+  private final Map<String, Member> memberAt = new HashMap<>();
+  private final Map<String, Long> urlDoubtedAt = new HashMap<>();
+  private final Map<String, Long> rackDoubtedAt = new HashMap<>();
+  private List<String> urls;
+
+  Routes(List<String> given, boolean only, RandomGenerator random) {
+    this.given = given;
+    this.only = only;
+    this.random = random;
+    urls = given;
+  }
+
+  String first() {
+    return given.getFirst();
+  }
+
+  /// `url` may be a proxy's, and so differ from the one that the node gives for itself.
+  void learn(String url, Welcome welcome) {
+    var known = new LinkedHashSet<>(given);
+    for (Member member : welcome.members()) {
+      memberAt.put(member.url(), member);
+      if (member.name().equals(welcome.node())) {
+        memberAt.put(url, member);
+      }
+      if (!only) {
+        known.add(member.url());
+      }
+    }
+    urls = List.copyOf(known);
+    memberAt.keySet().retainAll(known);
+    urlDoubtedAt.keySet().retainAll(known);
+  }
+
+  void doubt(String url, long nowMillis) {
+    urlDoubtedAt.put(url, nowMillis);
+    rackDoubtedAt.put(rackOf(url), nowMillis);
+  }
+
+  void trust(String url) {
+    urlDoubtedAt.remove(url);
+    rackDoubtedAt.remove(rackOf(url));
+  }
+
+  /// The best URL other than `except`, or null if there is no other.
+  @Nullable String choose(List<String> homes, @Nullable String except, long nowMillis) {
+    var best = new ArrayList<String>();
+    Rank bestRank = null;
+    for (String url : urls) {
+      if (url.equals(except)) {
+        continue;
+      }
+      Member member = memberAt.get(url);
+      var rank =
+          new Rank(
+              lately(rackDoubtedAt.get(rackOf(url)), nowMillis),
+              lately(urlDoubtedAt.get(url), nowMillis),
+              member == null || !homes.contains(member.name()));
+      if (bestRank == null || rank.beats(bestRank)) {
+        bestRank = rank;
+        best.clear();
+      }
+      if (rank.equals(bestRank)) {
+        best.add(url);
+      }
+    }
+    return best.isEmpty() ? null : best.get(random.nextInt(best.size()));
+  }
+
+  private String rackOf(String url) {
+    Member member = memberAt.get(url);
+    return member == null ? url : member.rack();
+  }
+
+  private static long lately(@Nullable Long atMillis, long nowMillis) {
+    return atMillis == null || nowMillis - atMillis > MEMORY_MILLIS ? NEVER : atMillis;
+  }
+
+  private record Rank(long rackDoubtedAt, long urlDoubtedAt, boolean guest) {
+    boolean beats(Rank other) {
+      if (rackDoubtedAt != other.rackDoubtedAt) {
+        return rackDoubtedAt < other.rackDoubtedAt;
+      }
+      if (urlDoubtedAt != other.urlDoubtedAt) {
+        return urlDoubtedAt < other.urlDoubtedAt;
+      }
+      return !guest && other.guest;
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Network;
+import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.wire.Replies;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Requests;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.MalformedException;
+
+/// One connection to one node: the links that it carries, and the evidence of whether the node is
+/// answering in time. [Uplink] acts on that evidence.
+final class Session implements Receiver {
+  private static final long SILENCE_MILLIS = 3L * Wire.HEARTBEAT_MILLIS;
+  private static final long PING_EVERY_MILLIS = 10_000;
+
+  /// The thinnest line that an upload is given time for: 1 Mbit/s.
+  private static final int THIN_BYTES_PER_MILLI = 125;
+
+  private final String url;
+  private final Clock clock;
+  private final Uplink uplink;
+  private final Connection connection;
+  private final long dialledAtMillis;
+  private final Map<Integer, Link> links = new LinkedHashMap<>();
+
+  private @Nullable Link lastHeardLink;
+  private String node = "";
+  private int lastLinkNumber;
+  private long welcomedAtMillis;
+  private long heardAtMillis;
+  private long downloadingAtMillis = Long.MIN_VALUE;
+  private long sampledAtMillis;
+  private long pingId;
+  private long pingedAtMillis;
+
+  Session(String url, Clock clock, Network network, Uplink uplink) {
+    this.url = url;
+    this.clock = clock;
+    this.uplink = uplink;
+    dialledAtMillis = clock.nowMillis();
+    connection = network.dial(url, this);
+  }
+
+  String url() {
+    return url;
+  }
+
+  /// The node's name, once it has said welcome.
+  String node() {
+    return node;
+  }
+
+  Uplink uplink() {
+    return uplink;
+  }
+
+  long dialledAtMillis() {
+    return dialledAtMillis;
+  }
+
+  long welcomedAtMillis() {
+    return welcomedAtMillis;
+  }
+
+  /// Returns the size of the message.
+  int send(Request request) {
+    byte[] message = Requests.encode(request);
+    connection.send(message);
+    return message.length;
+  }
+
+  void close() {
+    connection.close();
+  }
+
+  /// Returns the link's number.
+  int add(Link link) {
+    links.put(++lastLinkNumber, link);
+    return lastLinkNumber;
+  }
+
+  void remove(int number) {
+    links.remove(number);
+    lastHeardLink = null;
+  }
+
+  boolean isFull() {
+    return links.size() >= Wire.MAX_LINKS_PER_LAPTOP;
+  }
+
+  /// How long all that awaits an acknowledgement could take to go up a thin line.
+  long uploadMillis() {
+    long bytes = 0;
+    for (Link link : links.values()) {
+      bytes += link.unacknowledgedBytes();
+    }
+    return bytes / THIN_BYTES_PER_MILLI;
+  }
+
+  void sample(long roundTripMillis) {
+    uplink.roundTrip().add(roundTripMillis);
+    sampledAtMillis = clock.nowMillis();
+  }
+
+  void pingIfDue() {
+    long now = clock.nowMillis();
+    if (pingId == 0 || now - pingedAtMillis >= PING_EVERY_MILLIS) {
+      pingedAtMillis = now;
+      send(new Request.Ping(++pingId));
+    }
+  }
+
+  long silentAtMillis() {
+    return heardAtMillis + SILENCE_MILLIS + 2 * uplink.roundTrip().usualMillis();
+  }
+
+  /// When the node will have been silent, or have kept a story waiting, for too long.
+  long troubleAtMillis(long patienceMillis) {
+    Link link = longestWait();
+    if (link == null) {
+      return silentAtMillis();
+    }
+    // An answer cannot overtake a download that is ahead of it.
+    long since = Math.max(link.waitingSinceMillis(), downloadingAtMillis);
+    return Math.min(silentAtMillis(), since + patienceMillis);
+  }
+
+  boolean awaitsAnswer() {
+    return longestWait() != null;
+  }
+
+  /// The homes of the story that most needs another node. Those who only watch have none, and so
+  /// spread over all the nodes.
+  List<String> homesOfLongestWait() {
+    Link link = longestWait();
+    return link != null && link.unacknowledgedBytes() > 0 ? link.homes() : List.of();
+  }
+
+  @Override
+  public void onMessage(byte[] message) {
+    heardAtMillis = clock.nowMillis();
+    try {
+      switch (Replies.decode(message)) {
+        case Reply.OnLink reply -> onLinkReply(reply);
+        case Reply.Pong(long id) -> onPong(id);
+        case Reply.Welcome welcome -> onWelcome(welcome);
+        case Reply.Rejected rejected -> uplink.onRejected(this, rejected);
+        case Reply.ToNode _ -> throw new MalformedException("a reply that is meant for nodes");
+      }
+    } catch (MalformedException _) {
+      close();
+      uplink.onClosed(this);
+    }
+  }
+
+  @Override
+  public void onPartOfMessage() {
+    heardAtMillis = clock.nowMillis();
+    downloadingAtMillis = heardAtMillis;
+  }
+
+  @Override
+  public void onClosed() {
+    uplink.onClosed(this);
+  }
+
+  private void onLinkReply(Reply.OnLink reply) {
+    Link link = lastHeardLink;
+    if (link == null || link.number() != reply.link()) {
+      link = links.get(reply.link());
+      lastHeardLink = link;
+    }
+    if (reply instanceof Reply.Chunk) {
+      downloadingAtMillis = heardAtMillis;
+    }
+    if (link != null) {
+      link.onReply(reply);
+    }
+  }
+
+  private void onWelcome(Reply.Welcome welcome) {
+    if (node.isEmpty()) {
+      node = welcome.node();
+      welcomedAtMillis = heardAtMillis;
+      sampledAtMillis = heardAtMillis;
+    }
+    uplink.onWelcome(this, welcome);
+  }
+
+  private void onPong(long id) {
+    // Acknowledgements say more than pings, since they include the disks.
+    boolean stale = heardAtMillis - sampledAtMillis >= PING_EVERY_MILLIS;
+    if (id != 0 && id == pingId && (stale || !uplink.roundTrip().isKnown())) {
+      uplink.roundTrip().add(heardAtMillis - pingedAtMillis);
+    }
+  }
+
+  private @Nullable Link longestWait() {
+    Link longest = null;
+    long since = Link.NOT_WAITING;
+    for (Link link : links.values()) {
+      if (link.waitingSinceMillis() < since) {
+        since = link.waitingSinceMillis();
+        longest = link;
+      }
+    }
+    return longest;
+  }
+}

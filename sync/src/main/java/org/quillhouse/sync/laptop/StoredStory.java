@@ -1,0 +1,251 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.Admission;
+import org.quillhouse.text.AuthorTable;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.ByteReader;
+import org.quillhouse.text.ByteWriter;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.MalformedException;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.Version;
+
+/// A story's replica and ledger, together with the file that gives them back after a restart.
+///
+/// Whatever changes either is recorded here. Loading and compacting cost as much as the story is
+/// long, so both go in slices of a few milliseconds, between which the thread serves others.
+final class StoredStory {
+  /// Others' edits can be fetched again, so they wait for a big append.
+  private static final long LAZY_MILLIS = 5_000;
+
+  /// Losing a note of what is saved costs only one more offer.
+  private static final long SOON_MILLIS = 250;
+
+  private static final int SLICE_WEIGHT = 32 << 10;
+  private static final long COMPACTION_PAUSE_MILLIS = 10;
+
+  /// A page smaller than this would shrink if it were packed with others.
+  private static final int PACKED_BYTES = 2 << 10;
+
+  private final Premises premises;
+  private final Replica replica = new Replica();
+  private final Ledger ledger = new Ledger();
+  private final Logbook logbook;
+  private final Runnable onCompacted;
+
+  /// From 1 to 3, so that a thousand watchers of one story do not all compact it at once.
+  private final double slack;
+
+  private @Nullable AuthorTable recordedTable;
+  private long packedBytes;
+  private boolean whole;
+  private boolean compacting;
+  private boolean closed;
+
+  StoredStory(Premises premises, String story, LongConsumer onDurable, Runnable onCompacted) {
+    this.premises = premises;
+    this.onCompacted = onCompacted;
+    logbook = new Logbook(premises.clock(), premises.storage(), premises.shelf(), story, onDurable);
+    slack = premises.random().nextDouble(1, 3);
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  /// Whether there is a copy, and not nothing or the first part of a download.
+  boolean isWhole() {
+    return whole;
+  }
+
+  boolean isCompacting() {
+    return compacting;
+  }
+
+  long undurableSinceMillis() {
+    return logbook.undurableSinceMillis();
+  }
+
+  void load(Runnable done, Consumer<String> failed) {
+    logbook.read(frames -> replay(frames.iterator(), new ByteReader(new byte[0]), done, failed));
+  }
+
+  /// Returns the number of the edit that consists of `parts`, which the replica has.
+  long recordTyped(List<? extends Edit> parts) {
+    long edit = ledger.add(parts);
+    whole = true;
+    logbook.commit(edit);
+    record(new Entry.Typed(Batch.encode(parts)), 0);
+    return edit;
+  }
+
+  void recordSaved() {
+    record(new Entry.Saved(ledger.saved()), SOON_MILLIS);
+  }
+
+  /// Decodes and records a chunk, which the caller then applies.
+  List<Edit> takePage(byte[] batch, int maxWeight) {
+    List<Edit> edits = Batch.decode(batch, maxWeight);
+    notePage(batch);
+    record(new Entry.Page(batch), SOON_MILLIS);
+    return edits;
+  }
+
+  /// Decodes and records live edits, which the caller then applies.
+  List<Edit> takeStreamed(byte[] batch, AuthorTable table, int maxWeight) {
+    if (recordedTable != table) {
+      recordedTable = table;
+      record(new Entry.Table(table.authors()), LAZY_MILLIS);
+    }
+    List<Edit> edits = Batch.decode(batch, table, maxWeight);
+    whole = true;
+    record(new Entry.Streamed(batch), LAZY_MILLIS);
+    return edits;
+  }
+
+  /// @param downloadedBytes a download that would be slow to repeat is synced
+  void recordCaughtUp(long downloadedBytes) {
+    // A story that nobody has written leaves no file.
+    if (!whole && logbook.sizeBytes() > 0) {
+      whole = true;
+      record(new Entry.Whole(), SOON_MILLIS);
+    }
+    if (downloadedBytes >= SLICE_WEIGHT) {
+      logbook.commit(ledger.last());
+    }
+  }
+
+  void close(Runnable done) {
+    closed = true;
+    logbook.close(done);
+  }
+
+  private void record(Entry entry, long withinMillis) {
+    logbook.add(entry, withinMillis);
+    long looseBytes = logbook.sizeBytes() - packedBytes;
+    if (!compacting && looseBytes > slack * (premises.settings().looseBytes() + packedBytes)) {
+      compacting = true;
+      var first = new ByteWriter();
+      Entry.write(first, Entry.Format.CURRENT);
+      FrameFile draft = logbook.draft();
+      draft.append(first.toBytes(), false);
+      premises.clock().schedule(0, () -> compact(draft, Version.EMPTY));
+    }
+  }
+
+  private void compact(FrameFile draft, Version written) {
+    if (closed) {
+      return;
+    }
+    List<Edit> edits = replica.history().lacking(written, SLICE_WEIGHT);
+    Version next = written.with(edits);
+    var frame = new ByteWriter();
+    Entry.write(frame, new Entry.Page(Batch.pack(edits)));
+    if (!next.covers(replica.history().version())) {
+      draft.append(frame.toBytes(), false);
+      premises.clock().schedule(COMPACTION_PAUSE_MILLIS, () -> compact(draft, next));
+      return;
+    }
+    Entry.write(frame, ledger.numbering());
+    if (whole) {
+      Entry.write(frame, new Entry.Whole());
+    }
+    draft.append(frame.toBytes(), false);
+    recordedTable = null;
+    packedBytes = draft.usedBytes();
+    logbook.replaceWith(
+        draft,
+        () -> {
+          compacting = false;
+          onCompacted.run();
+        });
+  }
+
+  private void replay(
+      Iterator<byte[]> frames, ByteReader frame, Runnable done, Consumer<String> failed) {
+    if (closed) {
+      return;
+    }
+    ByteReader in = frame;
+    try {
+      for (long weight = 0; weight < SLICE_WEIGHT && (in.hasMore() || frames.hasNext()); ) {
+        in = in.hasMore() ? in : new ByteReader(frames.next());
+        weight += Edit.BASE_WEIGHT + replay(Entry.read(in));
+      }
+    } catch (MalformedException e) {
+      failed.accept(String.valueOf(e.getMessage()));
+      return;
+    }
+    // Asking for the length puts this slice's text in order.
+    replica.length();
+    if (in.hasMore() || frames.hasNext()) {
+      ByteReader rest = in;
+      premises.clock().schedule(0, () -> replay(frames, rest, done, failed));
+      return;
+    }
+    recordedTable = null;
+    if (ledger.unsavedCount() > 0) {
+      // What could be read may still be only in the kernel's memory.
+      logbook.commit(ledger.last());
+    }
+    done.run();
+  }
+
+  /// Returns the weight of the entry's edits.
+  private long replay(Entry entry) {
+    List<Edit> edits = List.of();
+    switch (entry) {
+      case Entry.Format format -> {
+        if (!format.equals(Entry.Format.CURRENT)) {
+          throw new MalformedException("it is in format " + format.version());
+        }
+      }
+      case Entry.Page(byte[] batch) -> {
+        edits = Batch.decode(batch, Integer.MAX_VALUE);
+        notePage(batch);
+      }
+      case Entry.Whole _ -> whole = true;
+      case Entry.Table(var authors) -> recordedTable = new AuthorTable(authors);
+      case Entry.Streamed(byte[] batch) -> {
+        if (recordedTable == null) {
+          throw new MalformedException("a table of authors is missing");
+        }
+        edits = Batch.decode(batch, recordedTable, Integer.MAX_VALUE);
+        whole = true;
+      }
+      case Entry.Typed(byte[] batch) -> {
+        edits = Batch.decode(batch, Integer.MAX_VALUE);
+        ledger.add(edits);
+        whole = true;
+      }
+      case Entry.Saved(long edit) -> ledger.forgetUpTo(edit);
+      case Entry.Numbering numbering -> ledger.restore(numbering);
+    }
+    long weight = 0;
+    for (Edit edit : edits) {
+      // As when it came: a node's batch counts up to the first edit that does not apply.
+      if (!fits(replica.apply(edit))) {
+        break;
+      }
+      weight += edit.weight();
+    }
+    return weight;
+  }
+
+  static boolean fits(Admission admission) {
+    return admission instanceof Admission.Applied || admission instanceof Admission.Duplicate;
+  }
+
+  private void notePage(byte[] batch) {
+    packedBytes += batch.length >= PACKED_BYTES ? batch.length : 0;
+  }
+}

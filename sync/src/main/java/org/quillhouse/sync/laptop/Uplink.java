@@ -1,0 +1,308 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Network;
+import org.quillhouse.sync.wire.Reply.Rejected;
+import org.quillhouse.sync.wire.Reply.Welcome;
+import org.quillhouse.sync.wire.Request.Hello;
+import org.quillhouse.sync.wire.Wire;
+
+/// Keeps a laptop connected to a node that answers in time.
+///
+/// At most one [Session] is *current* and carries the stories. While there is none, or it is in
+/// trouble, others are dialled beside it, and the first to be welcomed takes over. If the trouble
+/// passes first they are hung up on, so a false alarm costs one handshake and loses nothing. Every
+/// decision is made in [#review], from the state and the time.
+final class Uplink {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /// How long a dial has before a second is raced against it. The wait doubles with each.
+  private static final long RACE_MILLIS = 200;
+
+  private static final long LONGEST_GAP_MILLIS = 1_000;
+  private static final long DIAL_TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_DIALS = 4;
+
+  /// When a node dies, laptops with nothing to save spread over this, and let the others go first.
+  private static final long IDLE_JITTER_MILLIS = 150;
+
+  /// A silent connection is given up after this much more, even if there is no other.
+  private static final long GIVE_UP_MILLIS = 1_500;
+
+  /// Each move within this of the last doubles the patience: moving is evidently not helping.
+  private static final long RESTLESS_MILLIS = 5_000;
+
+  private static final long LONGEST_PATIENCE_MILLIS = 3_000;
+
+  /// A timer this late means that this process stood still, and the node may not be to blame.
+  private static final long STALL_MILLIS = 25;
+
+  /// What the laptop hears of its connection.
+  interface Owner {
+    /// `session` carries the stories from now on. The one before it, if any, has ended.
+    void onSession(@Nullable Session session);
+
+    /// The token was turned down. Nothing is dialled until [#renew] or [#connect].
+    void onRejected(String reason);
+  }
+
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final Network network;
+  private final Owner owner;
+  private final String user;
+  private final Routes routes;
+  private final RoundTrip roundTrip = new RoundTrip();
+  private final List<Session> dials = new ArrayList<>();
+
+  private String token;
+  private boolean wanted;
+  private @Nullable Session current;
+  private List<String> homes = List.of();
+  private boolean troubled;
+  private boolean excused;
+  private int failures;
+  private int moves;
+  private long movedAtMillis;
+  private long excusedUntilMillis = Long.MIN_VALUE;
+  private long dialAtMillis;
+  private long reviewAtMillis = NEVER;
+
+  Uplink(Settings settings, Clock clock, RandomGenerator random, Network network, Owner owner) {
+    this.clock = clock;
+    this.random = random;
+    this.network = network;
+    this.owner = owner;
+    user = settings.user();
+    token = settings.token();
+    routes = new Routes(settings.servers(), settings.only(), random);
+  }
+
+  void connect() {
+    if (!wanted) {
+      wanted = true;
+      failures = 0;
+      dial(routes.first());
+      // The first server is the user's choice, so it gets the longest start.
+      dialAtMillis = clock.nowMillis() + LONGEST_GAP_MILLIS;
+      reviewBy(dialAtMillis);
+    }
+  }
+
+  void disconnect() {
+    wanted = false;
+    hangUpDials();
+    replaceCurrent(null);
+  }
+
+  void renew(String newToken) {
+    token = newToken;
+    if (current != null) {
+      current.send(new Hello(Wire.PROTOCOL, token));
+    } else if (wanted) {
+      // Their answer would be about the old token.
+      hangUpDials();
+      dialAtMillis = clock.nowMillis();
+      reviewBy(dialAtMillis);
+    }
+  }
+
+  /// There is an edit to save, so a redial that was only being polite goes now.
+  void hurry() {
+    if (wanted && current == null && dials.isEmpty() && failures == 0) {
+      dialAtMillis = clock.nowMillis();
+      reviewBy(dialAtMillis);
+    }
+  }
+
+  RoundTrip roundTrip() {
+    return roundTrip;
+  }
+
+  long patienceMillis() {
+    boolean restless = moves > 0 && clock.nowMillis() - movedAtMillis < RESTLESS_MILLIS;
+    return Math.min(roundTrip.patienceMillis() << (restless ? moves : 0), LONGEST_PATIENCE_MILLIS);
+  }
+
+  void reviewBy(long atMillis) {
+    if (atMillis < reviewAtMillis) {
+      reviewAtMillis = atMillis;
+      clock.schedule(Math.max(0, atMillis - clock.nowMillis()), () -> onTimer(atMillis));
+    }
+  }
+
+  /// An answer has come, which may end the trouble.
+  void onProgress() {
+    if (troubled) {
+      reviewBy(clock.nowMillis());
+    }
+  }
+
+  void onWelcome(Session session, Welcome welcome) {
+    if (!welcome.user().equals(user)) {
+      onRejected(session, new Rejected(false, "the token is not " + user + "'s"));
+      return;
+    }
+    routes.learn(session.url(), welcome);
+    if (session == current) {
+      return;
+    }
+    long now = clock.nowMillis();
+    if (current != null) {
+      if (now < current.troubleAtMillis(patienceMillis())) {
+        calmDown(current);
+        return;
+      }
+      roundTrip.add(patienceMillis());
+      moves = now - movedAtMillis < RESTLESS_MILLIS ? Math.min(moves + 1, 5) : 1;
+      movedAtMillis = now;
+    }
+    dials.remove(session);
+    hangUpDials();
+    routes.trust(session.url());
+    replaceCurrent(session);
+    reviewBy(now);
+  }
+
+  void onRejected(Session session, Rejected rejected) {
+    if (rejected.retryable()) {
+      session.close();
+      onClosed(session);
+    } else {
+      disconnect();
+      owner.onRejected(rejected.reason());
+    }
+  }
+
+  void onClosed(Session session) {
+    long now = clock.nowMillis();
+    routes.doubt(session.url(), now);
+    if (session == current) {
+      boolean waiting = session.awaitsAnswer();
+      homes = session.homesOfLongestWait();
+      failures = now - session.welcomedAtMillis() < LONGEST_GAP_MILLIS ? failures + 1 : 0;
+      replaceCurrent(null);
+      if (dials.isEmpty()) {
+        dialAtMillis =
+            now + (waiting || failures > 0 ? backoffMillis() : random.nextLong(IDLE_JITTER_MILLIS));
+      }
+    } else {
+      dials.remove(session);
+      failures++;
+      dialAtMillis = Math.min(dialAtMillis, now + backoffMillis());
+      if (dials.isEmpty()) {
+        dialAtMillis = now + backoffMillis();
+      }
+    }
+    reviewBy(dialAtMillis);
+  }
+
+  private void onTimer(long dueMillis) {
+    if (dueMillis != reviewAtMillis) {
+      return;
+    }
+    reviewAtMillis = NEVER;
+    long now = clock.nowMillis();
+    // Only once in a row, so that a process that is always late still fails over.
+    excused = now - dueMillis > STALL_MILLIS && !excused && !troubled;
+    if (excused) {
+      excusedUntilMillis = now + Math.min(now - dueMillis, roundTrip.patienceMillis());
+    }
+    if (wanted) {
+      review(now);
+    }
+  }
+
+  private void review(long now) {
+    if (current != null) {
+      Session session = current;
+      session.pingIfDue();
+      long troubleAt = Math.max(session.troubleAtMillis(patienceMillis()), excusedUntilMillis);
+      if (now < troubleAt) {
+        calmDown(session);
+        reviewBy(troubleAt);
+        return;
+      }
+      if (!troubled) {
+        troubled = true;
+        failures = 0;
+        dialAtMillis = now;
+        // A moment earlier than the dials that follow, so that its turn comes round again.
+        routes.doubt(session.url(), now - 1);
+      }
+      homes = session.homesOfLongestWait();
+      if (now >= session.silentAtMillis() + GIVE_UP_MILLIS && !dials.isEmpty()) {
+        replaceCurrent(null);
+      }
+    }
+    if (now >= dialAtMillis) {
+      dialAnother(now);
+    }
+    reviewBy(dialAtMillis);
+  }
+
+  private void dialAnother(long now) {
+    if (!dials.isEmpty() && now - dials.getFirst().dialledAtMillis() >= DIAL_TIMEOUT_MILLIS) {
+      dials.removeFirst().close();
+    } else if (dials.size() == MAX_DIALS) {
+      // The oldest is spared: on a slow line it is the nearest to being done.
+      dials.remove(1).close();
+    }
+    // A node that is heard gains nothing from a new connection. A silent one may: TCP can take half
+    // a minute to notice that a cut has healed.
+    boolean heard = current != null && now < current.silentAtMillis();
+    String url = routes.choose(homes, current != null && heard ? current.url() : null, now);
+    long gap = LONGEST_GAP_MILLIS;
+    if (url != null) {
+      if (roundTrip.isKnown()) {
+        gap = Math.min(gap, Math.max(RACE_MILLIS, 4 * roundTrip.usualMillis()) << dials.size());
+      }
+      dial(url);
+    }
+    dialAtMillis = now + gap - random.nextLong(gap / 4);
+    if (current != null && heard) {
+      dialAtMillis = Math.min(dialAtMillis, current.silentAtMillis());
+    }
+  }
+
+  private void dial(String url) {
+    routes.doubt(url, clock.nowMillis());
+    var session = new Session(url, clock, network, this);
+    dials.add(session);
+    session.send(new Hello(Wire.PROTOCOL, token));
+  }
+
+  private long backoffMillis() {
+    long most = Math.min(LONGEST_GAP_MILLIS, 4L << Math.min(failures, 8));
+    return most - random.nextLong(most / 2);
+  }
+
+  private void calmDown(Session session) {
+    if (troubled) {
+      troubled = false;
+      dials.forEach(dial -> routes.trust(dial.url()));
+      routes.trust(session.url());
+    }
+    hangUpDials();
+  }
+
+  private void hangUpDials() {
+    dials.forEach(Session::close);
+    dials.clear();
+  }
+
+  private void replaceCurrent(@Nullable Session next) {
+    troubled = false;
+    if (current != next) {
+      if (current != null) {
+        current.close();
+      }
+      current = next;
+      owner.onSession(next);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.List;
+import org.quillhouse.sync.wire.Presence;
+import org.quillhouse.text.ChangeListener;
+import org.quillhouse.text.Edit;
+
+/// Hears what others do to an open story. It is called on the laptop's thread, in the middle of the
+/// laptop's work: it must be quick, and must not call the story or the laptop back.
+@FunctionalInterface
+public interface Watcher extends ChangeListener {
+  /// Who made the changes just reported. It may have changed a field, or nothing.
+  default void onApplied(Edit edit) {}
+
+  /// The copy has caught up with a node. Those who were present before are told of anew.
+  default void onLive() {}
+
+  /// Who has come, moved or gone, once [OpenStory#here] has been called.
+  default void onCompany(List<Presence> presences) {}
+}
