@@ -1,0 +1,106 @@
+package org.quillhouse.laptop;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.text.Caret;
+import org.quillhouse.text.Version;
+
+/// A laptop's open copy of a story, with a caret. Positions count code points, and ranges are
+/// half-open.
+///
+/// An edit changes the text at once and returns its number, which counts from 1, goes on after a
+/// restart, and comes back in [LaptopListener#onSaved]. A bad argument gets an
+/// `IllegalArgumentException`, and a closed story or a failed disk a [LaptopException]; then
+/// nothing has changed.
+///
+/// Others' edits move the text between any two calls. To read it and then edit at what you read, do
+/// both in one task on [Laptop#thread].
+public final class Story implements AutoCloseable {
+  private final Laptop laptop;
+  private final OpenStory story;
+  private Caret caret = Caret.START;
+
+  Story(Laptop laptop, OpenStory story) {
+    this.laptop = laptop;
+    this.story = story;
+  }
+
+  public String id() {
+    return story.id();
+  }
+
+  public int length() {
+    return laptop.call(() -> story.replica().length());
+  }
+
+  public String text() {
+    return laptop.call(() -> story.replica().text());
+  }
+
+  public String text(int from, int to) {
+    return laptop.call(() -> story.replica().text(from, to));
+  }
+
+  /// The caret starts at 0, and sticks to the character on its left.
+  public int caret() {
+    return laptop.call(() -> story.replica().positionOf(caret));
+  }
+
+  public void moveCaret(int position) {
+    laptop.run(() -> caret = story.replica().caretAt(position));
+  }
+
+  /// Inserts at the caret.
+  public long type(String text) {
+    return laptop.call(() -> insert(caret(), text));
+  }
+
+  /// Leaves the caret after the text.
+  public long insert(int at, String text) {
+    return laptop.call(() -> {
+      long edit = story.insert(at, text);
+      moveCaret(at + text.codePointCount(0, text.length()));
+      return edit;
+    });
+  }
+
+  /// Leaves the caret where the text was.
+  public long delete(int from, int to) {
+    return laptop.call(() -> {
+      long edit = story.delete(from, to);
+      moveCaret(from);
+      return edit;
+    });
+  }
+
+  /// The headline, the slug and the like.
+  public SortedMap<String, String> fields() {
+    return laptop.call(() -> new TreeMap<>(story.replica().history().fields()));
+  }
+
+  public long setField(String name, String value) {
+    return laptop.call(() -> story.setField(name, value));
+  }
+
+  /// How many of this laptop's edits are not yet saved.
+  public int unsaved() {
+    return laptop.call(story::unsaved);
+  }
+
+  /// Whether it has caught up with a node, and is getting each edit as it is saved.
+  public boolean isLive() {
+    return laptop.call(story::isLive);
+  }
+
+  /// Which edits this copy has. Copies with equal versions have equal texts.
+  public Version version() {
+    return laptop.call(() -> story.replica().history().version());
+  }
+
+  /// Unsaved edits are still sent.
+  @Override
+  public void close() {
+    laptop.run(story::close);
+  }
+}
