@@ -1,5 +1,6 @@
 package org.quillhouse.cli;
 
+import org.quillhouse.cli.laptops.LaptopsCommand;
 import org.quillhouse.node.config.SetupException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     description = "A replicated text editor for a breaking-news desk.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      LaptopsCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Quillhouse {

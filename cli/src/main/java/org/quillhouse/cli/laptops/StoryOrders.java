@@ -1,0 +1,108 @@
+package org.quillhouse.cli.laptops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import org.quillhouse.laptop.Story;
+import tools.jackson.databind.node.ObjectNode;
+
+/// The requests that read or edit an open story. Each runs in one task on the laptop's thread, and
+/// changes nothing, not even the caret, until all its checks have passed.
+final class StoryOrders {
+  private StoryOrders() {}
+
+  static ObjectNode type(Story story, Order order) {
+    String text = order.text("text");
+    int at = position(story, order);
+    String left = story.text(Math.max(0, at - 1), at);
+    String right = story.text(at, Math.min(story.length(), at + 1));
+    long edit = story.insert(at, text);
+    return order.reply().put("edit", edit).put("at", at).put("left", left).put("right", right);
+  }
+
+  static ObjectNode delete(Story story, Order order) {
+    int at = position(story, order);
+    return remove(story, order, at, at + count(order, story.length() - at));
+  }
+
+  static ObjectNode backspace(Story story, Order order) {
+    int at = position(story, order);
+    return remove(story, order, at - count(order, at), at);
+  }
+
+  static ObjectNode caret(Story story, Order order) {
+    int at = position(story, order);
+    // Only asking must not unstick it from a character that has been deleted.
+    if (order.has("at") || order.has("after")) {
+      story.moveCaret(at);
+    }
+    return order.reply().put("at", at);
+  }
+
+  static ObjectNode text(Story story, Order order) {
+    int from = order.optionalNumber("from").orElse(0);
+    int to = order.optionalNumber("to").orElse(story.length());
+    return order.reply().put("text", story.text(from, to)).put("length", story.length());
+  }
+
+  static ObjectNode digest(Story story, Order order) {
+    return order
+        .reply()
+        .put("length", story.length())
+        .put("sha256", sha256(story.text()))
+        .put("unsaved", story.unsaved());
+  }
+
+  private static ObjectNode remove(Story story, Order order, int from, int to) {
+    String deleted = story.text(from, to);
+    return order
+        .reply()
+        .put("edit", story.delete(from, to))
+        .put("at", from)
+        .put("deleted", deleted);
+  }
+
+  private static int count(Order order, int available) {
+    int count = order.number("count");
+    if (count < 1) {
+      throw new IllegalArgumentException("\"count\" must be at least 1");
+    }
+    if (count > available) {
+      throw new IllegalArgumentException("there are only " + available + " characters to delete");
+    }
+    return count;
+  }
+
+  /// Where the request wants the caret.
+  private static int position(Story story, Order order) {
+    if (order.has("after")) {
+      if (order.has("at")) {
+        throw new IllegalArgumentException("give \"at\" or \"after\", not both");
+      }
+      String wanted = order.text("after");
+      String text = story.text();
+      int found = text.indexOf(wanted);
+      if (found < 0) {
+        throw new IllegalArgumentException("the text of \"after\" is not in the story");
+      }
+      return text.codePointCount(0, found + wanted.length());
+    }
+    int at = order.has("at") ? order.number("at") : story.caret();
+    if (at < -1 || at > story.length()) {
+      throw new IllegalArgumentException(
+          "position " + at + " is outside a text of length " + story.length());
+    }
+    return at == -1 ? story.length() : at;
+  }
+
+  private static String sha256(String text) {
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+      return HexFormat.of().formatHex(hash);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}

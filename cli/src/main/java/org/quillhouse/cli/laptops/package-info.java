@@ -1,0 +1,2 @@
+/// `quillhouse laptops`: the client library, driven by JSON lines.
+package org.quillhouse.cli.laptops;
