@@ -1,5 +1,6 @@
 package org.quillhouse.trials;
 
+import org.quillhouse.trials.faults.FaultsCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -13,6 +14,7 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       Bench.class,
+      FaultsCommand.class,
     })
 public final class Trials {
   @Option(

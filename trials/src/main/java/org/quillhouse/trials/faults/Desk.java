@@ -1,0 +1,233 @@
+package org.quillhouse.trials.faults;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.IntStream;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.Folders;
+import org.quillhouse.trials.faults.Journalist.Job;
+import org.quillhouse.trials.faults.Journalist.Seat;
+import org.quillhouse.trials.faults.check.Entry;
+import org.quillhouse.trials.faults.check.Promise;
+
+/// The load: every journalist and their laptops, in groups that share a process, and the robots
+/// that read stories over HTTP. One thread directs it.
+final class Desk implements AutoCloseable {
+  private static final int BURST_CHARACTERS = 20;
+  private static final int SEATING_TIMEOUT_SECONDS = 180;
+  private static final int PINNED_ONE_IN = 19;
+  private static final int WATCHING_ONE_IN = 7;
+  private static final int HOT_WATCHING = 2;
+
+  private record Group(Shift shift, List<Journalist> journalists) {}
+
+  private final ClusterDirectory cluster;
+  private final DeskShape shape;
+  private final Path dir;
+  private final Recorder recorder;
+  private final Stories stories;
+  private final SplittableRandom random;
+  private final List<Seat> seats;
+  private final Map<Integer, Group> groups = new TreeMap<>();
+  private final ReentrantReadWriteLock turns = new ReentrantReadWriteLock(true);
+  private final Journalist.Room room;
+  private final FeedRobots robots;
+
+  Desk(ClusterDirectory cluster, DeskShape shape, Path dir, Recorder recorder) {
+    this.cluster = cluster;
+    this.shape = shape;
+    this.dir = dir;
+    this.recorder = recorder;
+    random = new SplittableRandom(shape.seed);
+    stories = new Stories("s" + Long.toString(System.currentTimeMillis(), 36), shape.stories());
+    room = new Journalist.Room(stories, recorder, turns.readLock(), shape.pace);
+    seats = drawSeats();
+    robots = new FeedRobots(cluster, room, shape.readsPerSecond(), random.split());
+  }
+
+  Stories stories() {
+    return stories;
+  }
+
+  FeedRobots robots() {
+    return robots;
+  }
+
+  int groupCount() {
+    return shape.processes();
+  }
+
+  List<Journalist> journalists() {
+    return groups.values().stream().flatMap(group -> group.journalists().stream()).toList();
+  }
+
+  List<Journalist> journalistsOf(int group) {
+    Group running = groups.get(group);
+    return running == null ? List.of() : running.journalists();
+  }
+
+  /// Writes the hot story, and then sets everybody to work.
+  void open() {
+    writeHotStory();
+    startAndAwait();
+    Thread.ofVirtual().start(robots);
+    recorder.note(
+        "%,d laptops in %d processes are at work".formatted(seats.size(), shape.processes()));
+  }
+
+  void startAndAwait() {
+    start();
+    awaitSeated();
+  }
+
+  /// Starts every group that is not running.
+  void start() {
+    for (int index = 0; index < groupCount(); index++) {
+      if (!groups.containsKey(index)) {
+        groups.put(index, startGroup(groupDir(index), seatsOf(index)));
+      }
+    }
+  }
+
+  /// Waits until everybody has a story open.
+  void awaitSeated() {
+    awaitSeated(journalists());
+  }
+
+  void kill(int group) {
+    Group killed = groups.remove(group);
+    if (killed != null) {
+      killed.shift().kill();
+    }
+  }
+
+  void killAll() {
+    List<Group> killed = List.copyOf(groups.values());
+    groups.clear();
+    Together.forEach(killed, killed.size(), group -> group.shift().kill());
+  }
+
+  /// Copies a killed group's disks.
+  void backUp(int group) {
+    Folders.replace(dir.resolve("laptops-backup"), groupDir(group));
+  }
+
+  /// Gives a killed group the disks of the last backup.
+  void restore(int group) {
+    Folders.replace(groupDir(group), dir.resolve("laptops-backup"));
+    recorder.add(new Entry.LaptopsReplaced(names(seatsOf(group))));
+  }
+
+  /// Takes a killed group's disks away, so that it cannot make good what the servers lose.
+  void wipe(int group) {
+    Folders.delete(groupDir(group));
+    recorder.add(new Entry.LaptopsReplaced(names(seatsOf(group))));
+  }
+
+  /// Returns once nobody is typing or reading, and keeps it so until [#resume].
+  void hush() {
+    turns.writeLock().lock();
+  }
+
+  void resume() {
+    turns.writeLock().unlock();
+  }
+
+  @Override
+  public void close() {
+    robots.stop();
+    killAll();
+    if (turns.isWriteLockedByCurrentThread()) {
+      resume();
+    }
+    robots.awaitAnswers();
+  }
+
+  private void writeHotStory() {
+    String token = cluster.token("archive", "editor");
+    var seat = new Seat("archive", token, Job.HOT_WATCHER, cluster.urls(), false, false);
+    Group archive = startGroup(dir.resolve("laptops-archive"), List.of(seat));
+    try {
+      awaitSeated(archive.journalists());
+      archive
+          .journalists()
+          .getFirst()
+          .scatter(stories.hot(), shape.hotCharacters / BURST_CHARACTERS, BURST_CHARACTERS);
+      long deadlineMicros = recorder.after(SEATING_TIMEOUT_SECONDS);
+      while (!stories.hot().isSaved() && recorder.nowMicros() < deadlineMicros) {
+        recorder.sleep(0.05);
+      }
+      if (!stories.hot().isSaved()) {
+        throw new IllegalStateException("the hot story could not be saved, with no fault yet");
+      }
+    } finally {
+      archive.shift().kill();
+    }
+  }
+
+  private Group startGroup(Path groupDir, List<Seat> members) {
+    var shift = new Shift(groupDir, cluster.ca(), names(members), stories, recorder);
+    List<Journalist> journalists =
+        members.stream().map(seat -> new Journalist(seat, room, shift, random.split())).toList();
+    journalists.forEach(Thread.ofVirtual()::start);
+    return new Group(shift, journalists);
+  }
+
+  private void awaitSeated(List<Journalist> journalists) {
+    CompletableFuture.allOf(
+            journalists.stream().map(Journalist::seated).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, SEATING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    long waiting = journalists.stream().filter(one -> !one.seated().isDone()).count();
+    if (waiting > 0) {
+      recorder.incident(Promise.STAYS_UP, waiting + " laptops could not open their first story");
+    }
+  }
+
+  private List<Seat> drawSeats() {
+    var jobs = new ArrayList<Job>();
+    jobs.addAll(Collections.nCopies(shape.hotTypists(), Job.HOT_TYPIST));
+    jobs.addAll(Collections.nCopies(shape.hotWatchers(), Job.HOT_WATCHER));
+    jobs.addAll(Collections.nCopies(shape.reporters(), Job.REPORTER));
+    jobs.addAll(Collections.nCopies(Math.max(0, shape.laptops - jobs.size()), Job.READER));
+    List<String> names = IntStream.range(0, shape.laptops).mapToObj(i -> "l" + i).toList();
+    List<String> tokens = cluster.tokens(names, "editor");
+    var drawn = new ArrayList<Seat>();
+    for (int i = 0; i < shape.laptops; i++) {
+      Job job = jobs.get(i);
+      var servers = new ArrayList<>(cluster.urls());
+      Collections.shuffle(servers, new Random(random.nextLong()));
+      boolean pinned = i % PINNED_ONE_IN == 1;
+      // An event for each change on each of the hot story's laptops would be a million a second.
+      boolean watches =
+          job.onHotStory ? i - jobs.indexOf(job) < HOT_WATCHING : i % WATCHING_ONE_IN == 0;
+      List<String> given = List.copyOf(servers.subList(0, pinned ? 1 : 3));
+      drawn.add(new Seat(names.get(i), tokens.get(i), job, given, pinned, watches));
+    }
+    return drawn;
+  }
+
+  private List<Seat> seatsOf(int group) {
+    return IntStream.range(0, seats.size())
+        .filter(i -> i % groupCount() == group)
+        .mapToObj(seats::get)
+        .toList();
+  }
+
+  private Path groupDir(int group) {
+    return dir.resolve("laptops-" + group);
+  }
+
+  private static List<String> names(List<Seat> seats) {
+    return seats.stream().map(Seat::laptop).toList();
+  }
+}

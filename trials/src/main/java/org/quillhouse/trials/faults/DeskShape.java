@@ -1,0 +1,53 @@
+package org.quillhouse.trials.faults;
+
+import picocli.CommandLine.Option;
+
+/// How big the desk is. The defaults are the agency's, and fewer laptops keep its proportions.
+final class DeskShape {
+  private static final int FULL_SIZE = 4200;
+  private static final int LAPTOPS_A_PROCESS = 350;
+
+  @Option(names = "--seed", description = "Decides the faults and the typing (default: 1).")
+  long seed = 1;
+
+  @Option(names = "--laptops", description = "How many laptops (default: 4200).")
+  int laptops = FULL_SIZE;
+
+  @Option(
+      names = "--hot-characters",
+      description = "The hot story's length at the start (default: 500000, about 2 MB).")
+  int hotCharacters = 500_000;
+
+  @Option(names = "--pace", description = "Multiplies everybody's typing speed (default: 1).")
+  double pace = 1;
+
+  /// Never so few that they do not get in each other's way.
+  int hotTypists() {
+    return Math.max(share(150), Math.min(12, laptops / 4));
+  }
+
+  int hotWatchers() {
+    return share(1200);
+  }
+
+  int reporters() {
+    return share(2000);
+  }
+
+  int stories() {
+    return share(20_000);
+  }
+
+  int readsPerSecond() {
+    return Math.max(20, share(100));
+  }
+
+  /// At least two, so that one can be killed while another goes on.
+  int processes() {
+    return Math.max(2, Math.ceilDiv(laptops, LAPTOPS_A_PROCESS));
+  }
+
+  private int share(int atFullSize) {
+    return Math.max(1, (int) ((long) atFullSize * laptops / FULL_SIZE));
+  }
+}

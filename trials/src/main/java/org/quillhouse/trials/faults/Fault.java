@@ -1,0 +1,57 @@
+package org.quillhouse.trials.faults;
+
+import java.util.Locale;
+
+/// The kinds of round in a fault run. [Saboteur] says what each does.
+enum Fault {
+  NONE(Kind.PROCESSES),
+  KILL(Kind.PROCESSES),
+  PAUSE(Kind.PROCESSES),
+  ROLLING_RESTART(Kind.PROCESSES),
+  RACK_LOSS(Kind.PROCESSES),
+  BLACKOUT(Kind.PROCESSES),
+  LAPTOPS_KILLED(Kind.PROCESSES),
+  LAPTOPS_RESTORED(Kind.PROCESSES),
+  LAPTOPS_OFFLINE(Kind.PROCESSES),
+  WIPED_DISK(Kind.DISKS),
+  OLD_DISK(Kind.DISKS),
+  LONE_WITNESS(Kind.DISKS),
+  DEAD_NODE(Kind.DISKS),
+  NODE_CUT(Kind.PACKETS),
+  ONE_WAY_CUT(Kind.PACKETS),
+  PARTIAL_CUT(Kind.PACKETS),
+  THREE_WAY_CUT(Kind.PACKETS),
+  LONG_RACK_CUT(Kind.PACKETS),
+  DESK_CUT(Kind.PACKETS),
+  MIXED(Kind.PACKETS);
+
+  private enum Kind {
+    PROCESSES,
+    DISKS,
+    PACKETS
+  }
+
+  private final Kind kind;
+
+  Fault(Kind kind) {
+    this.kind = kind;
+  }
+
+  static Fault named(String name) {
+    return valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
+  }
+
+  boolean dropsPackets() {
+    return kind == Kind.PACKETS;
+  }
+
+  /// Whether stories that nobody has touched for long need repair after it too.
+  boolean movesOldStories() {
+    return kind == Kind.DISKS;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,101 @@
+package org.quillhouse.trials.faults;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.check.Entry;
+
+/// Reads stories that were just edited over HTTP, half of the time from the nodes most likely to be
+/// behind, and records the answers. It runs on a thread of its own.
+final class FeedRobots implements Runnable {
+  private static final int WAITING_A_NODE = 8;
+  private static final int RECENT_MICROS = 3_000_000;
+
+  /// Reading the hot story puts megabytes on record, so it is read once in this many.
+  private static final int HOT_ONE_IN_SECONDS = 8;
+
+  private final ClusterDirectory cluster;
+  private final Journalist.Room room;
+  private final int readsPerSecond;
+  private final SplittableRandom random;
+  private final Map<Node, Semaphore> waiting = new HashMap<>();
+  private volatile List<Node> suspects = List.of();
+  private volatile boolean stopped;
+
+  FeedRobots(
+      ClusterDirectory cluster, Journalist.Room room, int readsPerSecond, SplittableRandom random) {
+    this.cluster = cluster;
+    this.room = room;
+    this.readsPerSecond = readsPerSecond;
+    this.random = random;
+    cluster.nodes().forEach(node -> waiting.put(node, new Semaphore(WAITING_A_NODE)));
+  }
+
+  /// Reads a story's saved text and records the answer.
+  static Entry.Read read(ClusterDirectory cluster, Node node, String story, Recorder recorder) {
+    long sentMicros = recorder.nowMicros();
+    var answer = cluster.text(node, story);
+    var read =
+        new Entry.Read(
+            node.name(), story, sentMicros, recorder.nowMicros(), answer.status(), answer.body());
+    recorder.add(read);
+    return read;
+  }
+
+  void suspect(List<Node> nodes) {
+    suspects = nodes;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /// After [#stop], waits until the last answer is on record.
+  void awaitAnswers() {
+    waiting.values().forEach(permits -> permits.acquireUninterruptibly(WAITING_A_NODE));
+  }
+
+  @Override
+  public void run() {
+    Recorder recorder = room.recorder();
+    while (!stopped) {
+      List<Story> recent =
+          room.stories().editedSince(recorder.nowMicros() - RECENT_MICROS).stream()
+              .filter(story -> story != room.stories().hot())
+              .toList();
+      for (int i = 0; i < readsPerSecond && !stopped; i++) {
+        recorder.sleep(1.0 / readsPerSecond);
+        if (i == 0 && random.nextInt(HOT_ONE_IN_SECONDS) == 0) {
+          startRead(room.stories().hot());
+        } else if (!recent.isEmpty()) {
+          startRead(recent.get(random.nextInt(recent.size())));
+        }
+      }
+    }
+  }
+
+  private void startRead(Story story) {
+    List<Node> likely = suspects;
+    List<Node> nodes = likely.isEmpty() || random.nextBoolean() ? cluster.nodes() : likely;
+    Node node = nodes.get(random.nextInt(nodes.size()));
+    Semaphore permits = waiting.getOrDefault(node, new Semaphore(0));
+    room.turn().lock();
+    try {
+      if (permits.tryAcquire()) {
+        Thread.startVirtualThread(() -> {
+          try {
+            read(cluster, node, story.id(), room.recorder());
+          } finally {
+            permits.release();
+          }
+        });
+      }
+    } finally {
+      room.turn().unlock();
+    }
+  }
+}

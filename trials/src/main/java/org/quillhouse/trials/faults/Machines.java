@@ -1,0 +1,152 @@
+package org.quillhouse.trials.faults;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.check.Promise;
+
+/// The nodes and the network between them, with each thing done to them put on record. One thread
+/// calls it.
+final class Machines {
+  private static final int LISTEN_TIMEOUT_SECONDS = 60;
+
+  private final LocalCluster cluster;
+  private final @Nullable Network network;
+  private final Recorder recorder;
+
+  Machines(LocalCluster cluster, @Nullable Network network, Recorder recorder) {
+    this.cluster = cluster;
+    this.network = network;
+    this.recorder = recorder;
+  }
+
+  LocalCluster cluster() {
+    return cluster;
+  }
+
+  List<Node> all() {
+    return cluster.nodes();
+  }
+
+  List<Node> allBut(List<Node> some) {
+    return all().stream().filter(node -> !some.contains(node)).toList();
+  }
+
+  /// The nodes of each rack, starting with this node's.
+  List<List<Node>> racksFrom(Node node) {
+    var racks = new ArrayList<>(all().stream().map(Node::rack).distinct().toList());
+    Collections.rotate(racks, -racks.indexOf(node.rack()));
+    return racks.stream()
+        .map(rack -> all().stream().filter(other -> other.rack().equals(rack)).toList())
+        .toList();
+  }
+
+  void start(List<Node> nodes) {
+    note("start", nodes);
+    nodes.forEach(cluster::start);
+  }
+
+  void startAndAwait(List<Node> nodes) {
+    start(nodes);
+    awaitReady(nodes);
+  }
+
+  void awaitReady(List<Node> nodes) {
+    nodes.forEach(cluster::awaitReady);
+    note("ready:", nodes);
+  }
+
+  /// Waits until they answer at all, ready or not.
+  void awaitListening(List<Node> nodes) {
+    long deadlineMicros = recorder.after(LISTEN_TIMEOUT_SECONDS);
+    for (Node node : nodes) {
+      while (cluster.get(node, "/ready").join().status() == 0
+          && recorder.nowMicros() < deadlineMicros) {
+        recorder.sleep(0.1);
+      }
+    }
+  }
+
+  /// Starts any of them that has died, which none should have.
+  void checkRunning(List<Node> nodes) {
+    for (Node node : nodes) {
+      if (!cluster.isRunning(node)) {
+        recorder.incident(Promise.STAYS_UP, node.name() + " died unasked: " + cluster.log(node));
+        cluster.start(node);
+      }
+    }
+  }
+
+  void kill(List<Node> nodes) {
+    checkRunning(nodes);
+    note("kill -9", nodes);
+    cluster.kill(nodes);
+  }
+
+  void stop(Node node) {
+    note("stop", List.of(node));
+    cluster.stop(node);
+  }
+
+  void pause(List<Node> nodes) {
+    note("pause", nodes);
+    nodes.forEach(cluster::pause);
+  }
+
+  void resume(List<Node> nodes) {
+    note("resume", nodes);
+    nodes.forEach(cluster::resume);
+  }
+
+  void wipe(Node node) {
+    note("wipe", List.of(node));
+    cluster.wipe(node);
+  }
+
+  /// Silently drops what goes between the two sides. Laptops and readers still reach both.
+  void cut(List<Node> some, List<Node> others) {
+    mute(some, others);
+    mute(others, some);
+  }
+
+  void mute(List<Node> from, List<Node> to) {
+    recorder.note("drop packets from " + names(from) + " to " + names(to));
+    network().drop(addresses(from), addresses(to));
+  }
+
+  void cutFromDesk(List<Node> nodes) {
+    note("drop packets between the desk and", nodes);
+    network().drop(List.of(Network.DESK), addresses(nodes));
+    network().drop(addresses(nodes), List.of(Network.DESK));
+  }
+
+  void heal() {
+    network().heal();
+    recorder.note("heal the network");
+  }
+
+  private Network network() {
+    return Objects.requireNonNull(network, "this run has no network of its own");
+  }
+
+  private List<String> addresses(List<Node> nodes) {
+    return nodes.stream().map(node -> Network.address(all().indexOf(node))).toList();
+  }
+
+  private void note(String action, List<Node> nodes) {
+    if (!nodes.isEmpty()) {
+      recorder.note(action + " " + names(nodes));
+    }
+  }
+
+  private String names(List<Node> nodes) {
+    return nodes.size() == all().size()
+        ? "all nodes"
+        : nodes.stream().map(Node::name).collect(Collectors.joining(" "));
+  }
+}

@@ -1,0 +1,63 @@
+package org.quillhouse.trials.faults;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/// A story as the load knows it. It deals out each code point once, so that the checker can follow
+/// every character, and knows who still waits for a save. Any thread may call it.
+final class Story {
+  private static final int SURROGATES = Character.MAX_SURROGATE - Character.MIN_SURROGATE + 1;
+  static final int ALPHABET = Character.MAX_CODE_POINT + 1 - SURROGATES;
+
+  /// Where stories' alphabets start: at the control characters, and just before each point at which
+  /// UTF-8 or UTF-16 gets longer, a line separator, the surrogates or the byte order mark.
+  private static final int[] STARTS = {0, 0x70, 0x7F0, 0x2020, 0xD7F0, 0xF6F0, 0xF7F0, 0x1_EE00};
+
+  private final String id;
+  private final int start;
+  private final AtomicInteger dealt = new AtomicInteger();
+  private final Map<String, Long> lastUnsaved = new ConcurrentHashMap<>();
+  private volatile long lastEditMicros;
+
+  Story(String id) {
+    this.id = id;
+    start = STARTS[Math.floorMod(id.hashCode(), STARTS.length)];
+  }
+
+  String id() {
+    return id;
+  }
+
+  /// Characters that this story has never had; fewer, or none, once Unicode has run out.
+  String deal(int count) {
+    int from = dealt.getAndUpdate(before -> Math.min(ALPHABET, before + count));
+    var text = new StringBuilder();
+    for (int i = from; i < Math.min(ALPHABET, from + count); i++) {
+      int index = (start + i) % ALPHABET;
+      text.appendCodePoint(index < Character.MIN_SURROGATE ? index : index + SURROGATES);
+    }
+    return text.toString();
+  }
+
+  void edited(String laptop, long edit, long atMicros) {
+    lastUnsaved.put(laptop, edit);
+    lastEditMicros = atMicros;
+  }
+
+  void saved(String laptop, long edit) {
+    lastUnsaved.computeIfPresent(laptop, (_, last) -> last <= edit ? null : last);
+  }
+
+  void forget(String laptop) {
+    lastUnsaved.remove(laptop);
+  }
+
+  boolean isSaved() {
+    return lastUnsaved.isEmpty();
+  }
+
+  long lastEditMicros() {
+    return lastEditMicros;
+  }
+}

@@ -1,0 +1,106 @@
+package org.quillhouse.trials.faults.check;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/// Holds a record against the promises. Give it every entry in order, on one thread, and then ask
+/// for the verdict once. It keeps every edit and text of the run in memory.
+///
+/// It only reports what the record proves: where a request and a save overlap in time, or a laptop
+/// died with an edit on its way, either outcome passes.
+public final class Checker {
+  private final Findings findings = new Findings();
+  private final RoundCosts costs = new RoundCosts();
+  private final Map<String, StoryHistory> stories = new TreeMap<>();
+  private final Map<String, LaptopHistory> laptops = new HashMap<>();
+  private @Nullable QuietSpell quiet;
+
+  public void take(Entry entry) {
+    switch (entry) {
+      case Entry.Exchange exchange -> laptop(exchange.request()).take(exchange);
+      case Entry.Unanswered unanswered -> laptop(unanswered.request()).take(unanswered);
+      case Entry.Event event -> laptop(event.event()).take(event);
+      case Entry.LaptopsKilled killed ->
+          killed.laptops().forEach(name -> laptop(name).killed(killed.atMicros()));
+      case Entry.LaptopsReplaced replaced ->
+          replaced.laptops().forEach(name -> laptop(name).replaced());
+      case Entry.Read read -> read(read);
+      case Entry.Disks disks -> story(disks.story()).disks.add(disks);
+      case Entry.Round round -> costs.begin(round);
+      case Entry.Note _ -> {}
+      case Entry.Quiet start -> quiet = new QuietSpell(costs.currentFault(), start.atMicros());
+      case Entry.Look look -> quietSpell().add(look);
+      case Entry.Settled _ -> {
+        costs.settled(quietSpell().check(findings));
+        laptops.values().forEach(LaptopHistory::settled);
+        quiet = null;
+      }
+      case Entry.LastText last ->
+          story(last.story()).lastText = last.text() == null ? "" : last.text();
+      case Entry.Incident incident -> findings.broken(incident.promise(), incident.what());
+    }
+  }
+
+  /// The stories that somebody tried to edit, and whose last text the verdict needs.
+  public List<String> editedStories() {
+    return stories.values().stream().filter(s -> !s.edits.isEmpty()).map(s -> s.id).toList();
+  }
+
+  public Findings verdict() {
+    stories.values().parallelStream().forEach(story -> new StoryCheck(story, findings).run());
+    if (stories.values().stream()
+        .flatMap(story -> story.edits.stream())
+        .noneMatch(edit -> edit.savedMicros != Edit.NEVER)) {
+      findings.broken(Promise.NO_SILENT_LOSS, "nothing was saved, so the run shows nothing");
+    }
+    return findings;
+  }
+
+  /// A table of what each round cost in time.
+  public String costs() {
+    return costs.toString();
+  }
+
+  private void read(Entry.Read read) {
+    boolean answered = read.status() == 200 || read.status() == 404;
+    costs.read(read.sentMicros(), answered);
+    if (answered) {
+      story(read.story())
+          .views
+          .add(
+              new View(
+                  read.node() + "'s " + read.status(),
+                  null,
+                  true,
+                  read.sentMicros(),
+                  read.answeredMicros(),
+                  read.status() == 200 ? read.body() : ""));
+    } else if (read.status() != 503 && read.status() != 0) {
+      findings.broken(Promise.FRESH_READS, "neither the text nor \"not now\": " + read);
+    }
+  }
+
+  private QuietSpell quietSpell() {
+    if (quiet == null) {
+      throw new IllegalArgumentException("the record has a look or an end outside any quiet");
+    }
+    return quiet;
+  }
+
+  private StoryHistory story(String id) {
+    return stories.computeIfAbsent(id, StoryHistory::new);
+  }
+
+  private LaptopHistory laptop(JsonNode line) {
+    return laptop(line.path("laptop").asString());
+  }
+
+  private LaptopHistory laptop(String name) {
+    return laptops.computeIfAbsent(
+        name, _ -> new LaptopHistory(name, this::story, findings, costs));
+  }
+}

@@ -1,0 +1,58 @@
+package org.quillhouse.trials.faults.check;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/// One line of a record. All times come from one clock, and the lines of one laptop are in the
+/// order of its output.
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+public sealed interface Entry {
+  /// A request to a laptop, and its reply.
+  record Exchange(long sentMicros, long repliedMicros, JsonNode request, JsonNode reply)
+      implements Entry {}
+
+  /// A request whose laptop was killed before it replied.
+  record Unanswered(long sentMicros, JsonNode request) implements Entry {}
+
+  /// An event from a laptop.
+  record Event(long atMicros, JsonNode event) implements Entry {}
+
+  /// These laptops were killed, no sooner than this time. It follows the last of their output.
+  record LaptopsKilled(long atMicros, List<String> laptops) implements Entry {}
+
+  /// These stopped laptops lost their disks, or got old ones, and so are new laptops.
+  record LaptopsReplaced(List<String> laptops) implements Entry {}
+
+  /// A request for a story's saved text. Status 0 means that no answer came.
+  record Read(
+      String node, String story, long sentMicros, long answeredMicros, int status, String body)
+      implements Entry {}
+
+  /// What `inspect` found on each home that has a copy, with every node and laptop stopped.
+  record Disks(String story, long atMicros, Map<String, String> texts) implements Entry {}
+
+  /// A stretch of the run under one kind of fault begins.
+  record Round(long atMicros, String fault) implements Entry {}
+
+  /// Something was done to the cluster. It is there for people to read.
+  record Note(long atMicros, String what) implements Entry {}
+
+  /// All faults are healed, and typing and reading have stopped: the five seconds start.
+  record Quiet(long atMicros) implements Entry {}
+
+  /// The SHA-256 of every copy of a story, by holder, or else what kept the holder from giving it.
+  record Look(String story, long sentMicros, long answeredMicros, Map<String, String> copies)
+      implements Entry {}
+
+  /// The wait that [Quiet] began is over.
+  record Settled(long atMicros) implements Entry {}
+
+  /// The servers' text at the very end, with every laptop stopped; null if there is no such story.
+  record LastText(String story, @Nullable String text) implements Entry {}
+
+  /// A broken promise that the run saw for itself, such as a node that died unasked.
+  record Incident(Promise promise, String what) implements Entry {}
+}

@@ -1,0 +1,86 @@
+package org.quillhouse.trials.faults.check;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// One laptop's edits to one story, by the numbers that it gave them, and so what its `saved`
+/// events speak of.
+///
+/// A killed laptop may lose its last edits and give their numbers to new ones. Those edits may or
+/// may not have reached a node, so they leave the ledger and nothing more is asked of them.
+final class Ledger {
+  private static final long ON_DISK_AFTER_MICROS = 250_000;
+
+  private final String name;
+  private final Findings findings;
+  private final NavigableMap<Long, Edit> unsaved = new TreeMap<>();
+  private long savedNumber;
+  private @Nullable Edit last;
+  private @Nullable Edit lastInsert;
+
+  Ledger(String name, Findings findings) {
+    this.name = name;
+    this.findings = findings;
+  }
+
+  void add(Edit edit) {
+    if (last != null && last.sitting == edit.sitting) {
+      if (edit.number != last.number + 1) {
+        findings.broken(Promise.EXACTLY_ONCE, name + ": " + edit + " follows " + last);
+      }
+    } else if (last != null) {
+      checkNumberingAfterRestart(edit);
+    }
+    if (edit.inserts) {
+      if (lastInsert != null
+          && lastInsert.sitting == edit.sitting
+          && lastInsert.lastCodePoint() == edit.left) {
+        edit.continues = lastInsert;
+      }
+      lastInsert = edit;
+    }
+    if (edit.number <= savedNumber) {
+      findings.broken(Promise.LAPTOP_DISK, name + ": " + edit + " has a number already saved");
+    }
+    unsaved.put(edit.number, edit);
+    last = edit;
+  }
+
+  private void checkNumberingAfterRestart(Edit first) {
+    findings.checked(Promise.LAPTOP_DISK, 1);
+    var forgotten = unsaved.tailMap(first.number, true);
+    forgotten.values().stream()
+        .filter(Ledger::reachedTheDisk)
+        .findFirst()
+        .ifPresent(edit -> findings.broken(Promise.LAPTOP_DISK, name + ": forgot " + edit));
+    forgotten.clear();
+  }
+
+  void saved(long number, long atMicros) {
+    savedNumber = Math.max(savedNumber, number);
+    var saved = unsaved.headMap(number, true);
+    saved.values().forEach(edit -> edit.savedMicros = atMicros);
+    findings.checked(Promise.NO_SILENT_LOSS, saved.size());
+    saved.clear();
+  }
+
+  /// The cluster has been whole and quiet for as long as the run would wait.
+  void settled() {
+    Edit overdue = null;
+    for (Edit edit : unsaved.values()) {
+      // An edit from before a restart may have been acknowledged just as its laptop was killed.
+      if (overdue == null && edit.sitting.killedMicros == Edit.NEVER && !edit.hadItsChance) {
+        overdue = edit;
+      }
+      edit.hadItsChance = reachedTheDisk(edit);
+    }
+    if (overdue != null) {
+      findings.broken(Promise.NO_SILENT_LOSS, name + ": " + overdue + " is still unsaved");
+    }
+  }
+
+  private static boolean reachedTheDisk(Edit edit) {
+    return edit.repliedMicros <= edit.sitting.killedMicros - ON_DISK_AFTER_MICROS;
+  }
+}

@@ -1,0 +1,30 @@
+package org.quillhouse.trials.faults.check;
+
+/// What a record is held against. `docs/promises.md` gives the exact meaning of each.
+public enum Promise {
+  TWO_DISKS("A saved edit is on two nodes' disks"),
+  NOTHING_LOST("No saved edit is ever lost"),
+  SAME_TEXT("Copies with the same edits show the same text"),
+  FIVE_SECONDS("All copies match within 5 s of quiet"),
+  EXACT_DELETES("Deletes remove exactly what they targeted"),
+  RIGHT_PLACE("Every character stays where it was typed"),
+  WHOLE_RUNS("A forward run is not split by concurrent text"),
+  OWN_EDITS("A laptop sees its own edits"),
+  NO_SILENT_LOSS("Every edit is saved in the end, unaided"),
+  EXACTLY_ONCE("Every edit lands once, and nothing else does"),
+  FRESH_READS("Reads and opens have all that was saved before"),
+  TRUE_EVENTS("A watcher's events rebuild its text"),
+  LAPTOP_DISK("A laptop keeps its edits over a restart"),
+  STAYS_UP("Nodes and laptops keep running, and answer"),
+  HEALS("A dead node is replaced within its rack");
+
+  private final String words;
+
+  Promise(String words) {
+    this.words = words;
+  }
+
+  public String words() {
+    return words;
+  }
+}

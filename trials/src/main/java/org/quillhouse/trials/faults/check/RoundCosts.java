@@ -1,0 +1,106 @@
+package org.quillhouse.trials.faults.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// What each round cost in time: how long its edits waited to be saved, and its copies to match.
+///
+/// It counts the edits of laptops that were online and free to fail over, and lived to hear.
+final class RoundCosts {
+  private static final class Round {
+    final String fault;
+    final List<Edit> edits = new ArrayList<>();
+    long refusals;
+    long reads;
+    long readsAnswered;
+    QuietSpell.@Nullable Outcome quiet;
+
+    Round(String fault) {
+      this.fault = fault;
+    }
+  }
+
+  private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+  private final Round setUp = new Round("setting up");
+
+  void begin(Entry.Round round) {
+    rounds.put(round.atMicros(), new Round(round.fault()));
+  }
+
+  String currentFault() {
+    return at(Edit.NEVER).fault;
+  }
+
+  void add(Edit edit) {
+    at(edit.sentMicros).edits.add(edit);
+  }
+
+  void refused(long atMicros) {
+    at(atMicros).refusals++;
+  }
+
+  void read(long atMicros, boolean answered) {
+    at(atMicros).reads++;
+    at(atMicros).readsAnswered += answered ? 1 : 0;
+  }
+
+  void settled(QuietSpell.Outcome outcome) {
+    at(Edit.NEVER).quiet = outcome;
+  }
+
+  private Round at(long micros) {
+    var round = rounds.floorEntry(micros);
+    return round == null ? setUp : round.getValue();
+  }
+
+  @Override
+  public String toString() {
+    String layout = "%-18s %9s %8s %8s %9s %9s %15s  %s%n";
+    var table =
+        new StringBuilder(
+            layout.formatted(
+                "Fault",
+                "saved",
+                "p50 ms",
+                "p99 ms",
+                "worst ms",
+                "refusals",
+                "reads answered",
+                "copies matched"));
+    for (Round round : rounds.values()) {
+      long[] waits =
+          round.edits.stream()
+              .filter(edit -> edit.savedMicros < edit.sitting.killedMicros)
+              .mapToLong(edit -> edit.savedMicros - edit.sentMicros)
+              .sorted()
+              .toArray();
+      table.append(
+          layout.formatted(
+              round.fault,
+              "%,d".formatted(waits.length),
+              millis(waits, 0.5),
+              millis(waits, 0.99),
+              millis(waits, 1),
+              round.refusals,
+              round.readsAnswered + "/" + round.reads,
+              round.quiet == null ? "-" : matched(round.quiet)));
+    }
+    return table.toString();
+  }
+
+  private static String matched(QuietSpell.Outcome quiet) {
+    return quiet.allMatchedMicros() == Edit.NEVER
+        ? "never"
+        : "between %.1f and %.1f s"
+            .formatted(quiet.lastDifferedMicros() / 1e6, quiet.allMatchedMicros() / 1e6);
+  }
+
+  private static String millis(long[] sortedMicros, double share) {
+    return sortedMicros.length == 0
+        ? "-"
+        : "%,.0f".formatted(sortedMicros[(int) (share * (sortedMicros.length - 1))] / 1e3);
+  }
+}
