@@ -80,8 +80,6 @@ public final class Requests {
     return out.toBytes();
   }
 
-  /// Reads a whole message.
-  ///
   /// @throws MalformedException if `bytes` are not exactly one request
   public static Request decode(byte[] bytes) {
     var in = new ByteReader(bytes);

@@ -1,0 +1,12 @@
+package org.quillhouse.sync.node;
+
+import java.util.List;
+import org.quillhouse.sync.Member;
+
+/// What a node knows before it has read its disk or met anyone.
+///
+/// @param founders the nodes given to `init`, from which the first placement follows
+/// @param members whom to dial until the disk or the cluster says otherwise
+/// @param checksumKey the same on all nodes, and secret, so that a laptop cannot aim for a
+///   collision
+public record Charter(Member self, List<Member> founders, List<Member> members, long checksumKey) {}

@@ -1,0 +1,14 @@
+package org.quillhouse.sync.node;
+
+import org.quillhouse.sync.Role;
+
+/// Checks tokens. Called on the node's thread, once for each connection, so it must not block.
+public interface Doorman {
+  sealed interface Verdict {}
+
+  record Pass(String user, Role role, long expiresAtEpochMillis) implements Verdict {}
+
+  record TurnedDown(String reason) implements Verdict {}
+
+  Verdict check(String token);
+}

@@ -1,0 +1,148 @@
+package org.quillhouse.sync.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.text.ByteWriter;
+
+/// What is where on a node's [Disk].
+///
+/// ```text
+/// n FACT name                    what the node knows of itself and the cluster: see Fact
+/// d shard bucket story           the story's digest, for repair
+/// s shard story 0 SECTION index  the story's edits, as batches in an order in which they apply
+/// x shard story 0 time           edits that were set aside (R5), kept for an operator to read
+/// ```
+public final class Layout {
+  /// The kinds of record that a node reads when it starts. Their order is part of the format.
+  enum Fact {
+    PROGRESS,
+    LOST_DISK,
+    MEMBERS,
+    PEER_PROGRESS,
+    PLACEMENT,
+    FIT
+  }
+
+  /// The parts of a stored story. Pages and the tail are its snapshot, and hold only saved edits.
+  enum Section {
+    PAGE,
+    TAIL,
+    LOG
+  }
+
+  static final byte[] FACTS = {'n'};
+  static final byte[] DIGESTS = {'d'};
+  static final byte[] NOTHING = {};
+
+  private Layout() {}
+
+  /// What `init` puts on a founder's disk: with no stories yet, it is fit for all its shards (R11).
+  public static List<Disk.Change> firstMarks(String node, List<Member> founders) {
+    return Placement.first(founders).stream()
+        .filter(placement -> placement.hasHome(node))
+        .<Disk.Change>map(placement -> new Disk.Put(fact(Fact.FIT, placement.shard()), NOTHING))
+        .toList();
+  }
+
+  public static byte[] storyPrefix(String story) {
+    return keyOf('s', story, 0).array();
+  }
+
+  /// All of a story's edits, saved or not, from the entries under its [#storyPrefix].
+  public static List<byte[]> batches(Iterator<Disk.Entry> entries) {
+    var batches = new ArrayList<byte[]>();
+    entries.forEachRemaining(entry -> batches.add(entry.value()));
+    return batches;
+  }
+
+  static byte[] batch(String story, Section section, int index) {
+    return keyOf('s', story, 1 + Integer.BYTES).put((byte) section.ordinal()).putInt(index).array();
+  }
+
+  static Section sectionOf(byte[] batchKey) {
+    return Section.values()[batchKey[batchKey.length - 1 - Integer.BYTES]];
+  }
+
+  static byte[] setAside(String story, long epochMillis) {
+    return keyOf('x', story, Long.BYTES).putLong(epochMillis).array();
+  }
+
+  static byte[] bucketPrefix(int shard, int bucket) {
+    return new byte[] {'d', (byte) shard, (byte) bucket};
+  }
+
+  static Disk.Put digest(String story, long digest) {
+    byte[] key = join(bucketPrefix(Shards.of(story), Shards.bucketOf(story)), story);
+    return new Disk.Put(key, ByteBuffer.allocate(Long.BYTES).putLong(digest).array());
+  }
+
+  static int shardOf(Disk.Entry digest) {
+    return Byte.toUnsignedInt(digest.key()[1]);
+  }
+
+  static String storyOf(Disk.Entry digest) {
+    return new String(digest.key(), 3, digest.key().length - 3, UTF_8);
+  }
+
+  static long digestOf(Disk.Entry digest) {
+    return ByteBuffer.wrap(digest.value()).getLong();
+  }
+
+  static List<Disk.Change> deleteShard(int shard) {
+    // The byte after the shard is a bucket or a story's first letter, so it is never 0xff.
+    return List.of(
+        new Disk.DeleteRange(new byte[] {'d', (byte) shard}, new byte[] {'d', (byte) shard, -1}),
+        new Disk.DeleteRange(new byte[] {'s', (byte) shard}, new byte[] {'s', (byte) shard, -1}));
+  }
+
+  static byte[] fact(Fact fact) {
+    return fact(fact, "");
+  }
+
+  static byte[] fact(Fact fact, int shard) {
+    return fact(fact, Integer.toString(shard));
+  }
+
+  static byte[] fact(Fact fact, String name) {
+    return join(new byte[] {'n', (byte) fact.ordinal()}, name);
+  }
+
+  static Fact factOf(byte[] key) {
+    return Fact.values()[key[1]];
+  }
+
+  static String nameOf(byte[] factKey) {
+    return new String(factKey, 2, factKey.length - 2, UTF_8);
+  }
+
+  static Disk.Put put(byte[] key, Consumer<ByteWriter> value) {
+    var out = new ByteWriter();
+    value.accept(out);
+    return new Disk.Put(key, out.toBytes());
+  }
+
+  private static ByteBuffer keyOf(char space, String story, int moreBytes) {
+    byte[] name = story.getBytes(UTF_8);
+    return ByteBuffer.allocate(3 + name.length + moreBytes)
+        .put((byte) space)
+        .put((byte) Shards.of(story))
+        .put(name)
+        .put((byte) 0);
+  }
+
+  private static byte[] join(byte[] prefix, String name) {
+    byte[] suffix = name.getBytes(UTF_8);
+    byte[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
+    System.arraycopy(suffix, 0, key, prefix.length, suffix.length);
+    return key;
+  }
+}
