@@ -1,0 +1,40 @@
+package org.quillhouse.sync.node;
+
+import org.quillhouse.sync.Clock;
+
+/// Runs a task once by the earliest time asked for, however often it is asked meanwhile.
+final class Alarm {
+  private static final long UNSET = Long.MAX_VALUE;
+
+  private final Clock clock;
+  private final Runnable task;
+  private long dueMillis = UNSET;
+  private long setting;
+
+  Alarm(Clock clock, Runnable task) {
+    this.clock = clock;
+    this.task = task;
+  }
+
+  /// Once the events now waiting have been handled.
+  void ringSoon() {
+    ringWithin(0);
+  }
+
+  void ringWithin(long delayMillis) {
+    long wanted = clock.nowMillis() + delayMillis;
+    if (wanted >= dueMillis) {
+      return;
+    }
+    dueMillis = wanted;
+    long mine = ++setting;
+    clock.schedule(
+        delayMillis,
+        () -> {
+          if (setting == mine) {
+            dueMillis = UNSET;
+            task.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,88 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/// Copies stories from peers for [Repair], a few at a time for the whole node, so that refilling a
+/// disk leaves room for keystrokes. A story that somebody opens does not come through here, and so
+/// does not wait.
+final class Copier {
+  private static final int STORIES_AT_ONCE = 32;
+
+  private static final class Order {
+    final String peer;
+    final BooleanSupplier isWanted;
+    final Consumer<Boolean> done;
+    int left;
+    boolean failed;
+
+    Order(String peer, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
+      this.peer = peer;
+      this.isWanted = isWanted;
+      this.done = done;
+      this.left = left;
+    }
+  }
+
+  private record Job(Order order, String story) {}
+
+  private final Node node;
+  private final Queue<Job> waiting = new ArrayDeque<>();
+  private final Alarm starting;
+  private int underWay;
+
+  Copier(Node node) {
+    this.node = node;
+    this.starting = new Alarm(node.clock, this::startMore);
+  }
+
+  int backlog() {
+    return waiting.size() + underWay;
+  }
+
+  /// Tells `done` whether this node's disk now has all that `peer` has of `stories`.
+  void copy(List<String> stories, String peer, BooleanSupplier isWanted, Consumer<Boolean> done) {
+    if (stories.isEmpty()) {
+      done.accept(true);
+      return;
+    }
+    var order = new Order(peer, isWanted, done, stories.size());
+    stories.forEach(story -> waiting.add(new Job(order, story)));
+    starting.ringSoon();
+  }
+
+  private void startMore() {
+    while (underWay < STORIES_AT_ONCE && !waiting.isEmpty()) {
+      Job job = waiting.remove();
+      underWay++;
+      whileWanted(job, () -> node.stories.with(job.story(), story -> copy(job, story)));
+    }
+  }
+
+  private void copy(Job job, Story story) {
+    whileWanted(job, () -> story.upstreams.copyFrom(job.order().peer, ok -> finish(job, ok)));
+  }
+
+  private void whileWanted(Job job, Runnable step) {
+    if (!job.order().failed && job.order().isWanted.getAsBoolean()) {
+      step.run();
+    } else {
+      finish(job, false);
+    }
+  }
+
+  private void finish(Job job, boolean copied) {
+    Order order = job.order();
+    underWay--;
+    order.failed |= !copied;
+    node.meters.add(Meter.STORIES_REPAIRED_TOTAL, copied ? 1 : 0);
+    if (--order.left == 0) {
+      // Later, because this may be the middle of closing a story's links.
+      node.clock.schedule(0, () -> order.done.accept(!order.failed));
+    }
+    starting.ringSoon();
+  }
+}

@@ -1,0 +1,295 @@
+package org.quillhouse.sync.node;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.Track.Unsaved;
+import org.quillhouse.text.Admission;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.History;
+import org.quillhouse.text.Known;
+import org.quillhouse.text.Prerequisites;
+import org.quillhouse.text.Version;
+
+/// A node's copy of one story: a [History] of the saved edits, and on top of it the unsaved ones.
+///
+/// Keeping the two apart carries three rules. Readers are fed from the history, so they get only
+/// saved edits (R6). An edit enters the history after all that it refers to, so what is saved is
+/// complete. And only the top layer is ever taken back, when one id turns out to have two contents
+/// (R5).
+///
+/// There is no text here, and no tree: a node never needs a position. A copy is built by whichever
+/// thread reads it from disk, and from then on belongs to the node's thread.
+final class Copy implements Known {
+  /// Hears of each change, in the middle of it, so it must not change the copy.
+  interface Listener {
+    void onApplied(Edit edit);
+
+    /// @param was what the edit had been here, if it had been here unsaved
+    void onSaved(Edit edit, @Nullable Unsaved was);
+
+    void onSetAside(List<Edit> edits);
+  }
+
+  private final Checksum checksum;
+  private final History saved = new History();
+  private final Map<Author, Track> tracks = new LinkedHashMap<>();
+  private final Set<Track> unsettled = new LinkedHashSet<>();
+  private @Nullable Listener listener;
+  private long arrivals;
+  private long unsavedBytes;
+  private long digest;
+
+  Copy(Checksum checksum) {
+    this.checksum = checksum;
+  }
+
+  void listen(Listener listener) {
+    this.listener = listener;
+  }
+
+  History saved() {
+    return saved;
+  }
+
+  @Nullable Track find(Author author) {
+    return tracks.get(author);
+  }
+
+  Collection<Track> tracks() {
+    return tracks.values();
+  }
+
+  /// The tracks that have unsaved edits.
+  Collection<Track> unsettled() {
+    return unsettled;
+  }
+
+  long unsavedBytes() {
+    return unsavedBytes;
+  }
+
+  /// Equal for copies that have the same edits, whichever of them each knows to be saved.
+  long digest() {
+    return digest;
+  }
+
+  @Override
+  public int count(Author author) {
+    Track track = tracks.get(author);
+    return track == null ? 0 : track.applied();
+  }
+
+  @Override
+  public boolean areCharacters(Author author, int from, int to) {
+    Track track = tracks.get(author);
+    if (track == null || to > track.applied()) {
+      return false;
+    }
+    int split = track.saved();
+    if (from < split && !saved.areCharacters(author, from, Math.min(to, split))) {
+      return false;
+    }
+    return to <= split
+        || track.between(Math.max(from, split), to).stream()
+            .allMatch(entry -> entry.edit() instanceof Edit.Insert);
+  }
+
+  /// What a laptop of `user` may build on: its own user's edits, and only the saved ones of others.
+  /// An honest laptop has no more than that, and a hostile one cannot tie others' fate to a
+  /// dispute.
+  Known openTo(String user) {
+    return new Known() {
+      @Override
+      public int count(Author author) {
+        return author.user().equals(user) ? Copy.this.count(author) : saved.count(author);
+      }
+
+      @Override
+      public boolean areCharacters(Author author, int from, int to) {
+        return Copy.this.areCharacters(author, from, to);
+      }
+    };
+  }
+
+  /// Applies an edit that nobody has said is saved, if all that it refers to is `known`.
+  Admission addUnsaved(Edit edit, Known known, long nowMillis, boolean fromLaptop) {
+    Admission admission = Prerequisites.check(edit, known);
+    if (admission instanceof Admission.Applied(Edit fresh)) {
+      append(fresh, arrivals++, nowMillis, fromLaptop);
+      if (listener != null) {
+        listener.onApplied(fresh);
+      }
+    }
+    return admission;
+  }
+
+  /// Applies an edit that a home says is saved. It wins over any other content that is unsaved
+  /// here.
+  ///
+  /// @return false if it cannot be applied, which an honest home's stream never causes
+  boolean addSaved(Edit edit) {
+    if (edit.end() <= saved.count(edit.author())) {
+      return true;
+    }
+    Track track = track(edit.author());
+    if (edit.number() > track.saved()) {
+      return false;
+    }
+    Edit rest = from(edit, track.saved());
+    if (firstDifference(rest) >= 0) {
+      setAside(edit.author(), track.saved());
+    }
+    int shared = Math.min(rest.end(), track.applied());
+    if (!save(track, shared)) {
+      return false;
+    }
+    if (shared == rest.end()) {
+      return true;
+    }
+    if (!(saved.apply(from(rest, shared)) instanceof Admission.Applied(Edit fresh))) {
+      return false;
+    }
+    digest -= track.appliedSum();
+    track.addSaved(fresh);
+    digest += track.appliedSum();
+    if (listener != null) {
+      listener.onApplied(fresh);
+      listener.onSaved(fresh, null);
+    }
+    return true;
+  }
+
+  /// Moves the track's first `count` steps into the history.
+  ///
+  /// @return false if it had to stop at an edit that refers to something not saved yet
+  boolean save(Track track, int count) {
+    while (track.saved() < count) {
+      Unsaved next = track.next();
+      Edit edit = next.edit();
+      Edit part = edit.end() <= count ? edit : edit.slice(edit.number(), count);
+      if (!(saved.apply(part) instanceof Admission.Applied)) {
+        return false;
+      }
+      unsavedBytes -= track.saveNext(count);
+      if (track.saved() == track.applied()) {
+        unsettled.remove(track);
+      }
+      if (listener != null) {
+        listener.onSaved(part, next);
+      }
+    }
+    return true;
+  }
+
+  /// The first step at which `edit` and this copy have different contents, or -1.
+  int firstDifference(Edit edit) {
+    int same = edit.number();
+    int different = Math.min(edit.end(), count(edit.author()));
+    if (different <= same || agreesUpTo(edit, different)) {
+      return -1;
+    }
+    while (different - same > 1) {
+      int middle = (same + different) >>> 1;
+      if (agreesUpTo(edit, middle)) {
+        same = middle;
+      } else {
+        different = middle;
+      }
+    }
+    return same;
+  }
+
+  /// Takes back the author's unsaved steps from `number` on, and whatever refers to them.
+  void setAside(Author author, int number) {
+    var entries = new ArrayList<Unsaved>();
+    var wasDurable = new LinkedHashMap<Track, Integer>();
+    for (Track track : unsettled) {
+      wasDurable.put(track, track.durable());
+      digest -= track.appliedSum();
+      entries.addAll(track.removeUnsaved());
+      digest += track.appliedSum();
+    }
+    unsettled.clear();
+    unsavedBytes = 0;
+    entries.sort(comparingLong(Unsaved::order));
+
+    var aside = new ArrayList<Edit>();
+    for (Unsaved entry : entries) {
+      Edit edit = entry.edit();
+      int keep = edit.author().equals(author) ? Math.min(number, edit.end()) : edit.end();
+      if (keep > edit.number()
+          && Prerequisites.check(edit.slice(edit.number(), keep), this)
+              instanceof Admission.Applied(Edit kept)) {
+        append(kept, entry.order(), entry.arrivedMillis(), entry.fromLaptop());
+      }
+      if (count(edit.author()) < edit.end()) {
+        aside.add(edit);
+      }
+    }
+    wasDurable.forEach((track, count) -> track.markDurable(Math.min(count, track.applied())));
+    if (listener != null && !aside.isEmpty()) {
+      listener.onSetAside(aside);
+    }
+  }
+
+  /// The unsaved edits that pass `test`, in an order in which they apply.
+  List<Edit> unsaved(Predicate<Unsaved> test) {
+    return unsettled.stream()
+        .flatMap(track -> track.unsaved().stream())
+        .filter(test)
+        .sorted(comparingLong(Unsaved::order))
+        .map(Unsaved::edit)
+        .toList();
+  }
+
+  boolean hasOnDisk(Version version) {
+    return version.counts().entrySet().stream()
+        .allMatch(wanted -> {
+          Track track = tracks.get(wanted.getKey());
+          return track != null && track.durable() >= wanted.getValue();
+        });
+  }
+
+  boolean hasSaved(Version version) {
+    return version.counts().entrySet().stream()
+        .allMatch(wanted -> saved.count(wanted.getKey()) >= wanted.getValue());
+  }
+
+  private Track track(Author author) {
+    return tracks.computeIfAbsent(author, _ -> new Track(author, checksum));
+  }
+
+  private void append(Edit edit, long order, long arrivedMillis, boolean fromLaptop) {
+    Track track = track(edit.author());
+    digest -= track.appliedSum();
+    unsavedBytes += track.addUnsaved(edit, order, arrivedMillis, fromLaptop).bytes();
+    digest += track.appliedSum();
+    unsettled.add(track);
+  }
+
+  private boolean agreesUpTo(Edit edit, int to) {
+    Track track = track(edit.author());
+    int from = edit.number();
+    int split = Math.clamp(track.saved(), from, to);
+    long mine = split < to ? track.sumAt(to) - track.sumAt(split) : 0;
+    if (from < split) {
+      mine += saved.editsOf(edit.author(), from, split).stream().mapToLong(checksum::of).sum();
+    }
+    return mine == checksum.of(to == edit.end() ? edit : edit.slice(from, to));
+  }
+
+  private static Edit from(Edit edit, int number) {
+    return number == edit.number() ? edit : edit.slice(number, edit.end());
+  }
+}

@@ -1,0 +1,44 @@
+package org.quillhouse.sync.node;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Edit;
+
+/// The authors of a story that have given one id two contents, which only a hostile or cloned
+/// laptop does.
+///
+/// Mostly two homes have the same content, save it, and the third learns so from their stream. This
+/// class is for the rest: a node whose content two homes contradict can never get a second vote for
+/// it. It sets that content aside and takes no other in its place, unless saved. So no home ever
+/// votes for two contents of an id that could both win.
+final class Disputes {
+  /// For each author, the homes that have other content than this node, and from which step.
+  private final Map<Author, Map<String, Integer>> contradicted = new HashMap<>();
+
+  private final Map<Author, Integer> barredFrom = new HashMap<>();
+
+  /// Returns the step from which this node's content is now known to be hopeless, if there is one.
+  OptionalInt note(Author author, String home, int number) {
+    var homes = contradicted.computeIfAbsent(author, _ -> new HashMap<>());
+    homes.merge(home, number, Math::min);
+    if (homes.size() < 2) {
+      return OptionalInt.empty();
+    }
+    return OptionalInt.of(barredFrom.merge(author, Collections.max(homes.values()), Math::min));
+  }
+
+  /// The first step of `edit` that this node will not take unsaved, or -1.
+  int firstBarred(Edit edit) {
+    Integer from = barredFrom.get(edit.author());
+    return from == null || edit.end() <= from ? -1 : from;
+  }
+
+  /// Whether the user's unsaved edits may never be saved, so that nobody should wait for them.
+  boolean involves(String user) {
+    return !contradicted.isEmpty()
+        && contradicted.keySet().stream().anyMatch(author -> author.user().equals(user));
+  }
+}

@@ -1,0 +1,258 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.AuthorTable;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.HoldBack;
+import org.quillhouse.text.MalformedException;
+import org.quillhouse.text.Version;
+
+/// The answering end of a link: a laptop or another node following one story on this node.
+///
+/// Its stream waits for the story to load and, for a laptop, for the [Gate]. Then it catches up,
+/// and then it is live. Its offers wait only for the load.
+final class Link {
+  private static final int CHUNKS_IN_FLIGHT = 2;
+  private static final int RETRY_MILLIS = 20;
+
+  /// Long enough for a peer to be offered what it has just been told of.
+  private static final int RELAY_MILLIS = 1_000;
+
+  final int id;
+  final HoldBack held;
+  private final Session session;
+  private final Node node;
+  private final long openedMillis;
+  private final AuthorTable offerAuthors = new AuthorTable();
+  private final List<Request.OnLink> early = new ArrayList<>(0);
+  private long earlyBytes;
+  private @Nullable Story story;
+  private Gate.@Nullable Ticket ticket;
+  private @Nullable CatchUp catchUp;
+  private int credit = CHUNKS_IN_FLIGHT;
+  private boolean retrying;
+  private long probe;
+  private boolean closed;
+
+  Link(int id, Session session, Node node) {
+    this.id = id;
+    this.session = session;
+    this.node = node;
+    this.held = new HoldBack(session.holdBudget);
+    this.openedMillis = node.clock.nowMillis();
+  }
+
+  boolean isLaptop() {
+    return session instanceof LaptopSession;
+  }
+
+  /// The laptop's user, or the node's name.
+  String caller() {
+    return session.caller();
+  }
+
+  boolean isFromHome() {
+    return !isLaptop() && story != null && story.shard.seatOf(caller()) >= 0;
+  }
+
+  /// Whether the other end may have edits on its disk that this node must have too.
+  boolean isFromStorer() {
+    return isFromHome() || (!isLaptop() && story != null && story.shard.wasHome(caller()));
+  }
+
+  /// How long the story has been loading, or 0 once it has loaded.
+  long loadingMillis() {
+    return story == null ? node.clock.nowMillis() - openedMillis : 0;
+  }
+
+  void attach(Story story, Version has) {
+    if (closed) {
+      return;
+    }
+    this.story = story;
+    story.audience.add(this);
+    if (isLaptop()) {
+      tellHomes();
+      ticket = story.whenCurrent(() -> stream(story, has));
+    } else {
+      if (!isFromHome()) {
+        story.use();
+        story.room().sendAll(this);
+      }
+      story.voice.repeatVotes(this);
+      stream(story, has);
+    }
+    session.holdBudget.giveBack(earlyBytes);
+    earlyBytes = 0;
+    var waiting = List.copyOf(early);
+    early.clear();
+    session.guard(() -> waiting.forEach(request -> onRequest(request, 0)));
+  }
+
+  void onRequest(Request.OnLink request, int bytes) {
+    if (closed) {
+      return;
+    }
+    if (story == null) {
+      keepUntilLoaded(request, bytes);
+      return;
+    }
+    switch (request) {
+      case Request.Offer offer -> onOffer(story, offer);
+      case Request.More _ -> {
+        credit = Math.min(credit + 1, CHUNKS_IN_FLIGHT);
+        pump();
+      }
+      case Request.Probe asked -> onProbe(story, asked);
+      case Request.Here here -> story.room().onHere(this, here.whereabouts());
+      case Request.Announce announce -> story.room().onAnnounce(this, announce.presences());
+      case Request.Open _, Request.Close _ -> throw new IllegalStateException("for the session");
+    }
+  }
+
+  void send(Reply reply) {
+    session.send(reply);
+  }
+
+  /// Sends live edits, or returns false if the reader is too far behind to be sent more.
+  boolean deliver(byte[] batch) {
+    if (session.isBehind()) {
+      return false;
+    }
+    if (isFromHome()) {
+      // It has normally counted the votes and knows already.
+      session.sendUnhurried(new Reply.Edits(id, batch));
+    } else {
+      send(new Reply.Edits(id, batch));
+    }
+    return true;
+  }
+
+  void refuse(boolean retryable, String reason) {
+    node.meters.count(Meter.REFUSALS_TOTAL);
+    send(new Reply.Refused(id, retryable, reason));
+  }
+
+  void report() {
+    if (story != null) {
+      send(story.voice.report(id, probe));
+    }
+  }
+
+  void tellHomes() {
+    if (story != null) {
+      send(new Reply.Homes(id, story.shard.placement().names()));
+    }
+  }
+
+  void reopen() {
+    send(new Reply.Reopen(id));
+    close();
+  }
+
+  /// What the link held goes with it. Its sender still has that (R7).
+  void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    session.remove(this);
+    session.holdBudget.giveBack(earlyBytes);
+    held.clear();
+    catchUp = null;
+    if (story == null) {
+      return;
+    }
+    story.audience.remove(this);
+    story.intake.forget(this);
+    if (ticket != null) {
+      story.gate.withdraw(ticket);
+    }
+    Room room = story.roomIfAny();
+    if (room != null) {
+      room.onLeft(this);
+    }
+    if (isLaptop()) {
+      story.use();
+    }
+  }
+
+  private void keepUntilLoaded(Request.OnLink request, int bytes) {
+    long cost = bytes + 100L;
+    if (session.holdBudget.tryTake(cost)) {
+      earlyBytes += cost;
+      early.add(request);
+    } else {
+      refuse(true, "the story is still loading");
+      reopen();
+    }
+  }
+
+  private void onOffer(Story story, Request.Offer offer) {
+    // An offer that adds to the link's table must be decoded even to be refused.
+    if (offer.standalone() && session.isOverdrawn()) {
+      refuse(true, Allowances.EXCEEDED);
+      return;
+    }
+    List<Edit> edits =
+        offer.standalone()
+            ? Batch.decode(offer.batch(), Wire.MAX_BATCH_WEIGHT)
+            : Batch.decode(offer.batch(), offerAuthors, Wire.MAX_BATCH_WEIGHT);
+    if (offerAuthors.size() > Intake.MAX_AUTHORS_PER_USER) {
+      throw new MalformedException("too many authors on one link");
+    }
+    if (session.mayOffer(this, edits)) {
+      story.intake.offer(this, edits);
+    }
+  }
+
+  private void onProbe(Story story, Request.Probe asked) {
+    probe = asked.id();
+    boolean mustCatchUp = asked.urgent() && story.isHome() && !story.voice.vouches();
+    if (mustCatchUp || !story.copy.unsettled().isEmpty()) {
+      story.useFor(RELAY_MILLIS);
+    }
+    report();
+  }
+
+  private void stream(Story story, Version has) {
+    catchUp = new CatchUp(story, has);
+    pump();
+  }
+
+  private void pump() {
+    while (catchUp != null && story != null) {
+      if (catchUp.isDone()) {
+        catchUp = null;
+        story.audience.goLive(this);
+      } else if (credit == 0) {
+        return;
+      } else if (session.isBehind() || session.isOverdrawn()) {
+        retryLater();
+        return;
+      } else {
+        credit--;
+        send(catchUp.next(id));
+        session.charge(catchUp.packedWeight());
+      }
+    }
+  }
+
+  private void retryLater() {
+    if (!retrying) {
+      retrying = true;
+      node.clock.schedule(
+          RETRY_MILLIS,
+          () -> {
+            retrying = false;
+            pump();
+          });
+    }
+  }
+}

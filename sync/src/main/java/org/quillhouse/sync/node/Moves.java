@@ -1,0 +1,134 @@
+package org.quillhouse.sync.node;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Standing;
+
+/// The two ends of a shard's move, as this node plays them: joining as a new home (R13), and
+/// handing over as a former one (R14). All that it has gathered is void when the placement changes.
+final class Moves {
+  /// How long a home's word that it is fit is good for.
+  private static final int FIT_FOR_MILLIS = 1_000;
+
+  private static final int REPEAT_MILLIS = 1_000;
+
+  private final Shard shard;
+  private final Node node;
+
+  /// When each home last said that it is fit under this placement.
+  private final Map<String, Long> fitAtMillis = new HashMap<>();
+
+  /// The connection on which each home said that it holds all that this node has.
+  private final Map<String, Integer> heldOnConnection = new HashMap<>();
+
+  private final Set<String> handingOver = new HashSet<>();
+  private boolean hasRival;
+  private long repeatAtMillis;
+
+  Moves(Shard shard, Node node) {
+    this.shard = shard;
+    this.node = node;
+  }
+
+  void reset() {
+    fitAtMillis.clear();
+    heldOnConnection.clear();
+    handingOver.clear();
+    hasRival = false;
+    repeatAtMillis = 0;
+  }
+
+  void onSummary(String peer, Reply.Summary summary) {
+    if (summary.standing() == Standing.FIT) {
+      fitAtMillis.put(peer, node.clock.nowMillis());
+    } else {
+      fitAtMillis.remove(peer);
+    }
+  }
+
+  /// Takes one step towards replacing the home `leaving`. The caller repeats it until that is done.
+  void proposeJoin(String leaving) {
+    Placement present = shard.placement();
+    if (shard.isHome() || !present.hasHome(leaving)) {
+      return;
+    }
+    List<String> staying = present.names().stream().filter(name -> !name.equals(leaving)).toList();
+    if (!staying.stream().allMatch(this::isFit)) {
+      staying.forEach(home -> node.peers.get(home).repair.inquire(shard));
+    } else if (isDue()) {
+      node.register.compareAndSet(present, present.replace(leaving, node.name), node::learn);
+    }
+  }
+
+  /// Another placement has this one's number, which only a register that lost its data can cause.
+  void onRival() {
+    hasRival = true;
+  }
+
+  void overruleRival() {
+    if (hasRival) {
+      node.learn(shard.placement().renumber());
+    }
+  }
+
+  void onHandoverFrom(String formerHome) {
+    handingOver.add(formerHome);
+  }
+
+  boolean isHandingOver(String name) {
+    return handingOver.contains(name);
+  }
+
+  void onHolds(Peer home, long placement) {
+    if (placement != shard.fingerprint() || !isFormerHome()) {
+      return;
+    }
+    heldOnConnection.put(home.name, home.connectionNumber());
+    // This disk has not changed since it stopped being a home's, so old confirmations still hold.
+    if (shard.otherHomes().stream().allMatch(this::holds)) {
+      shard.delete();
+    }
+  }
+
+  void tick() {
+    if (hasRival && shard.vouches() && shard.otherHomes().stream().anyMatch(this::isFit)) {
+      // Two fit homes share this placement, so two homes of the last one took it, and not the
+      // rival.
+      overruleRival();
+    } else if (isFormerHome() && isDue()) {
+      shard.otherHomes().stream()
+          .filter(home -> !holds(home))
+          .forEach(home ->
+              node.peers.get(home).send(new Request.Handover(shard.index, shard.fingerprint())));
+    }
+  }
+
+  private boolean isFormerHome() {
+    return shard.isSettled() && !shard.isHome() && shard.isStored();
+  }
+
+  private boolean isFit(String home) {
+    Long said = fitAtMillis.get(home);
+    return said != null && node.clock.nowMillis() - said <= FIT_FOR_MILLIS;
+  }
+
+  private boolean holds(String home) {
+    Peer peer = node.peers.get(home);
+    return peer.isAnswering() && heldOnConnection.getOrDefault(home, -1) == peer.connectionNumber();
+  }
+
+  private boolean isDue() {
+    long now = node.clock.nowMillis();
+    if (repeatAtMillis != 0 && now < repeatAtMillis) {
+      return false;
+    }
+    repeatAtMillis = now + REPEAT_MILLIS;
+    return true;
+  }
+}

@@ -1,0 +1,263 @@
+package org.quillhouse.sync.node;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Network;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.text.Checksum;
+
+/// Everything that one server decides, as a state machine on one thread. Each call runs to
+/// completion without blocking, and touches the world only through its [Surroundings].
+///
+/// - [Sessions] are the connections that it has accepted, and [Peers] those that it dials.
+/// - [Stories] are what is in memory. [Story] is the place to start reading.
+/// - The [ShardTable] says what it is a home of and vouches for, and [Repair] keeps that true.
+/// - [GroupCommit] writes the disk.
+///
+/// Every method is for that thread alone. Until [#isReady], requests are turned away or ignored.
+public final class Node {
+  static final int TICK_MILLIS = 100;
+  private static final int TICKS_PER_SWEEP = 10;
+
+  private enum State {
+    STARTING,
+    READY,
+    FAILED
+  }
+
+  final Member self;
+  final String name;
+  final Checksum checksum;
+  final Clock realClock;
+
+  /// Drops its tasks once the node has failed.
+  final Clock clock;
+
+  final RandomGenerator random;
+  final Disk disk;
+  final Network network;
+  final Doorman doorman;
+  final Register register;
+  final Supervisor supervisor;
+  final Meters meters = new Meters();
+  final Allowances allowances = new Allowances();
+  final GroupCommit commit;
+  final Sessions sessions;
+  final Peers peers;
+  final ShardTable shards;
+  final Stories stories;
+  final Copier copier;
+  private final Reads reads;
+  private final Charter charter;
+  private final List<Placement> firstPlacements;
+  private State state = State.STARTING;
+  private long lastTickMillis;
+  private long ticks;
+
+  public Node(Charter charter, Surroundings surroundings) {
+    this.charter = charter;
+    self = charter.self();
+    name = self.name();
+    checksum = new Checksum(charter.checksumKey());
+    firstPlacements = Placement.first(charter.founders());
+    realClock = surroundings.clock();
+    clock = new StoppingClock();
+    random = surroundings.random();
+    disk = surroundings.disk();
+    network = surroundings.network();
+    doorman = surroundings.doorman();
+    register = surroundings.register();
+    supervisor = surroundings.supervisor();
+    commit = new GroupCommit(this);
+    sessions = new Sessions(this);
+    peers = new Peers(this, self);
+    shards = new ShardTable(this);
+    stories = new Stories(this);
+    copier = new Copier(this);
+    reads = new Reads(this);
+  }
+
+  /// Reads the disk and then dials the others. It waits for none of them.
+  public void start() {
+    read(
+        Layout.FACTS,
+        Facts::read,
+        facts -> read(Layout.DIGESTS, Digests::sum, digests -> restore(facts, digests)));
+  }
+
+  /// Whether it takes laptops. It may still be copying shards.
+  public boolean isReady() {
+    return state == State.READY;
+  }
+
+  public Receiver acceptLaptop(Connection connection) {
+    return closedUnlessReady(sessions.acceptLaptop(connection));
+  }
+
+  /// Only for a connection that has proved to be from a node of this cluster.
+  public Receiver acceptNode(Connection connection) {
+    return closedUnlessReady(sessions.acceptNode(connection));
+  }
+
+  /// Gives the saved text, with all that was acknowledged anywhere before this call (R10).
+  public void read(String story, Consumer<Reading> asker) {
+    reads.saved(story, asker);
+  }
+
+  /// Gives this node's own copy as it stands, asking nobody.
+  public void readLocal(String story, Consumer<Reading> asker) {
+    reads.local(story, asker);
+  }
+
+  public Placement placementOf(String story) {
+    int shard = Shards.of(story);
+    return isReady() ? shards.get(shard).placement() : firstPlacements.get(shard);
+  }
+
+  /// In the order of the shards; empty until the disk has been read.
+  public List<ShardStatus> shards() {
+    return shards.all().stream()
+        .map(s -> new ShardStatus(s.placement(), s.isFit(), s.vouches(), s.isStored()))
+        .toList();
+  }
+
+  public List<Member> members() {
+    return peers.members();
+  }
+
+  public boolean isReachable(String node) {
+    return node.equals(name) ? isReady() : peers.get(node).isAnswering();
+  }
+
+  public long meter(Meter meter) {
+    meters.set(Meter.LAPTOPS, sessions.laptopCount());
+    meters.set(Meter.PEERS_REACHABLE, peers.reachable());
+    meters.set(Meter.STORIES_LOADED, stories.size());
+    meters.set(Meter.SHARDS_HOME, shards.all().stream().filter(Shard::isHome).count());
+    meters.set(Meter.SHARDS_VOUCHED, shards.all().stream().filter(Shard::vouches).count());
+    meters.set(Meter.HELD_BYTES, sessions.heldBytes());
+    meters.set(Meter.REPAIRS_WAITING, copier.backlog());
+    return meters.get(meter);
+  }
+
+  public void setMembers(List<Member> members) {
+    if (isReady()) {
+      peers.setMembers(members);
+    }
+  }
+
+  /// Takes a placement from any source. The higher number wins (R13).
+  public void learn(Placement placement) {
+    if (isReady()) {
+      shards.learn(placement);
+    }
+  }
+
+  /// Takes one step towards being a home of `shard` in the place of `replacing`. Call it a few
+  /// times a second until [#shards] shows that this node is.
+  public void proposeJoin(int shard, String replacing) {
+    if (isReady()) {
+      shards.get(shard).moves.proposeJoin(replacing);
+    }
+  }
+
+  /// On an operator's word, makes this home fit with whatever it and the other two still have.
+  public void recover(int shard) {
+    if (isReady()) {
+      shards.get(shard).recover();
+    }
+  }
+
+  /// Ends the connections whose tokens are no longer good.
+  public void recheckTokens() {
+    sessions.recheckTokens();
+  }
+
+  /// Stops for good. A retry could succeed without writing what the kernel has thrown away (R4).
+  public void onDiskFailure(String reason) {
+    if (state != State.FAILED) {
+      state = State.FAILED;
+      peers.hangUp();
+      sessions.closeAll();
+      supervisor.onFailure(reason);
+    }
+  }
+
+  <T> void read(byte[] prefix, Function<Iterator<Disk.Entry>, T> decode, Consumer<T> then) {
+    disk.read(prefix, decode, result -> unlessFailed(() -> then.accept(result)).run());
+  }
+
+  Runnable unlessFailed(Runnable task) {
+    return () -> {
+      if (state != State.FAILED) {
+        task.run();
+      }
+    };
+  }
+
+  private void restore(Facts facts, List<Digests> digests) {
+    shards.restore(firstPlacements, facts, digests);
+    peers.restore(charter.members(), facts);
+    // Taken from the time of day, so that it also rises when the disk that knew the last one is
+    // gone.
+    long run = Math.max(facts.progress.run() + 1, clock.epochMillis());
+    commit.beginRun(
+        run,
+        () -> {
+          state = State.READY;
+          lastTickMillis = clock.nowMillis();
+          tick();
+        });
+  }
+
+  private void tick() {
+    long now = clock.nowMillis();
+    // A long gap means that this process was paused, which is nobody else's fault.
+    long elapsedMillis = Math.min(now - lastTickMillis, 2L * TICK_MILLIS);
+    lastTickMillis = now;
+    clock.schedule(TICK_MILLIS, this::tick);
+
+    allowances.tick(elapsedMillis);
+    sessions.tick(elapsedMillis);
+    peers.tick(elapsedMillis);
+    shards.all().forEach(Shard::tick);
+    stories.tick();
+    if (++ticks % TICKS_PER_SWEEP == 0) {
+      stories.sweep();
+      peers.sweep();
+    }
+    commit.tick(elapsedMillis);
+  }
+
+  private Session closedUnlessReady(Session session) {
+    if (!isReady()) {
+      session.close();
+    }
+    return session;
+  }
+
+  private final class StoppingClock implements Clock {
+    @Override
+    public long nowMillis() {
+      return realClock.nowMillis();
+    }
+
+    @Override
+    public long epochMillis() {
+      return realClock.epochMillis();
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+      realClock.schedule(delayMillis, unlessFailed(task));
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package org.quillhouse.sync.node;
+
+import java.util.List;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.text.Budget;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.MalformedException;
+
+/// Another node's connection to this one. It has proved itself, so its edits need no permission
+/// (R9).
+final class NodeSession extends Session {
+  private static final long MAX_HELD_BYTES = 16L << 20;
+  private static final long BEHIND_BYTES = 8L << 20;
+  private static final int SILENCE_MILLIS = 5_000;
+
+  private String name = "";
+
+  NodeSession(Node node, Connection connection, Budget allNodes) {
+    super(node, connection, new Budget(MAX_HELD_BYTES, allNodes), BEHIND_BYTES);
+  }
+
+  @Override
+  String caller() {
+    return name;
+  }
+
+  @Override
+  boolean mayOffer(Link link, List<Edit> edits) {
+    return true;
+  }
+
+  @Override
+  void charge(long weight) {}
+
+  @Override
+  boolean isOverdrawn() {
+    return false;
+  }
+
+  @Override
+  protected void onRequest(Request request, int bytes) {
+    if (name.isEmpty() != (request instanceof Request.Greet)) {
+      throw new MalformedException("a node greets first, and once");
+    }
+    switch (request) {
+      case Request.Hello _, Request.Here _ -> throw new MalformedException("a laptop's request");
+      case Request.OnLink onLink -> onLinkRequest(onLink, bytes);
+      case Request.Ping(long id) -> pulse(id);
+      case Request.Greet greet -> onGreet(greet);
+      case Request.Compare(var shards) ->
+          send(new Reply.Summaries(shards.stream().map(this::summarize).toList()));
+      case Request.ListBucket(int shard, int bucket) -> list(shard, bucket);
+      case Request.Handover(int shard, long placement) ->
+          node.peers.get(name).repair.onHandover(node.shards.get(shard), placement, this);
+    }
+  }
+
+  @Override
+  protected void onTick(long silentMillis) {
+    if (silentMillis > SILENCE_MILLIS) {
+      close();
+    }
+  }
+
+  private void onGreet(Request.Greet greet) {
+    if (!speaks(greet.protocol())) {
+      return;
+    }
+    node.sessions.closeThoseOf(greet.from().name());
+    name = greet.from().name();
+    Peer peer = node.peers.onGreetedBy(greet.from());
+    send(new Reply.Greeted(peer.remembered(), node.shards.moved()));
+    pulse(0);
+  }
+
+  /// A node whose disk is stuck is no use to others, so it does not show as reachable.
+  private void pulse(long id) {
+    send(node.commit.isStuck() ? new Reply.Pong(id) : new Reply.Pulse(node.commit.progress()));
+  }
+
+  private Reply.Summary summarize(Request.ShardDigest theirs) {
+    Shard shard = node.shards.get(theirs.shard());
+    List<Long> buckets = shard.digests.total() == theirs.digest() ? List.of() : shard.digests.all();
+    return new Reply.Summary(theirs.shard(), shard.fingerprint(), shard.standing(), buckets);
+  }
+
+  private void list(int shard, int bucket) {
+    node.read(
+        Layout.bucketPrefix(shard, bucket),
+        Digests::list,
+        stories -> send(new Reply.Listing(shard, bucket, stories)));
+  }
+}

@@ -1,0 +1,105 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.History;
+import org.quillhouse.text.Version;
+
+/// A story's saved history as a list of packed pages that never change, and a short tail after
+/// them.
+///
+/// The pages are both the snapshot on disk and what a newcomer is sent. So taking a snapshot and
+/// serving an open cost one tail at most, however long the story, and can run between keystrokes.
+final class Pages {
+  static final int PAGE_WEIGHT = 64 << 10;
+
+  /// How far the packed tail may lag before it is packed again.
+  private static final int STALE_WEIGHT = 4 << 10;
+
+  /// @param reach how far the page takes each of its authors
+  record Page(byte[] batch, Version reach, int weight) {
+    static Page of(byte[] batch, List<Edit> edits) {
+      return new Page(batch, Version.EMPTY.with(edits), Batches.weight(edits));
+    }
+
+    static Page pack(List<Edit> edits) {
+      return of(Batch.pack(edits), edits);
+    }
+  }
+
+  private final History saved;
+  private final List<Page> pages = new ArrayList<>();
+  private Version sealed = Version.EMPTY;
+  private long sealAtWeight = PAGE_WEIGHT;
+  private @Nullable Page recentTail;
+  private long recentAtWeight;
+
+  Pages(History saved) {
+    this.saved = saved;
+  }
+
+  int size() {
+    return pages.size();
+  }
+
+  Page get(int index) {
+    return pages.get(index);
+  }
+
+  long weightFrom(int index) {
+    return pages.subList(index, pages.size()).stream().mapToLong(Page::weight).sum();
+  }
+
+  /// Whether the tail is empty, so that a page packed elsewhere can be the next one here.
+  boolean endsAtPage() {
+    return sealed.covers(saved.version());
+  }
+
+  void add(Page page) {
+    pages.add(page);
+    sealed = sealed.union(page.reach());
+    recentTail = null;
+  }
+
+  /// Cheap enough to ask after every edit.
+  boolean maySeal() {
+    return saved.weight() >= sealAtWeight;
+  }
+
+  /// Packs one more page if the tail has about filled one, and says whether it did.
+  boolean seal() {
+    List<Edit> edits = saved.lacking(sealed, PAGE_WEIGHT);
+    int room = PAGE_WEIGHT - Batches.weight(edits);
+    if (room > PAGE_WEIGHT / 8 && sealed.with(edits).covers(saved.version())) {
+      sealAtWeight = saved.weight() + room;
+      return false;
+    }
+    add(Page.pack(edits));
+    return true;
+  }
+
+  /// The saved edits that are on no page.
+  List<Edit> tail() {
+    return saved.lacking(sealed, Integer.MAX_VALUE);
+  }
+
+  /// Most of the tail, packed once for a crowd that opens the story together.
+  Page recentTail() {
+    if (recentTail == null || saved.weight() - recentAtWeight > STALE_WEIGHT) {
+      recentTail = Page.pack(saved.lacking(sealed, PAGE_WEIGHT));
+      recentAtWeight = saved.weight();
+    }
+    return recentTail;
+  }
+
+  /// The whole saved history.
+  List<byte[]> batches() {
+    var batches = new ArrayList<byte[]>();
+    pages.forEach(page -> batches.add(page.batch()));
+    batches.add(Batch.encode(tail()));
+    return batches;
+  }
+}

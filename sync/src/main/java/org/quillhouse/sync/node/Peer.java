@@ -1,0 +1,274 @@
+package org.quillhouse.sync.node;
+
+import java.lang.System.Logger.Level;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.node.Layout.Fact;
+import org.quillhouse.sync.wire.Parts;
+import org.quillhouse.sync.wire.Progress;
+import org.quillhouse.sync.wire.Replies;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Requests;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.MalformedException;
+
+/// This node's connection to one other node, which it keeps up for ever and never waits for TCP to
+/// mend.
+///
+/// Silence is counted in this node's ticks and not by the clock. So a node that has been paused
+/// does not wake up believing that everyone else has died.
+final class Peer {
+  private static final System.Logger LOG = System.getLogger(Peer.class.getName());
+
+  private static final int PING_MILLIS = 200;
+  private static final int REDIAL_MILLIS = 200;
+  private static final int NOT_ANSWERING_MILLIS = 600;
+  private static final int SILENT_MILLIS = 1_000;
+  private static final int HANG_UP_MILLIS = 2_000;
+  private static final long MAX_QUEUED_BYTES = 64L << 20;
+
+  final String name;
+  final Repair repair;
+  private final Node node;
+  private final Set<Upstream> upstreams = new LinkedHashSet<>();
+  private final Map<Integer, Upstream> links = new HashMap<>();
+  private @Nullable String url;
+  private @Nullable Connection connection;
+  private int connectionNumber;
+  private boolean connected;
+  private boolean hasGreeted;
+  private boolean answering;
+  private int lastLink;
+
+  /// Since the last pulse; and since any message, dial or hang-up.
+  private long silentMillis;
+
+  private long idleMillis;
+  private long sincePingMillis;
+  private Progress remembered = Progress.NONE;
+  private Progress stored = Progress.NONE;
+
+  Peer(String name, Node node) {
+    this.name = name;
+    this.node = node;
+    this.repair = new Repair(this, node);
+  }
+
+  void restore(Progress progress) {
+    remembered = progress;
+    stored = progress;
+  }
+
+  Progress remembered() {
+    return remembered;
+  }
+
+  int connectionNumber() {
+    return connectionNumber;
+  }
+
+  long silentMillis() {
+    return silentMillis;
+  }
+
+  boolean isConnected() {
+    return connected;
+  }
+
+  boolean isAnswering() {
+    return answering;
+  }
+
+  /// Whether a home that has just started may go ahead without this one (R11).
+  boolean isSilent() {
+    return silentMillis >= SILENT_MILLIS;
+  }
+
+  /// Whether it has said, since this node started, how far it remembers this node's disk.
+  boolean hasGreeted() {
+    return hasGreeted;
+  }
+
+  boolean hasHadItsSay() {
+    return hasGreeted || isSilent();
+  }
+
+  void setUrl(@Nullable String latest) {
+    if (!Objects.equals(url, latest)) {
+      url = latest;
+      hangUp("it has left, or has a new address");
+      idleMillis = REDIAL_MILLIS;
+    }
+  }
+
+  /// It has just reached this node, so a dial that is hanging was made while it could not.
+  void dialSoon() {
+    if (!connected && (connection == null || idleMillis >= SILENT_MILLIS)) {
+      hangUp("");
+      dial();
+    }
+  }
+
+  void send(Request request) {
+    if (connected && connection != null) {
+      connection.send(Requests.encode(request));
+    }
+  }
+
+  void add(Upstream upstream) {
+    upstreams.add(upstream);
+    if (connected) {
+      upstream.onConnected();
+    }
+  }
+
+  void remove(Upstream upstream) {
+    upstreams.remove(upstream);
+  }
+
+  int newLink(Upstream upstream) {
+    links.put(++lastLink, upstream);
+    return lastLink;
+  }
+
+  void closeLink(int link) {
+    links.remove(link);
+    send(new Request.Close(link));
+  }
+
+  void tick(long elapsedMillis) {
+    silentMillis += elapsedMillis;
+    idleMillis += elapsedMillis;
+    sincePingMillis += elapsedMillis;
+    if (answering && silentMillis >= NOT_ANSWERING_MILLIS) {
+      answering = false;
+      upstreams.forEach(Upstream::onSilent);
+    }
+    if (connection == null) {
+      if (idleMillis >= REDIAL_MILLIS) {
+        dial();
+      }
+    } else if (idleMillis >= HANG_UP_MILLIS || connection.queuedBytes() > MAX_QUEUED_BYTES) {
+      hangUp("it does not answer");
+      dial();
+    } else if (connected) {
+      if (sincePingMillis >= PING_MILLIS) {
+        sincePingMillis = 0;
+        send(new Request.Ping(1));
+      }
+      repair.tick();
+    }
+  }
+
+  void storeProgress() {
+    if (!remembered.equals(stored)) {
+      stored = remembered;
+      byte[] key = Layout.fact(Fact.PEER_PROGRESS, name);
+      node.commit.add(Layout.put(key, out -> Parts.writeProgress(out, remembered)));
+    }
+  }
+
+  private void dial() {
+    if (url == null) {
+      return;
+    }
+    idleMillis = 0;
+    connection =
+        node.network.dial(
+            url,
+            new Receiver() {
+              @Override
+              public void onMessage(byte[] message) {
+                receive(message);
+              }
+
+              @Override
+              public void onClosed() {
+                hangUp("the connection was closed");
+              }
+            });
+    connection.send(Requests.encode(new Request.Greet(Wire.PROTOCOL, node.self)));
+  }
+
+  private void hangUp(String why) {
+    if (connection == null) {
+      return;
+    }
+    connection.close();
+    connection = null;
+    connectionNumber++;
+    idleMillis = 0;
+    if (connected) {
+      LOG.log(Level.INFO, "Lost {0}: {1}", name, why);
+      connected = false;
+      answering = false;
+      links.clear();
+      lastLink = 0;
+      repair.reset();
+      List.copyOf(upstreams).forEach(Upstream::onLost);
+    }
+  }
+
+  private void receive(byte[] message) {
+    idleMillis = 0;
+    try {
+      onReply(Replies.decode(message));
+    } catch (MalformedException e) {
+      node.meters.count(Meter.BAD_MESSAGES_TOTAL);
+      hangUp("it sent " + e.getMessage());
+    }
+  }
+
+  private void onReply(Reply reply) {
+    switch (reply) {
+      case Reply.OnLink onLink -> {
+        Upstream upstream = links.get(onLink.link());
+        if (upstream != null) {
+          upstream.onReply(onLink);
+        }
+      }
+      case Reply.Pulse(Progress progress) -> onPulse(progress);
+      case Reply.Pong _ -> {}
+      case Reply.Greeted greeted -> onGreeted(greeted);
+      case Reply.Moved(var placements) -> placements.forEach(node::learn);
+      case Reply.Summaries(var summaries) -> summaries.forEach(repair::onSummary);
+      case Reply.Listing listing -> repair.onListing(listing);
+      case Reply.Holds(int shard, long placement) ->
+          node.shards.get(shard).moves.onHolds(this, placement);
+      case Reply.Rejected rejected -> {
+        LOG.log(Level.WARNING, "{0} turned this node away: {1}", name, rejected.reason());
+        hangUp(rejected.reason());
+      }
+      case Reply.Welcome _ -> throw new MalformedException("a reply that is meant for laptops");
+    }
+  }
+
+  private void onGreeted(Reply.Greeted greeted) {
+    LOG.log(Level.DEBUG, "Reached {0}", name);
+    greeted.placements().forEach(node::learn);
+    node.shards.checkDisk(name, greeted.remembered());
+    hasGreeted = true;
+    connected = true;
+    List.copyOf(upstreams).forEach(Upstream::onConnected);
+    repair.compare();
+  }
+
+  private void onPulse(Progress progress) {
+    silentMillis = 0;
+    answering = true;
+    if (progress.compareTo(remembered) > 0) {
+      remembered = progress;
+    }
+    if (remembered.run() != stored.run()) {
+      storeProgress();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.Layout.Fact;
+import org.quillhouse.sync.wire.Parts;
+
+/// The other nodes. Any name has a [Peer], but only members have an address and are dialled.
+final class Peers {
+  private final Node node;
+  private final Member self;
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private List<Member> members = List.of();
+
+  Peers(Node node, Member self) {
+    this.node = node;
+    this.self = self;
+  }
+
+  void restore(List<Member> chartered, Facts facts) {
+    facts.peerProgress.forEach((name, progress) -> get(name).restore(progress));
+    use(facts.members.isEmpty() ? chartered : facts.members);
+  }
+
+  Peer get(String name) {
+    return peers.computeIfAbsent(name, _ -> new Peer(name, node));
+  }
+
+  List<Member> members() {
+    return members;
+  }
+
+  void setMembers(List<Member> latest) {
+    List<Member> before = members;
+    use(latest);
+    if (!members.equals(before)) {
+      node.commit.add(
+          Layout.put(
+              Layout.fact(Fact.MEMBERS), out -> Parts.writeList(out, members, Parts::writeMember)));
+    }
+  }
+
+  /// A node that has proved itself is a member, even if the register has not said so yet.
+  Peer onGreetedBy(Member member) {
+    if (!members.contains(member)) {
+      setMembers(with(members, member));
+    }
+    Peer peer = get(member.name());
+    peer.dialSoon();
+    return peer;
+  }
+
+  long reachable() {
+    return peers.values().stream().filter(Peer::isAnswering).count();
+  }
+
+  boolean haveHadTheirSay() {
+    return peers.values().stream().allMatch(Peer::hasHadItsSay);
+  }
+
+  void tick(long elapsedMillis) {
+    List.copyOf(peers.values()).forEach(peer -> peer.tick(elapsedMillis));
+  }
+
+  void sweep() {
+    peers.values().forEach(Peer::storeProgress);
+  }
+
+  void hangUp() {
+    List.copyOf(peers.values()).forEach(peer -> peer.setUrl(null));
+  }
+
+  private void use(List<Member> latest) {
+    members = with(latest, self);
+    var urls = new LinkedHashMap<String, String>();
+    members.forEach(member -> urls.put(member.name(), member.url()));
+    urls.remove(self.name());
+    urls.keySet().forEach(this::get);
+    List.copyOf(peers.values()).forEach(peer -> peer.setUrl(urls.get(peer.name)));
+  }
+
+  private static List<Member> with(List<Member> members, Member member) {
+    var all = new ArrayList<>(members);
+    all.removeIf(each -> each.name().equals(member.name()));
+    all.add(member);
+    all.sort(Comparator.comparing(Member::name));
+    return List.copyOf(all);
+  }
+}

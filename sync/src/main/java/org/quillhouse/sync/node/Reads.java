@@ -1,0 +1,84 @@
+package org.quillhouse.sync.node;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Shards;
+
+/// Answers requests for a story's text, each exactly once and in bounded time.
+final class Reads {
+  private static final int PATIENCE_MILLIS = 2_500;
+  private static final int MAX_WAITING = 10_000;
+
+  private final class Read {
+    private @Nullable Consumer<Reading> asker;
+    private Runnable withdraw = () -> {};
+
+    Read(Consumer<Reading> asker) {
+      this.asker = asker;
+      waiting++;
+      // On the clock that goes on after a failure, so that an answer always comes.
+      node.realClock.schedule(PATIENCE_MILLIS, () -> answer(new Reading.NotNow()));
+    }
+
+    void answer(Reading reading) {
+      if (asker != null) {
+        Consumer<Reading> once = asker;
+        asker = null;
+        waiting--;
+        withdraw.run();
+        withdraw = () -> {};
+        once.accept(reading);
+      }
+    }
+
+    void answer(boolean exists, List<byte[]> batches) {
+      answer(exists ? new Reading.Found(batches) : new Reading.NoSuchStory());
+    }
+
+    void passGate(Story story) {
+      if (asker != null) {
+        Gate.Ticket ticket =
+            story.whenCurrent(() -> answer(story.copy.saved().weight() > 0, story.pages.batches()));
+        withdraw = () -> story.gate.withdraw(ticket);
+      }
+    }
+  }
+
+  private final Node node;
+  private int waiting;
+
+  Reads(Node node) {
+    this.node = node;
+  }
+
+  void saved(String id, Consumer<Reading> asker) {
+    if (admits(asker)) {
+      node.stories.with(id, new Read(asker)::passGate);
+    }
+  }
+
+  void local(String id, Consumer<Reading> asker) {
+    if (!admits(asker)) {
+      return;
+    }
+    var read = new Read(asker);
+    Story story = node.stories.find(id);
+    if (story != null) {
+      boolean exists = story.copy.saved().weight() > 0 || !story.copy.unsettled().isEmpty();
+      read.answer(exists, story.allBatches());
+    } else if (node.shards.get(Shards.of(id)).isStored()) {
+      node.read(Layout.storyPrefix(id), Layout::batches, all -> read.answer(!all.isEmpty(), all));
+    } else {
+      read.answer(new Reading.NoSuchStory());
+    }
+  }
+
+  private boolean admits(Consumer<Reading> asker) {
+    boolean admitted = node.isReady() && waiting < MAX_WAITING;
+    if (!admitted) {
+      asker.accept(new Reading.NotNow());
+    }
+    return admitted;
+  }
+}

@@ -1,0 +1,214 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Standing;
+import org.quillhouse.text.MalformedException;
+
+/// Brings this node's disk up to one peer's, for every shard that they share, all the time (R12).
+///
+/// A *pass* over a shard narrows the difference from one digest to its buckets, and from those to
+/// stories, which it then copies over ordinary links. A pass that ends has proved that this disk
+/// has all that the peer's had when it began. That one fact serves repair, catching up after a
+/// start, copying a shard and taking over from a former home. It only pulls; the peer makes its own
+/// passes.
+final class Repair {
+  private static final int ROUND_MILLIS = 1_000;
+  private static final int HURRIED_ROUND_MILLIS = 100;
+  private static final int BUCKETS_AT_ONCE = 4;
+
+  private static final class Pass {
+    final Shard shard;
+    final int generation;
+
+    /// The former home that is waiting to hear of the end of this pass.
+    final @Nullable Session handover;
+
+    Standing standing = Standing.UNFIT;
+    int bucketsLeft;
+    boolean failed;
+
+    Pass(Shard shard, @Nullable Session handover) {
+      this.shard = shard;
+      this.generation = shard.generation();
+      this.handover = handover;
+    }
+  }
+
+  private record Bucket(Pass pass, int index) {}
+
+  private final Peer peer;
+  private final Node node;
+  private final Map<Integer, Pass> passes = new HashMap<>();
+  private final Deque<Bucket> toList = new ArrayDeque<>();
+  private final List<Bucket> underWay = new ArrayList<>();
+  private long roundMillis;
+  private long hurriedMillis;
+
+  Repair(Peer peer, Node node) {
+    this.peer = peer;
+    this.node = node;
+  }
+
+  /// The connection has ended, and with it every pass.
+  void reset() {
+    passes.clear();
+    toList.clear();
+    underWay.clear();
+  }
+
+  void tick() {
+    long now = node.clock.nowMillis();
+    if (now - roundMillis >= ROUND_MILLIS) {
+      compare();
+    } else if (now - hurriedMillis >= HURRIED_ROUND_MILLIS) {
+      hurriedMillis = now;
+      begin(
+          node.shards.all().stream().filter(s -> !s.vouches() && sharesWithPeer(s)).toList(), null);
+    }
+  }
+
+  void compare() {
+    roundMillis = node.clock.nowMillis();
+    begin(node.shards.all().stream().filter(this::sharesWithPeer).toList(), null);
+  }
+
+  /// Asks for the peer's standing in a shard that this node is not a home of.
+  void inquire(Shard shard) {
+    begin(List.of(shard), null);
+  }
+
+  void onHandover(Shard shard, long placement, Session formerHome) {
+    if (placement == shard.fingerprint() && shard.isHome()) {
+      shard.moves.onHandoverFrom(peer.name);
+      begin(List.of(shard), formerHome);
+    }
+  }
+
+  void onSummary(Reply.Summary summary) {
+    Pass pass = passes.get(summary.shard());
+    List<Long> theirs = summary.buckets();
+    if (pass == null || !(theirs.isEmpty() || theirs.size() == Shards.BUCKETS)) {
+      throw new MalformedException("a summary that was not asked for");
+    }
+    Shard shard = pass.shard;
+    pass.standing = summary.standing();
+    pass.failed = summary.placement() != shard.fingerprint();
+    if (isValid(pass)) {
+      shard.moves.onSummary(peer.name, summary);
+    }
+    pass.failed |= !shard.isHome();
+
+    var differing = new ArrayList<Bucket>();
+    for (int index = 0; isValid(pass) && index < theirs.size(); index++) {
+      long digest = theirs.get(index);
+      if (digest != 0 && digest != shard.digests.bucket(index)) {
+        differing.add(new Bucket(pass, index));
+      }
+    }
+    pass.bucketsLeft = differing.size();
+    if (differing.isEmpty()) {
+      end(pass);
+    }
+    // A small repair does not wait behind the copying of a whole shard.
+    differing.forEach(differing.size() <= BUCKETS_AT_ONCE ? toList::addFirst : toList::addLast);
+    listMore();
+  }
+
+  void onListing(Reply.Listing theirs) {
+    Bucket bucket =
+        underWay.stream()
+            .filter(b -> b.pass().shard.index == theirs.shard() && b.index() == theirs.bucket())
+            .findFirst()
+            .orElseThrow(() -> new MalformedException("a listing that was not asked for"));
+    node.read(
+        Layout.bucketPrefix(theirs.shard(), theirs.bucket()),
+        entries -> {
+          var mine = new HashSet<>(Digests.list(entries));
+          return theirs.stories().stream()
+              .filter(story -> !mine.contains(story))
+              .map(Reply.StoryDigest::story)
+              .toList();
+        },
+        stories ->
+            node.copier.copy(
+                stories,
+                peer.name,
+                () -> isValid(bucket.pass()),
+                copied -> onBucketDone(bucket, copied)));
+  }
+
+  private boolean sharesWithPeer(Shard shard) {
+    return shard.isHome()
+        && (shard.seatOf(peer.name) >= 0
+            || (!shard.isFit() && shard.sources().contains(peer.name)));
+  }
+
+  private void begin(List<Shard> shards, @Nullable Session handover) {
+    if (!peer.isConnected()) {
+      return;
+    }
+    var digests = new ArrayList<Request.ShardDigest>();
+    for (Shard shard : shards) {
+      if (shard.isSettled() && passes.putIfAbsent(shard.index, new Pass(shard, handover)) == null) {
+        digests.add(new Request.ShardDigest(shard.index, shard.digests.total()));
+      }
+    }
+    if (!digests.isEmpty()) {
+      peer.send(new Request.Compare(digests));
+    }
+  }
+
+  private void listMore() {
+    while (underWay.size() < BUCKETS_AT_ONCE && !toList.isEmpty()) {
+      Bucket bucket = toList.removeFirst();
+      if (isValid(bucket.pass())) {
+        underWay.add(bucket);
+        peer.send(new Request.ListBucket(bucket.pass().shard.index, bucket.index()));
+      } else {
+        countOff(bucket.pass());
+      }
+    }
+  }
+
+  private void onBucketDone(Bucket bucket, boolean copied) {
+    if (underWay.remove(bucket)) {
+      bucket.pass().failed |= !copied;
+      countOff(bucket.pass());
+      listMore();
+    }
+  }
+
+  private void countOff(Pass pass) {
+    if (--pass.bucketsLeft == 0) {
+      end(pass);
+    }
+  }
+
+  private void end(Pass pass) {
+    Shard shard = pass.shard;
+    boolean proved = isValid(pass);
+    passes.remove(shard.index);
+    if (proved) {
+      shard.onSynced(peer.name, pass.standing);
+      if (pass.handover != null && shard.vouches()) {
+        pass.handover.send(new Reply.Holds(shard.index, shard.fingerprint()));
+      }
+    }
+  }
+
+  private boolean isValid(Pass pass) {
+    return !pass.failed
+        && pass.generation == pass.shard.generation()
+        && passes.get(pass.shard.index) == pass;
+  }
+}

@@ -1,0 +1,171 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.wire.Presence;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.MalformedException;
+
+/// Who has a story open, and where their carets are. Nothing here is stored or promised.
+///
+/// News takes the same way as edits, from a laptop's node to the homes and on to their guests, but
+/// only five times a second. A node renews its own laptops now and then, and what nobody renews
+/// expires.
+final class Room {
+  private static final int FLUSH_MILLIS = 200;
+  private static final int RENEW_MILLIS = 10_000;
+  private static final int EXPIRE_MILLIS = 25_000;
+  private static final int MAX_PRESENCES = 20_000;
+  private static final byte[] GONE = {};
+
+  /// @param via the link of the laptop or of its node; null if a home passed it on
+  private record Entry(Presence presence, @Nullable Link via, long heardMillis) {
+    boolean isGone() {
+      return presence.whereabouts().length == 0;
+    }
+
+    boolean isLocal() {
+      return via != null && via.isLaptop();
+    }
+  }
+
+  private final Story story;
+  private final Node node;
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final Map<Link, Long> keysOfLaptops = new LinkedHashMap<>();
+  private final Map<Long, Entry> forNodes = new LinkedHashMap<>();
+  private final Map<Long, Presence> forLaptops = new LinkedHashMap<>();
+  private final Alarm flushing;
+
+  Room(Story story, Node node) {
+    this.story = story;
+    this.node = node;
+    this.flushing = new Alarm(node.clock, this::flush);
+  }
+
+  void onHere(Link laptop, byte[] whereabouts) {
+    if (whereabouts.length == 0 || whereabouts.length > Wire.MAX_WHEREABOUTS_BYTES) {
+      throw new MalformedException("whereabouts of " + whereabouts.length + " bytes");
+    }
+    Long key = keysOfLaptops.get(laptop);
+    if (key == null) {
+      sendAll(laptop);
+      key = node.random.nextLong();
+      keysOfLaptops.put(laptop, key);
+    }
+    Entry old = entries.get(key);
+    int revision = old == null ? 0 : old.presence().revision() + 2;
+    put(new Presence(key, revision, laptop.caller(), whereabouts), laptop);
+  }
+
+  void onAnnounce(Link from, List<Presence> presences) {
+    presences.forEach(presence -> put(presence, from));
+  }
+
+  void hear(List<Presence> presences) {
+    presences.forEach(presence -> put(presence, null));
+  }
+
+  /// Whoever came by `link` is gone. Odd revisions are for this, so that any renewal overrules it.
+  void onLeft(Link link) {
+    Long key = keysOfLaptops.remove(link);
+    if (link.isLaptop()) {
+      Entry entry = key == null ? null : entries.get(key);
+      if (entry != null) {
+        revise(entry, 1, GONE);
+      }
+    } else {
+      present().stream().filter(entry -> entry.via() == link).forEach(e -> revise(e, 1, GONE));
+    }
+  }
+
+  void announceAgain() {
+    present().stream().filter(Entry::isLocal).forEach(this::renew);
+  }
+
+  void sendAll(Link link) {
+    send(link, present().stream().map(Entry::presence).toList());
+  }
+
+  void sweep() {
+    long now = node.clock.nowMillis();
+    for (Entry entry : List.copyOf(entries.values())) {
+      long age = now - entry.heardMillis();
+      if (entry.isLocal() && !entry.isGone() && age >= RENEW_MILLIS) {
+        renew(entry);
+      } else if (age >= EXPIRE_MILLIS) {
+        Presence was = entry.presence();
+        entries.remove(was.key());
+        if (!entry.isGone()) {
+          tellLaptops(new Presence(was.key(), was.revision() + 1, was.user(), GONE));
+        }
+      }
+    }
+  }
+
+  private List<Entry> present() {
+    return entries.values().stream().filter(entry -> !entry.isGone()).toList();
+  }
+
+  private void renew(Entry entry) {
+    revise(entry, 2, entry.presence().whereabouts());
+  }
+
+  private void revise(Entry entry, int step, byte[] whereabouts) {
+    Presence was = entry.presence();
+    put(new Presence(was.key(), was.revision() + step, was.user(), whereabouts), entry.via());
+  }
+
+  private void put(Presence presence, @Nullable Link via) {
+    Entry old = entries.get(presence.key());
+    boolean isNews =
+        old == null
+            ? entries.size() < MAX_PRESENCES
+            : presence.revision() > old.presence().revision();
+    // Only this node speaks for its own laptops, whatever a home that lost its link has concluded.
+    if (!isNews || (old != null && old.isLocal() && via != old.via())) {
+      return;
+    }
+    var entry = new Entry(presence, via, node.clock.nowMillis());
+    entries.put(presence.key(), entry);
+    if (via != null) {
+      forNodes.put(presence.key(), entry);
+      flushing.ringWithin(FLUSH_MILLIS);
+    }
+    if (!Arrays.equals(presence.whereabouts(), old == null ? GONE : old.presence().whereabouts())) {
+      tellLaptops(presence);
+    }
+  }
+
+  private void tellLaptops(Presence presence) {
+    forLaptops.put(presence.key(), presence);
+    flushing.ringWithin(FLUSH_MILLIS);
+  }
+
+  private void flush() {
+    var local = forNodes.values().stream().filter(Entry::isLocal).map(Entry::presence).toList();
+    if (!local.isEmpty()) {
+      story.upstreams.announce(local);
+    }
+    var all = forNodes.values().stream().map(Entry::presence).toList();
+    story.audience.nodes().stream().filter(link -> !link.isFromHome()).forEach(l -> send(l, all));
+    keysOfLaptops.forEach((laptop, ownKey) -> {
+      var others = new ArrayList<>(forLaptops.values());
+      others.remove(forLaptops.get(ownKey));
+      send(laptop, others);
+    });
+    forNodes.clear();
+    forLaptops.clear();
+  }
+
+  private static void send(Link link, List<Presence> presences) {
+    if (!presences.isEmpty()) {
+      link.send(new Reply.Company(link.id, presences));
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package org.quillhouse.sync.node;
+
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.Layout.Fact;
+import org.quillhouse.sync.wire.Parts;
+import org.quillhouse.sync.wire.Standing;
+
+/// This node's part in one shard: its placement (R13), its fit mark, and whether it vouches (R11).
+///
+/// A node acts on a new placement at once, by no longer vouching under the old one. It claims
+/// nothing under the new one until that is on its disk, so that no restart can take it back.
+final class Shard {
+  private static final System.Logger LOG = System.getLogger(Shard.class.getName());
+
+  final int index;
+  final Digests digests;
+  final Moves moves;
+  final Set<Story> loaded = new LinkedHashSet<>();
+  private final Node node;
+  private Placement placement;
+  private long fingerprint;
+
+  /// Rises whenever what was found out about the shard stops being true.
+  private int generation;
+
+  private boolean settled = true;
+  private boolean marked;
+  private boolean marking;
+  private boolean synced;
+  private boolean recovering;
+
+  /// The nodes that this one has caught up with in this generation, and their best standing then.
+  private final Map<String, Standing> syncedWith = new HashMap<>();
+
+  Shard(Node node, Placement placement, boolean marked, Digests digests) {
+    this.node = node;
+    this.index = placement.shard();
+    this.placement = placement;
+    this.fingerprint = placement.fingerprint();
+    this.marked = marked;
+    this.digests = digests;
+    this.moves = new Moves(this, node);
+  }
+
+  Placement placement() {
+    return placement;
+  }
+
+  long fingerprint() {
+    return fingerprint;
+  }
+
+  int generation() {
+    return generation;
+  }
+
+  /// Whether all changes to the shard's placement and marks are on disk.
+  boolean isSettled() {
+    return settled;
+  }
+
+  int seat() {
+    return seatOf(node.name);
+  }
+
+  int seatOf(String name) {
+    List<Placement.Home> homes = placement.homes();
+    for (int seat = 0; seat < homes.size(); seat++) {
+      if (homes.get(seat).name().equals(name)) {
+        return seat;
+      }
+    }
+    return -1;
+  }
+
+  boolean isHome() {
+    return seat() >= 0;
+  }
+
+  boolean wasHome(String name) {
+    return name.equals(placement.replaced()) || moves.isHandingOver(name);
+  }
+
+  boolean isFit() {
+    return isHome() && marked;
+  }
+
+  boolean isStored() {
+    return isHome() || marked || digests.total() != 0;
+  }
+
+  boolean vouches() {
+    return settled && isFit() && synced;
+  }
+
+  List<String> otherHomes() {
+    return placement.names().stream().filter(name -> !name.equals(node.name)).toList();
+  }
+
+  /// Whom to catch up with: the other homes, and for a newcomer also the home that it replaces.
+  List<String> sources() {
+    var sources = new ArrayList<>(otherHomes());
+    if (isHome() && !marked && placement.replaced() != null && isNewcomer()) {
+      sources.add(placement.replaced());
+    }
+    return sources;
+  }
+
+  /// What others may take this node's copy for. A node cannot know that its own disk is old, so it
+  /// claims nothing until those who would remember have had their say.
+  Standing standing() {
+    if (!settled) {
+      return Standing.UNFIT;
+    }
+    if (marked) {
+      boolean heard = otherHomes().stream().map(node.peers::get).allMatch(Peer::hasHadItsSay);
+      return heard ? Standing.FIT : Standing.UNFIT;
+    }
+    boolean fresh =
+        placement.since(node.name) == 1
+            && !node.shards.hasLostDisk()
+            && otherHomes().stream().map(node.peers::get).allMatch(Peer::hasGreeted)
+            && node.peers.haveHadTheirSay();
+    return fresh ? Standing.FRESH : Standing.UNFIT;
+  }
+
+  /// Whether having caught up with these nodes, on the shard or on one story, lets this home vouch.
+  boolean isEnoughToVouch(Map<String, Standing> caughtUpWith) {
+    List<String> missing = otherHomes().stream().filter(h -> !caughtUpWith.containsKey(h)).toList();
+    if (marked) {
+      return missing.isEmpty()
+          || (missing.size() == 1 && node.peers.get(missing.getFirst()).isSilent());
+    }
+    if (recovering) {
+      return missing.isEmpty();
+    }
+    // Whatever was ever saved is on two of the three, so it is on one of any two that have lost
+    // nothing.
+    return sources().stream()
+            .filter(name -> caughtUpWith.getOrDefault(name, Standing.UNFIT) != Standing.UNFIT)
+            .count()
+        >= 2;
+  }
+
+  /// This node's disk has all that `peer` had at some moment in this generation.
+  void onSynced(String peer, Standing standing) {
+    syncedWith.merge(peer, standing, (was, now) -> now == Standing.UNFIT ? was : now);
+    considerVouching();
+  }
+
+  void tick() {
+    considerVouching();
+    moves.tick();
+  }
+
+  /// Takes the operator's word that what the three homes have now is all there is.
+  void recover() {
+    recovering = isHome() && !marked;
+    moves.overruleRival();
+  }
+
+  void adopt(Placement next) {
+    LOG.log(Level.DEBUG, "Shard {0} is now on {1}", index, next.names());
+    boolean sameRole = next.since(node.name) == placement.since(node.name);
+    // A home that is replaced may be copied from, but only if it has missed no placement.
+    boolean justReplaced =
+        isFit() && node.name.equals(next.replaced()) && next.number() == placement.number() + 1;
+    boolean keepsMark = (sameRole && isHome()) || justReplaced;
+    placement = next;
+    fingerprint = next.fingerprint();
+    node.commit.add(
+        Layout.put(Layout.fact(Fact.PLACEMENT, index), out -> Parts.writePlacement(out, next)));
+    if (!keepsMark) {
+      removeMark();
+    }
+    if (!sameRole) {
+      dropStories();
+    }
+    startOver();
+    loaded.forEach(story -> story.audience.tellHomes());
+  }
+
+  /// The disk is older than peers remember it, so it may lack edits that this node voted for.
+  void onDiskFoundOld() {
+    if (isStored()) {
+      removeMark();
+      startOver();
+    }
+  }
+
+  /// Only for a former home whose three successors hold all that it has (R14).
+  void delete() {
+    LOG.log(Level.INFO, "Shard {0} has been handed over, and is deleted here", index);
+    dropStories();
+    Layout.deleteShard(index).forEach(node.commit::add);
+    digests.clear();
+    removeMark();
+    startOver();
+  }
+
+  /// Whether this node is the newest home, and has no votes of its own that it could have lost. The
+  /// home that it replaced knows nothing of those, and so could not give them back.
+  private boolean isNewcomer() {
+    int since = placement.since(node.name);
+    return !node.shards.hasLostDisk()
+        && placement.homes().stream().allMatch(home -> home.since() <= since);
+  }
+
+  private void considerVouching() {
+    if (!settled || marking || vouches() || !isHome() || !isEnoughToVouch(syncedWith)) {
+      return;
+    }
+    if (marked) {
+      startVouching();
+      return;
+    }
+    marking = true;
+    node.commit.add(new Disk.Put(Layout.fact(Fact.FIT, index), Layout.NOTHING));
+    afterWriteUnlessChanged(() -> {
+      LOG.log(Level.DEBUG, "Shard {0} has been copied", index);
+      marking = false;
+      marked = true;
+      recovering = false;
+      startVouching();
+      node.shards.onMarked();
+    });
+  }
+
+  private void startVouching() {
+    synced = true;
+    List.copyOf(loaded).forEach(story -> story.voice.consider());
+  }
+
+  private void removeMark() {
+    marked = false;
+    synced = false;
+    node.commit.add(new Disk.Delete(Layout.fact(Fact.FIT, index)));
+  }
+
+  private void dropStories() {
+    List.copyOf(loaded).forEach(Story::drop);
+  }
+
+  private void startOver() {
+    generation++;
+    settled = false;
+    marking = false;
+    syncedWith.clear();
+    moves.reset();
+    List.copyOf(loaded).forEach(Story::relink);
+    afterWriteUnlessChanged(() -> {
+      settled = true;
+      List.copyOf(loaded).forEach(story -> story.voice.reconsider());
+    });
+  }
+
+  private void afterWriteUnlessChanged(Runnable task) {
+    int was = generation;
+    node.commit.after(() -> {
+      if (generation == was) {
+        task.run();
+      }
+    });
+  }
+}

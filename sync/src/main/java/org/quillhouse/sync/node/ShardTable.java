@@ -1,0 +1,97 @@
+package org.quillhouse.sync.node;
+
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.List;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.Layout.Fact;
+import org.quillhouse.sync.wire.Progress;
+import org.quillhouse.sync.wire.Reply;
+
+/// All the shards, as this node knows them, and what it knows of its own disk's past.
+final class ShardTable {
+  private static final System.Logger LOG = System.getLogger(ShardTable.class.getName());
+
+  private final Node node;
+  private final List<Shard> shards = new ArrayList<>();
+  private Progress foundOnDisk = Progress.NONE;
+
+  /// Whether the disk was lost or rolled back, and has not been refilled yet. It outlasts restarts.
+  private boolean lostDisk;
+
+  private boolean foundOldInThisRun;
+
+  ShardTable(Node node) {
+    this.node = node;
+  }
+
+  void restore(List<Placement> first, Facts facts, List<Digests> digests) {
+    foundOnDisk = facts.progress;
+    lostDisk = facts.lostDisk;
+    for (Placement placement : first) {
+      int index = placement.shard();
+      Placement latest = facts.placements.getOrDefault(index, placement);
+      shards.add(new Shard(node, latest, facts.fit.contains(index), digests.get(index)));
+    }
+  }
+
+  Shard get(int index) {
+    return shards.get(index);
+  }
+
+  List<Shard> all() {
+    return shards;
+  }
+
+  /// The placements that a node cannot work out from its charter.
+  List<Placement> moved() {
+    return shards.stream().map(Shard::placement).filter(each -> each.number() > 1).toList();
+  }
+
+  boolean hasLostDisk() {
+    return lostDisk;
+  }
+
+  void learn(Placement placement) {
+    Shard shard = shards.get(placement.shard());
+    if (placement.number() > shard.placement().number()) {
+      // First, so that no peer hears a word under a placement before it has heard of the placement.
+      node.sessions.tellNodes(new Reply.Moved(List.of(placement)));
+      shard.adopt(placement);
+    } else if (placement.number() == shard.placement().number()
+        && !placement.equals(shard.placement())) {
+      shard.moves.onRival();
+    }
+  }
+
+  /// `peer` last heard of this node's disk at `remembered`.
+  void checkDisk(String peer, Progress remembered) {
+    long run = node.commit.run();
+    if (remembered.run() == run || remembered.compareTo(foundOnDisk) <= 0) {
+      return;
+    }
+    if (!foundOldInThisRun) {
+      LOG.log(Level.WARNING, "The disk is older than {0} remembers it, and will be refilled", peer);
+      node.meters.count(Meter.OLD_DISKS_TOTAL);
+      foundOldInThisRun = true;
+      lostDisk = true;
+      node.commit.add(new Disk.Put(Layout.fact(Fact.LOST_DISK), Layout.NOTHING));
+      // Peers forget what they believed of this node when their connection ends.
+      node.sessions.closeNodes();
+      shards.forEach(Shard::onDiskFoundOld);
+      onMarked();
+    }
+    if (remembered.run() > run) {
+      // The clock has gone back as well, and the next start must not look old again.
+      node.commit.beginRun(remembered.run() + 1, () -> {});
+    }
+  }
+
+  void onMarked() {
+    if (lostDisk && shards.stream().allMatch(shard -> shard.isFit() || !shard.isHome())) {
+      LOG.log(Level.INFO, "The disk has been refilled");
+      lostDisk = false;
+      node.commit.add(new Disk.Delete(Layout.fact(Fact.LOST_DISK)));
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package org.quillhouse.sync.node;
+
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.wire.Reply.Vote;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+
+/// A story in a node's memory, as a home or as a guest. It joins the parts that a keystroke passes:
+///
+/// ```text
+/// Link ─> Intake ─> Copy (unsaved) ─> Upstreams ─> the homes
+///                     │ StoryLog ─> Voice ─> Tally <─ their votes
+///                   Copy (saved) ─> Audience ─> Links
+/// ```
+///
+/// A guest has no log and counts no votes: it learns what is saved from the homes' streams, as a
+/// laptop does from it. Whoever changes the copy calls [#settle] afterwards, which draws all the
+/// consequences. A story never changes between home and guest; it is dropped and loaded again.
+final class Story implements Copy.Listener {
+  private static final System.Logger LOG = System.getLogger(Story.class.getName());
+
+  /// How long a story stays in memory, linked to its homes, after somebody last used it.
+  private static final int LINGER_MILLIS = 20_000;
+
+  final String id;
+  final Shard shard;
+  final Copy copy;
+  final Pages pages;
+  final Tally tally;
+  final Gate gate;
+  final Intake intake;
+  final Voice voice;
+  final Upstreams upstreams;
+  final Audience audience;
+  private final Node node;
+  private final @Nullable StoryLog log;
+  private final Alarm sealing;
+  private final SequencedSet<Author> progressed = new LinkedHashSet<>();
+  private @Nullable Room room;
+  private long usedUntilMillis;
+  private long meteredUnsavedBytes;
+  private boolean contentSetAside;
+  private boolean settling;
+  private boolean dropped;
+
+  Story(String id, Shard shard, Stored stored, Node node) {
+    this.id = id;
+    this.shard = shard;
+    this.node = node;
+    copy = stored.copy();
+    pages = stored.pages();
+    log = shard.isHome() ? new StoryLog(this, node, stored) : null;
+    tally = new Tally(copy);
+    gate = new Gate(copy, node.meters);
+    intake = new Intake(this, node);
+    voice = new Voice(this);
+    upstreams = new Upstreams(this, node);
+    audience = new Audience(this, node);
+    sealing = new Alarm(node.clock, this::seal);
+    copy.listen(this);
+  }
+
+  boolean isHome() {
+    return log != null;
+  }
+
+  boolean isDropped() {
+    return dropped;
+  }
+
+  Room room() {
+    if (room == null) {
+      room = new Room(this, node);
+    }
+    return room;
+  }
+
+  @Nullable Room roomIfAny() {
+    return room;
+  }
+
+  /// Somebody has a use for the story, so it must follow its homes.
+  void use() {
+    useFor(LINGER_MILLIS);
+  }
+
+  void useFor(long millis) {
+    usedUntilMillis = Math.max(usedUntilMillis, node.clock.nowMillis() + millis);
+    upstreams.open();
+  }
+
+  /// Runs `onPass` once the saved copy has all that was acknowledged anywhere before now.
+  Gate.Ticket whenCurrent(Runnable onPass) {
+    use();
+    return gate.await(upstreams.probeAll(), onPass);
+  }
+
+  /// Takes edits from a home's stream. Returns false if they do not follow from what is here.
+  boolean addSaved(List<Edit> edits) {
+    return edits.stream().allMatch(copy::addSaved);
+  }
+
+  void addPage(Pages.Page page) {
+    pages.add(page);
+    if (log != null) {
+      log.snapshot();
+    }
+  }
+
+  /// This node's disk now has these authors this far.
+  void onDurable(List<Vote> reached) {
+    for (Vote vote : reached) {
+      Track track = copy.find(vote.author());
+      if (track != null) {
+        track.markDurable(vote.count());
+      }
+    }
+    voice.vote(reached);
+    settle();
+    upstreams.checkCopied();
+  }
+
+  /// Everything in the copy, saved or not.
+  List<byte[]> allBatches() {
+    var batches = new ArrayList<>(pages.batches());
+    batches.add(Batch.encode(copy.unsaved(_ -> true)));
+    return batches;
+  }
+
+  @Override
+  public void onApplied(Edit edit) {
+    progressed.add(edit.author());
+    if (log != null) {
+      log.append(edit);
+    }
+  }
+
+  @Override
+  public void onSaved(Edit edit, Track.@Nullable Unsaved was) {
+    progressed.add(edit.author());
+    audience.publish(edit);
+    node.meters.count(Meter.EDITS_SAVED_TOTAL);
+    if (was != null && was.fromLaptop()) {
+      node.supervisor.onSaved(node.clock.nowMillis() - was.arrivedMillis());
+    }
+  }
+
+  @Override
+  public void onSetAside(List<Edit> edits) {
+    Author author = edits.getFirst().author();
+    LOG.log(Level.ERROR, "Story {0}: {1} gave one id two contents; one is set aside", id, author);
+    node.meters.count(Meter.DISPUTES_TOTAL);
+    contentSetAside = true;
+    tally.clear();
+    if (log != null) {
+      log.setAside(edits);
+    }
+  }
+
+  /// Saves what the votes allow and wakes what was held, until neither leads to more. Then tells
+  /// people.
+  void settle() {
+    if (settling || dropped) {
+      return;
+    }
+    settling = true;
+    do {
+      while (!progressed.isEmpty()) {
+        Author author = progressed.removeFirst();
+        tally.onProgress(author);
+        intake.wake(author);
+      }
+      tally.settle();
+    } while (!progressed.isEmpty());
+    settling = false;
+
+    if (contentSetAside) {
+      // Others' idea of what this node has is now wrong, and new links put that right.
+      contentSetAside = false;
+      audience.reopenAll();
+      relink();
+    }
+    audience.acknowledge();
+    gate.check();
+    meterUnsaved(copy.unsavedBytes());
+    if (pages.maySeal()) {
+      sealing.ringWithin(1);
+    }
+    if (!copy.unsettled().isEmpty()) {
+      watchClosely();
+    }
+  }
+
+  /// Starts afresh with the homes, because they have changed or this node's standing has.
+  void relink() {
+    boolean wasOpen = upstreams.isOpen();
+    upstreams.close();
+    tally.clear();
+    gate.forgetReports();
+    voice.reconsider();
+    if (wasOpen) {
+      upstreams.open();
+    }
+  }
+
+  /// Asks for [#tick] ten times a second, until all is well again.
+  void watchClosely() {
+    node.stories.watch(this);
+  }
+
+  /// Does what is overdue, and says whether anything may still become so.
+  boolean tick() {
+    if (dropped) {
+      return false;
+    }
+    boolean unsaved = intake.relayOverdue();
+    return upstreams.tick() || unsaved;
+  }
+
+  /// Called each second. Links from other homes keep a story in memory but not in use; otherwise
+  /// three homes would keep each other busy for ever.
+  void sweep(boolean memoryIsShort) {
+    if (room != null) {
+      room.sweep();
+    }
+    boolean lingers = !memoryIsShort && node.clock.nowMillis() < usedUntilMillis;
+    if (lingers || audience.hasVisitors() || !gate.isEmpty() || upstreams.isCopying()) {
+      return;
+    }
+    upstreams.close();
+    if (audience.isEmpty() && (log == null || log.finish())) {
+      drop();
+    }
+  }
+
+  /// Leaves memory at once. Unsaved edits that are not on disk are still with whoever sent them.
+  void drop() {
+    dropped = true;
+    audience.reopenAll();
+    upstreams.close();
+    if (log != null) {
+      log.abandon();
+    }
+    meterUnsaved(0);
+    node.stories.remove(this);
+  }
+
+  /// One page at a time, so that keystrokes get a turn between the pages of a large paste.
+  private void seal() {
+    if (!dropped && pages.maySeal() && pages.seal()) {
+      if (log != null) {
+        log.snapshot();
+      }
+      sealing.ringWithin(1);
+    }
+  }
+
+  private void meterUnsaved(long bytes) {
+    node.meters.add(Meter.UNSAVED_BYTES, bytes - meteredUnsavedBytes);
+    meteredUnsavedBytes = bytes;
+  }
+}

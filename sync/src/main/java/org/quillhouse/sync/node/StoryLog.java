@@ -1,0 +1,153 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.quillhouse.sync.node.Layout.Section;
+import org.quillhouse.sync.wire.Reply.Vote;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+
+/// Keeps a home's disk up to date with its [Copy] of one story (R4).
+///
+/// Each write holds all that has been applied since the last, so the disk always has a state that
+/// the copy once had. Usually that is one more log record. Now and then it is a snapshot instead:
+/// the new pages, the tail, and a log of only the unsaved edits.
+final class StoryLog {
+  private static final int MAX_RECORDS = 2048;
+
+  private final Story story;
+  private final Node node;
+  private final List<Edit> unwritten = new ArrayList<>();
+  private final Set<Author> authors = new LinkedHashSet<>();
+  private final List<Edit> aside = new ArrayList<>();
+  private int records;
+  private int pagesWritten;
+  private long durableDigest;
+  private long unwrittenBytes;
+  private boolean snapshotWanted;
+  private boolean queued;
+  private boolean writing;
+  private boolean abandoned;
+
+  StoryLog(Story story, Node node, Stored stored) {
+    this.story = story;
+    this.node = node;
+    this.records = stored.logRecords();
+    this.pagesWritten = stored.pages().size();
+    this.durableDigest = stored.copy().digest();
+  }
+
+  void append(Edit edit) {
+    unwritten.add(edit);
+    authors.add(edit.author());
+    unwrittenBytes += edit.weight();
+    node.meters.add(Meter.UNWRITTEN_BYTES, edit.weight());
+    enqueue();
+  }
+
+  void setAside(List<Edit> edits) {
+    aside.addAll(edits);
+    snapshot();
+  }
+
+  void snapshot() {
+    snapshotWanted = true;
+    enqueue();
+  }
+
+  /// Whether the story can leave memory. If not, starts on what will let it.
+  boolean finish() {
+    if (records > 0 && story.copy.unsettled().isEmpty() && !writing) {
+      snapshot();
+    }
+    return !queued && !writing;
+  }
+
+  /// The node is no longer a home. What is not yet on its way to the disk was never voted for.
+  void abandon() {
+    abandoned = true;
+    forgetUnwritten();
+  }
+
+  void gather(List<Disk.Change> changes, List<Runnable> whenDurable) {
+    queued = false;
+    if (abandoned) {
+      return;
+    }
+    if (snapshotWanted || records >= MAX_RECORDS || pagesWritten < story.pages.size()) {
+      gatherSnapshot(changes);
+    } else {
+      gatherRecord(changes, unwritten);
+    }
+    long digest = story.copy.digest();
+    changes.add(Layout.digest(story.id, digest));
+
+    var reached = new ArrayList<Vote>(authors.size());
+    for (Author author : authors) {
+      Track track = Objects.requireNonNull(story.copy.find(author));
+      reached.add(new Vote(author, track.applied(), track.appliedSum()));
+    }
+    forgetUnwritten();
+    writing = true;
+    whenDurable.add(() -> {
+      writing = false;
+      story.shard.digests.change(story.id, durableDigest, digest);
+      durableDigest = digest;
+      if (!abandoned) {
+        // What was set aside during the write is not what the copy has now.
+        story.onDurable(aside.isEmpty() ? reached : revote(reached));
+      }
+    });
+  }
+
+  /// Leaves these authors to the snapshot that is already queued.
+  private List<Vote> revote(List<Vote> stale) {
+    stale.forEach(vote -> authors.add(vote.author()));
+    return List.of();
+  }
+
+  private void gatherSnapshot(List<Disk.Change> changes) {
+    snapshotWanted = false;
+    for (; pagesWritten < story.pages.size(); pagesWritten++) {
+      changes.add(put(Section.PAGE, pagesWritten, story.pages.get(pagesWritten).batch()));
+    }
+    changes.add(put(Section.TAIL, 0, Batch.encode(story.pages.tail())));
+    while (records > 0) {
+      changes.add(new Disk.Delete(Layout.batch(story.id, Section.LOG, --records)));
+    }
+    gatherRecord(changes, story.copy.unsaved(_ -> true));
+    if (!aside.isEmpty()) {
+      byte[] key = Layout.setAside(story.id, node.clock.epochMillis());
+      changes.add(new Disk.Put(key, Batch.encode(aside)));
+      aside.clear();
+    }
+  }
+
+  private void gatherRecord(List<Disk.Change> changes, List<Edit> edits) {
+    if (!edits.isEmpty()) {
+      changes.add(put(Section.LOG, records++, Batch.encode(edits)));
+    }
+  }
+
+  private Disk.Put put(Section section, int index, byte[] batch) {
+    return new Disk.Put(Layout.batch(story.id, section, index), batch);
+  }
+
+  private void forgetUnwritten() {
+    unwritten.clear();
+    authors.clear();
+    node.meters.add(Meter.UNWRITTEN_BYTES, -unwrittenBytes);
+    unwrittenBytes = 0;
+  }
+
+  private void enqueue() {
+    if (!queued) {
+      queued = true;
+      node.commit.add(this);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.wire.Reply.Vote;
+import org.quillhouse.text.Author;
+
+/// Decides what is saved (R5): the steps that two of the three homes have voted for, with the
+/// checksum that this copy has. The caller passes on only votes of homes that vouch, at its own
+/// placement.
+///
+/// A *seat* is a home's index in that placement. This node's own vote is one among the three, so a
+/// home whose disk is slow goes on acknowledging at the speed of the other two.
+final class Tally {
+  /// Votes can outrun the edits that they are for. Later ones say more, so a few are enough.
+  private static final int MAX_EARLY_VOTES = 16;
+
+  private record EarlyVote(int seat, Vote vote) {}
+
+  private static final class Ballot {
+    final int[] confirmed = new int[Placement.HOMES];
+    final List<EarlyVote> early = new ArrayList<>(0);
+
+    int highest() {
+      return Math.max(confirmed[0], Math.max(confirmed[1], confirmed[2]));
+    }
+
+    int secondHighest() {
+      int higher = Math.max(confirmed[0], confirmed[1]);
+      return Math.max(Math.min(confirmed[0], confirmed[1]), Math.min(higher, confirmed[2]));
+    }
+  }
+
+  private final Copy copy;
+  private final Map<Author, Ballot> ballots = new HashMap<>();
+
+  /// Tracks with two votes for more than is saved. They wait only for what their edits refer to.
+  private final Set<Track> carried = new LinkedHashSet<>();
+
+  Tally(Copy copy) {
+    this.copy = copy;
+  }
+
+  void vote(int seat, Vote vote) {
+    if (vote.count() <= copy.saved().count(vote.author())) {
+      return;
+    }
+    Ballot ballot = ballots.computeIfAbsent(vote.author(), _ -> new Ballot());
+    if (!tryCount(ballot, seat, vote)) {
+      if (ballot.early.size() == MAX_EARLY_VOTES) {
+        // The oldest will be met first, and the newest may be the last word.
+        ballot.early.remove(lastSuperseded(ballot.early, seat));
+      }
+      ballot.early.add(new EarlyVote(seat, vote));
+    }
+  }
+
+  /// The copy has applied or saved more of `author`.
+  void onProgress(Author author) {
+    Ballot ballot = ballots.get(author);
+    if (ballot == null) {
+      return;
+    }
+    ballot.early.removeIf(early -> tryCount(ballot, early.seat(), early.vote()));
+    if (ballot.early.isEmpty() && ballot.highest() <= copy.saved().count(author)) {
+      ballots.remove(author);
+    }
+  }
+
+  /// Saves all that the votes allow.
+  void settle() {
+    boolean progressed = !carried.isEmpty();
+    while (progressed) {
+      long before = copy.saved().weight();
+      carried.removeIf(track -> copy.save(track, agreed(track.author)));
+      progressed = !carried.isEmpty() && copy.saved().weight() > before;
+    }
+  }
+
+  boolean hasVoted(int seat, Author author, int count) {
+    Ballot ballot = ballots.get(author);
+    return ballot != null && ballot.confirmed[seat] >= count;
+  }
+
+  /// A home whose connection has ended may come back with another disk.
+  void forget(int seat) {
+    for (Ballot ballot : ballots.values()) {
+      ballot.confirmed[seat] = 0;
+      ballot.early.removeIf(early -> early.seat() == seat);
+    }
+  }
+
+  void clear() {
+    ballots.clear();
+    carried.clear();
+  }
+
+  private int agreed(Author author) {
+    Ballot ballot = ballots.get(author);
+    return ballot == null ? 0 : ballot.secondHighest();
+  }
+
+  /// Returns false if the copy has not got far enough to check the vote.
+  private boolean tryCount(Ballot ballot, int seat, Vote vote) {
+    Track track = copy.find(vote.author());
+    if (track == null || vote.count() > track.applied()) {
+      return false;
+    }
+    if (vote.count() > track.saved() && track.sumAt(vote.count()) == vote.checksum()) {
+      ballot.confirmed[seat] = Math.max(ballot.confirmed[seat], vote.count());
+      if (ballot.secondHighest() > track.saved()) {
+        carried.add(track);
+      }
+    }
+    return true;
+  }
+
+  /// The index of the newest vote after which its seat has voted again, or is now voting.
+  private static int lastSuperseded(List<EarlyVote> early, int votingSeat) {
+    var votedLater = new boolean[Placement.HOMES];
+    votedLater[votingSeat] = true;
+    int index = early.size() - 1;
+    while (!votedLater[early.get(index).seat()]) {
+      votedLater[early.get(index--).seat()] = true;
+    }
+    return index;
+  }
+}

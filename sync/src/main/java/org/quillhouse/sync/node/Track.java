@@ -1,0 +1,136 @@
+package org.quillhouse.sync.node;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.Edit;
+
+/// One author's steps in a [Copy]: how many are saved, the unsaved ones that follow without a gap,
+/// and the checksum at any point among those. Each operation is logarithmic in the unsaved edits.
+final class Track {
+  /// An edit that is applied and not yet saved.
+  ///
+  /// @param order of arrival in the whole copy, which is an order in which edits apply
+  /// @param fromLaptop whether it entered the cluster at this node
+  /// @param sumAfter the author's checksum, up to the end of this edit
+  record Unsaved(Edit edit, long order, long arrivedMillis, boolean fromLaptop, long sumAfter) {
+    /// Counts the objects too, since a keystroke is far smaller than they are.
+    long bytes() {
+      return edit.weight() + 200L;
+    }
+
+    Unsaved from(int number) {
+      return new Unsaved(
+          edit.slice(number, edit.end()), order, arrivedMillis, fromLaptop, sumAfter);
+    }
+  }
+
+  final Author author;
+  private final Checksum checksum;
+  private final TreeMap<Integer, Unsaved> unsaved = new TreeMap<>();
+  private int saved;
+  private long savedSum;
+  private int applied;
+  private long appliedSum;
+  private int durable;
+
+  Track(Author author, Checksum checksum) {
+    this.author = author;
+    this.checksum = checksum;
+  }
+
+  int saved() {
+    return saved;
+  }
+
+  int applied() {
+    return applied;
+  }
+
+  long appliedSum() {
+    return appliedSum;
+  }
+
+  /// How many steps are on this node's disk. It may be below [#saved], since two others can do
+  /// that.
+  int durable() {
+    return durable;
+  }
+
+  void markDurable(int count) {
+    durable = Math.max(durable, count);
+  }
+
+  Collection<Unsaved> unsaved() {
+    return unsaved.values();
+  }
+
+  /// The first unsaved edit, of which there must be one.
+  Unsaved next() {
+    return unsaved.firstEntry().getValue();
+  }
+
+  /// The unsaved edits that have any step from `from` up to `to`, which must be applied and
+  /// unsaved.
+  Collection<Unsaved> between(int from, int to) {
+    return unsaved.subMap(unsaved.floorKey(from), to).values();
+  }
+
+  /// The checksum of the first `count` steps, where `saved() <= count <= applied()`.
+  long sumAt(int count) {
+    if (count == saved) {
+      return savedSum;
+    }
+    if (count == applied) {
+      return appliedSum;
+    }
+    Unsaved last = unsaved.lowerEntry(count).getValue();
+    Edit edit = last.edit();
+    return last.sumAfter() - (count == edit.end() ? 0 : checksum.of(edit.slice(count, edit.end())));
+  }
+
+  Unsaved addUnsaved(Edit edit, long order, long nowMillis, boolean fromLaptop) {
+    applied = edit.end();
+    appliedSum += checksum.of(edit);
+    var entry = new Unsaved(edit, order, nowMillis, fromLaptop, appliedSum);
+    unsaved.put(edit.number(), entry);
+    return entry;
+  }
+
+  /// Adds an edit that is already saved, when no step is unsaved.
+  void addSaved(Edit edit) {
+    applied = edit.end();
+    appliedSum += checksum.of(edit);
+    saved = applied;
+    savedSum = appliedSum;
+  }
+
+  /// Counts the steps of [#next] as saved, stopping at `count` if that comes first.
+  ///
+  /// @return how many bytes fewer are unsaved
+  long saveNext(int count) {
+    Unsaved first = next();
+    int end = Math.min(count, first.edit().end());
+    savedSum = sumAt(end);
+    saved = end;
+    unsaved.pollFirstEntry();
+    if (end == first.edit().end()) {
+      return first.bytes();
+    }
+    Unsaved rest = first.from(end);
+    unsaved.put(end, rest);
+    return first.bytes() - rest.bytes();
+  }
+
+  /// Takes out every unsaved edit. The caller puts back those that stay, and their durability.
+  List<Unsaved> removeUnsaved() {
+    var removed = List.copyOf(unsaved.values());
+    unsaved.clear();
+    applied = saved;
+    appliedSum = savedSum;
+    durable = Math.min(durable, saved);
+    return removed;
+  }
+}

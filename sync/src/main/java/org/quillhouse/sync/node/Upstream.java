@@ -1,0 +1,282 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.quillhouse.sync.wire.Presence;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Standing;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.AuthorTable;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.MalformedException;
+
+/// The asking end of a link: this node following one story on one other node.
+///
+/// It outlives connections. Each new one starts from the versions as they are then, and from
+/// nothing that was believed before.
+final class Upstream {
+  private static final int NO_LINK = 0;
+  private static final int STALLED_MILLIS = 400;
+  private static final int COPY_MILLIS = 30_000;
+
+  private record Copying(long probe, long deadlineMillis, Consumer<Boolean> done) {}
+
+  final Peer peer;
+  private final Story story;
+  private final Node node;
+
+  /// The peer's index among the homes, or -1 for a former home that is only copied from.
+  private final int seat;
+
+  private final Testimony onDisk;
+  private final List<Copying> copying = new ArrayList<>(0);
+  private AuthorTable authors = new AuthorTable();
+  private int link = NO_LINK;
+  private boolean parked;
+  private boolean vouches;
+  private boolean wantsReport;
+  private boolean refused;
+  private long lastChunkMillis;
+
+  Upstream(Story story, Node node, Peer peer) {
+    this.story = story;
+    this.node = node;
+    this.peer = peer;
+    this.seat = story.shard.seatOf(peer.name);
+    this.onDisk = new Testimony(story.copy::hasOnDisk);
+  }
+
+  boolean isHome() {
+    return seat >= 0;
+  }
+
+  boolean vouches() {
+    return vouches;
+  }
+
+  void start() {
+    peer.add(this);
+  }
+
+  void close() {
+    peer.remove(this);
+    closeLink();
+    onLost();
+  }
+
+  void onConnected() {
+    link = peer.newLink(this);
+    peer.send(new Request.Open(link, story.id, story.copy.saved().version()));
+    story.upstreams.probe(this);
+    relay(story.copy.unsaved(_ -> true));
+    Room room = story.roomIfAny();
+    if (room != null) {
+      room.announceAgain();
+    }
+  }
+
+  void onLost() {
+    forgetLink();
+    vouches = false;
+    var failed = List.copyOf(copying);
+    copying.clear();
+    failed.forEach(each -> each.done().accept(false));
+    story.watchClosely();
+  }
+
+  void onSilent() {
+    story.watchClosely();
+  }
+
+  void onReply(Reply.OnLink reply) {
+    switch (reply) {
+      case Reply.Durable durable -> onVotes(durable);
+      case Reply.Edits edits -> {
+        if (!parked) {
+          take(Batch.decode(edits.batch(), authors, Wire.MAX_BATCH_WEIGHT));
+        }
+      }
+      case Reply.Chunk chunk -> onChunk(chunk);
+      case Reply.Live live -> {
+        authors = new AuthorTable(live.authors());
+        story.upstreams.releaseBulk(this);
+      }
+      case Reply.Report report -> onReport(report);
+      case Reply.Company company -> story.room().hear(company.presences());
+      case Reply.Differs differs -> {
+        if (isHome()) {
+          story.intake.onContradicted(peer.name, differs.author(), differs.number());
+        }
+      }
+      case Reply.Refused refusal -> {
+        refused |= refusal.retryable();
+        story.watchClosely();
+      }
+      case Reply.Reopen _ -> reopen();
+      case Reply.Homes _, Reply.Saved _, Reply.Elsewhere _ ->
+          throw new MalformedException("a reply that is meant for laptops");
+    }
+  }
+
+  void offer(byte[] batch) {
+    if (isHome() && link != NO_LINK) {
+      peer.send(new Request.Offer(link, true, batch));
+    }
+  }
+
+  /// Offers those of `edits` that the home has not voted for.
+  void relay(List<Edit> edits) {
+    if (isHome() && link != NO_LINK && !edits.isEmpty()) {
+      var lacking = edits.stream().filter(e -> !story.tally.hasVoted(seat, e.author(), e.end()));
+      Batches.cut(lacking.toList()).forEach(part -> offer(Batch.encode(part)));
+    }
+  }
+
+  void announce(List<Presence> presences) {
+    if (isHome() && link != NO_LINK) {
+      peer.send(new Request.Announce(link, presences));
+    }
+  }
+
+  void wantReport() {
+    wantsReport = true;
+  }
+
+  void sendProbeIfWanted(long probe, boolean urgent) {
+    if (wantsReport && link != NO_LINK) {
+      wantsReport = false;
+      peer.send(new Request.Probe(link, probe, urgent));
+    }
+  }
+
+  void awaitCopy(long probe, Consumer<Boolean> done) {
+    copying.add(new Copying(probe, node.clock.nowMillis() + COPY_MILLIS, done));
+  }
+
+  boolean isCopying() {
+    return !copying.isEmpty();
+  }
+
+  void checkCopied() {
+    if (onDisk.check()) {
+      while (!copying.isEmpty() && onDisk.answers(copying.getFirst().probe())) {
+        copying.removeFirst().done().accept(true);
+      }
+    }
+  }
+
+  Optional<Standing> copiedStanding() {
+    return Optional.ofNullable(onDisk.met()).map(Reply.Report::standing);
+  }
+
+  boolean hasStalled() {
+    return node.clock.nowMillis() - lastChunkMillis > STALLED_MILLIS;
+  }
+
+  boolean isParked() {
+    return parked;
+  }
+
+  /// Ignores the rest of this link's stream. Its votes and reports still count.
+  void park() {
+    parked = true;
+  }
+
+  void resumeIfParked() {
+    if (parked) {
+      reopen();
+    }
+  }
+
+  /// Does what is overdue, and says whether anything may still become so.
+  boolean tick() {
+    if (refused) {
+      refused = false;
+      relay(story.copy.unsaved(_ -> true));
+    }
+    if (parked && story.upstreams.claimBulk(this)) {
+      reopen();
+    }
+    while (!copying.isEmpty()
+        && (!peer.isAnswering() || node.clock.nowMillis() > copying.getFirst().deadlineMillis())) {
+      copying.removeFirst().done().accept(false);
+    }
+    return parked || isCopying();
+  }
+
+  private void onVotes(Reply.Durable durable) {
+    if (isHome() && durable.placement() == story.shard.fingerprint()) {
+      durable.votes().forEach(vote -> story.tally.vote(seat, vote));
+      story.settle();
+    }
+  }
+
+  private void onReport(Reply.Report report) {
+    boolean current = report.placement() == story.shard.fingerprint();
+    vouches = current && isHome() && report.vouches();
+    if (vouches) {
+      story.gate.hear(seat, report);
+      story.gate.check();
+    } else {
+      story.watchClosely();
+    }
+    if (current && story.isHome() && (isCopying() || !story.voice.vouches())) {
+      onDisk.hear(report);
+      story.upstreams.checkCopied();
+    }
+  }
+
+  private void onChunk(Reply.Chunk chunk) {
+    if (parked || (chunk.remainingWeight() > 0 && !story.upstreams.claimBulk(this))) {
+      park();
+      return;
+    }
+    lastChunkMillis = node.clock.nowMillis();
+    peer.send(new Request.More(link));
+    List<Edit> edits = Batch.decode(chunk.batch(), Wire.MAX_BATCH_WEIGHT);
+    boolean isNextPage = chunk.page() && story.pages.endsAtPage();
+    long weightBefore = story.copy.saved().weight();
+    boolean applied = story.addSaved(edits);
+    if (applied && isNextPage && story.copy.saved().weight() > weightBefore) {
+      story.addPage(Pages.Page.of(chunk.batch(), edits));
+    }
+    afterStream(applied);
+  }
+
+  private void take(List<Edit> edits) {
+    afterStream(story.addSaved(edits));
+  }
+
+  private void afterStream(boolean applied) {
+    story.settle();
+    if (!applied) {
+      throw new MalformedException("saved edits of " + story.id + " that do not apply");
+    }
+  }
+
+  private void reopen() {
+    closeLink();
+    forgetLink();
+    lastChunkMillis = node.clock.nowMillis();
+    onConnected();
+  }
+
+  private void closeLink() {
+    if (link != NO_LINK) {
+      peer.closeLink(link);
+    }
+  }
+
+  private void forgetLink() {
+    link = NO_LINK;
+    parked = false;
+    story.upstreams.releaseBulk(this);
+    if (isHome()) {
+      story.tally.forget(seat);
+    }
+  }
+}

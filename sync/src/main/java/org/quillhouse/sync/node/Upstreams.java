@@ -1,0 +1,221 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.wire.Presence;
+import org.quillhouse.sync.wire.Standing;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+
+/// A story's links to its homes, which are open for as long as the story is in use here.
+///
+/// A guest links to all three, and a home to the other two. Each streams everything, so when one
+/// fails the others are already delivering, and there is nothing to detect or wait for.
+final class Upstreams {
+  private static final int ASK_AGAIN_MILLIS = 300;
+  private static final int ELSEWHERE_MILLIS = 1_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Story story;
+  private final Node node;
+  private final List<Upstream> links = new ArrayList<>(3);
+  private final Alarm probing;
+  private boolean open;
+  private long probe;
+  private boolean probeIsSent = true;
+  private long askedMillis;
+  private long withoutQuorumSinceMillis = NEVER;
+
+  /// The one home that is sending a long backlog, which need not come three times.
+  private @Nullable Upstream bulkSource;
+
+  Upstreams(Story story, Node node) {
+    this.story = story;
+    this.node = node;
+    this.probing = new Alarm(node.clock, this::sendProbes);
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  void open() {
+    if (open || story.isDropped()) {
+      return;
+    }
+    open = true;
+    askedMillis = node.clock.nowMillis();
+    story.shard.sources().forEach(this::to);
+    story.watchClosely();
+  }
+
+  void close() {
+    var closing = List.copyOf(links);
+    links.clear();
+    open = false;
+    bulkSource = null;
+    closing.forEach(Upstream::close);
+  }
+
+  /// Tells `done` when this node's disk has all that `peer` now has of the story, or that it gave
+  /// up.
+  void copyFrom(String peer, Consumer<Boolean> done) {
+    open();
+    Upstream source = to(peer);
+    source.awaitCopy(probe(source), done);
+    story.watchClosely();
+  }
+
+  boolean isCopying() {
+    return links.stream().anyMatch(Upstream::isCopying);
+  }
+
+  /// More is on this node's disk, or a report has come.
+  void checkCopied() {
+    for (int i = 0; i < links.size(); i++) {
+      links.get(i).checkCopied();
+    }
+    story.voice.consider();
+  }
+
+  /// The nodes whose copy this node's disk has caught up with, and their standing then.
+  Map<String, Standing> copiedFrom() {
+    var sources = new HashMap<String, Standing>();
+    for (Upstream link : links) {
+      link.copiedStanding().ifPresent(standing -> sources.put(link.peer.name, standing));
+    }
+    return sources;
+  }
+
+  /// Returns the number of a probe that goes to every home after this call.
+  long probeAll() {
+    links.forEach(Upstream::wantReport);
+    return drawProbe();
+  }
+
+  long probe(Upstream link) {
+    link.wantReport();
+    return drawProbe();
+  }
+
+  void offer(List<Edit> edits) {
+    for (List<Edit> part : Batches.cut(edits)) {
+      byte[] batch = Batch.encode(part);
+      links.forEach(link -> link.offer(batch));
+    }
+  }
+
+  void relay(List<Edit> edits) {
+    links.forEach(link -> link.relay(edits));
+  }
+
+  void announce(List<Presence> presences) {
+    links.forEach(link -> link.announce(presences));
+  }
+
+  /// Whether `link` may send a long backlog. If not, it is opened again when the source has
+  /// finished.
+  boolean claimBulk(Upstream link) {
+    if (bulkSource == null) {
+      bulkSource = link;
+    }
+    story.watchClosely();
+    return bulkSource == link;
+  }
+
+  void releaseBulk(Upstream link) {
+    if (bulkSource == link) {
+      bulkSource = null;
+      links.forEach(Upstream::resumeIfParked);
+    }
+  }
+
+  /// Does what is overdue, and says whether anything may still become so.
+  boolean tick() {
+    if (!open) {
+      return false;
+    }
+    long now = node.clock.nowMillis();
+    if (bulkSource != null
+        && bulkSource.hasStalled()
+        && links.stream().anyMatch(Upstream::isParked)) {
+      Upstream stalled = bulkSource;
+      releaseBulk(stalled);
+      stalled.park();
+    }
+    story.voice.consider();
+    boolean mustCatchUp = story.isHome() && !story.voice.vouches();
+    boolean restless = bulkSource != null || mustCatchUp;
+    for (Upstream link : List.copyOf(links)) {
+      restless |= link.tick();
+      if (!link.isHome() && !link.isCopying() && !mustCatchUp) {
+        links.remove(link);
+        link.close();
+      }
+    }
+    restless |= !checkQuorum(now);
+    if (restless && now - askedMillis >= ASK_AGAIN_MILLIS) {
+      // A home's standing can improve with no word to this story.
+      askedMillis = now;
+      probeAll();
+    }
+    return restless;
+  }
+
+  /// Sends the story's laptops elsewhere each second that it is without two homes (R10).
+  private boolean checkQuorum(long now) {
+    int homes = story.voice.vouches() && !node.commit.isStuck() ? 1 : 0;
+    long silentMillis = 0;
+    for (Upstream link : links) {
+      if (link.vouches() && link.peer.isAnswering()) {
+        homes++;
+      } else if (link.vouches()) {
+        silentMillis = Math.max(silentMillis, link.peer.silentMillis());
+      }
+    }
+    if (homes >= 2) {
+      withoutQuorumSinceMillis = NEVER;
+      return true;
+    }
+    if (withoutQuorumSinceMillis == NEVER) {
+      withoutQuorumSinceMillis = now - silentMillis;
+    }
+    if (now - withoutQuorumSinceMillis >= ELSEWHERE_MILLIS) {
+      withoutQuorumSinceMillis = now;
+      story.audience.sendElsewhere();
+    }
+    return false;
+  }
+
+  private Upstream to(String peer) {
+    for (Upstream link : links) {
+      if (link.peer.name.equals(peer)) {
+        return link;
+      }
+    }
+    var link = new Upstream(story, node, node.peers.get(peer));
+    links.add(link);
+    link.start();
+    return link;
+  }
+
+  private long drawProbe() {
+    if (probeIsSent) {
+      probeIsSent = false;
+      probe++;
+      probing.ringSoon();
+    }
+    return probe;
+  }
+
+  private void sendProbes() {
+    probeIsSent = true;
+    boolean urgent = !story.gate.isEmpty() || story.audience.hasVisitors();
+    links.forEach(link -> link.sendProbeIfWanted(probe, urgent));
+    story.voice.reportToOwnGate(probe);
+  }
+}

@@ -1,0 +1,127 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Reply.Report;
+import org.quillhouse.sync.wire.Reply.Vote;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Version;
+
+/// What this node says about a story: its votes, which save edits (R5), and its reports, which let
+/// reads through (R10). Neither counts unless the node vouches for the story (R11), which is
+/// decided here.
+final class Voice {
+  private final Story story;
+  private final Shard shard;
+
+  /// Whether this one story has been caught up on, ahead of the rest of its shard.
+  private boolean caughtUp;
+
+  private boolean vouches;
+
+  Voice(Story story) {
+    this.story = story;
+    this.shard = story.shard;
+    this.vouches = shard.vouches();
+  }
+
+  boolean vouches() {
+    return vouches;
+  }
+
+  /// Starts vouching if the shard, or this story alone, has now caught up.
+  void consider() {
+    if (vouches || !story.isHome() || !shard.isSettled()) {
+      return;
+    }
+    caughtUp |= shard.isEnoughToVouch(story.upstreams.copiedFrom());
+    if (caughtUp || shard.vouches()) {
+      vouches = true;
+      speakUp();
+    }
+  }
+
+  /// Whatever was true before the placement or the node's standing changed must be shown again.
+  void reconsider() {
+    caughtUp = false;
+    vouches = shard.vouches();
+    speakUp();
+  }
+
+  /// Casts `votes`, which are all for what is on this node's disk.
+  void vote(List<Vote> votes) {
+    if (!vouches || votes.isEmpty()) {
+      return;
+    }
+    for (Link link : story.audience.nodes()) {
+      tell(link, votes);
+    }
+    votes.forEach(vote -> story.tally.vote(shard.seat(), vote));
+  }
+
+  /// A home that has just linked has missed the votes for what is still unsaved.
+  void repeatVotes(Link link) {
+    if (vouches) {
+      tell(link, openVotes());
+    }
+  }
+
+  /// The steps before `number` may be common ground, and those from it on must not hold up reads.
+  void onDispute(Author author, int number) {
+    Track track = story.copy.find(author);
+    if (track != null && track.saved() < number && number <= track.durable()) {
+      vote(List.of(new Vote(author, number, track.sumAt(number))));
+    }
+    reportToAll();
+  }
+
+  Report report(int link, long probe) {
+    var durable = new LinkedHashMap<Author, Integer>();
+    for (Track track : story.copy.unsettled()) {
+      if (track.durable() > track.saved() && !story.intake.isDisputed(track.author)) {
+        durable.put(track.author, track.durable());
+      }
+    }
+    Version version = story.copy.saved().version().union(Version.of(durable));
+    return new Report(link, probe, shard.fingerprint(), shard.standing(), vouches, version);
+  }
+
+  /// This node may be one of the two homes that its own gate must hear.
+  void reportToOwnGate(long probe) {
+    if (vouches && !story.gate.isEmpty()) {
+      story.gate.hear(shard.seat(), report(0, probe));
+      story.gate.check();
+    }
+  }
+
+  private void speakUp() {
+    vote(openVotes());
+    reportToAll();
+    story.settle();
+  }
+
+  private void reportToAll() {
+    story.audience.nodes().forEach(Link::report);
+    if (!story.gate.isEmpty()) {
+      story.upstreams.probeAll();
+    }
+  }
+
+  private List<Vote> openVotes() {
+    var votes = new ArrayList<Vote>();
+    for (Track track : story.copy.unsettled()) {
+      if (track.durable() > track.saved()) {
+        votes.add(new Vote(track.author, track.durable(), track.sumAt(track.durable())));
+      }
+    }
+    return votes;
+  }
+
+  private void tell(Link link, List<Vote> votes) {
+    if (link.isFromHome() && !votes.isEmpty()) {
+      link.send(new Reply.Durable(link.id, shard.fingerprint(), votes));
+    }
+  }
+}
