@@ -6,6 +6,10 @@ import java.util.random.RandomGenerator;
 /// compresses about as well as English does.
 public final class Prose {
   private static final int VOCABULARY = 4000;
+
+  /// The word of this rank is about one in sixty.
+  private static final int ENDS_PARAGRAPH = 6;
+
   private static final String CONSONANTS = "bcddfghhllmmnnnprrrssstttvw";
   private static final String VOWELS = "aaeeeiioouy";
 
@@ -24,7 +28,7 @@ public final class Prose {
         String letters = length % 2 == 0 ? CONSONANTS : VOWELS;
         word.append(letters.charAt(random.nextInt(letters.length())));
       }
-      words[rank] = word + " ";
+      words[rank] = word + (rank == ENDS_PARAGRAPH ? "\n" : " ");
     }
   }
 
