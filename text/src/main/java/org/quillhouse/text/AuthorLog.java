@@ -74,7 +74,7 @@ final class AuthorLog {
   }
 
   void extendWithText(String text, int length) {
-    characters.put(count, text);
+    characters.put(count, text, length);
     count += length;
   }
 
@@ -133,6 +133,10 @@ final class AuthorLog {
 
   Kind kind(int span) {
     return KINDS[spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] & ((1 << KIND_BITS) - 1)];
+  }
+
+  boolean isInsert(int span) {
+    return kind(span) == Kind.INSERT_RIGHT || kind(span) == Kind.INSERT_LEFT;
   }
 
   boolean isDelete(int span) {

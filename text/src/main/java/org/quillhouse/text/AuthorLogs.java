@@ -14,8 +14,9 @@ final class AuthorLogs {
   private final Map<Author, AuthorLog> byAuthor = new HashMap<>(2);
   private AuthorLog[] byIndex = new AuthorLog[1];
 
-  /// An edit asks for its author several times running.
-  private @Nullable AuthorLog recent;
+  /// A cache by nonce in front of `byAuthor`, which costs a keystroke two cache misses fewer. The
+  /// map stays, because it is still O(log n) when nonces are chosen to collide.
+  private @Nullable AuthorLog[] recent = new AuthorLog[2];
 
   /// Brought up to date only when asked for, and shared by the versions handed out.
   private Author[] sorted = NO_AUTHORS;
@@ -31,10 +32,11 @@ final class AuthorLogs {
   }
 
   @Nullable AuthorLog find(Author author) {
-    AuthorLog log = recent;
+    int slot = Long.hashCode(author.nonce()) & (recent.length - 1);
+    AuthorLog log = recent[slot];
     if (log == null || !log.author.equals(author)) {
       log = byAuthor.get(author);
-      recent = log;
+      recent[slot] = log;
     }
     return log;
   }
@@ -54,10 +56,10 @@ final class AuthorLogs {
       log = new AuthorLog(author, size());
       if (log.index == byIndex.length) {
         byIndex = Arrays.copyOf(byIndex, 2 * log.index);
+        recent = new AuthorLog[8 * log.index];
       }
       byIndex[log.index] = log;
       byAuthor.put(author, log);
-      recent = log;
     }
     return log;
   }
@@ -67,6 +69,12 @@ final class AuthorLogs {
     var counts = new int[sorted.length];
     Arrays.setAll(counts, i -> byIndex[sortedIndexes[i]].count());
     return new Version(sorted, counts);
+  }
+
+  /// The logs' indexes in the order of their authors. The caller must not change the array.
+  int[] indexesInOrder() {
+    sort();
+    return sortedIndexes;
   }
 
   List<Author> authorsOf(String user) {

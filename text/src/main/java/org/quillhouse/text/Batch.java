@@ -59,7 +59,7 @@ public final class Batch {
     out.writeByte(PACKED);
     out.writeVarint(edits.size());
     columns.inOrder().forEach(column -> out.writeVarint(column.size()));
-    out.writeBytes(deflate(columns.inOrder()));
+    out.writeBytes(deflate(columns));
     return out.toBytes();
   }
 
@@ -111,18 +111,21 @@ public final class Batch {
     }
   }
 
-  private static byte[] deflate(List<ByteWriter> columns) {
+  private static byte[] deflate(Columns<ByteWriter> columns) {
     var out = new ByteWriter();
     var chunk = new byte[16 * 1024];
     try (var deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, true)) {
-      for (ByteWriter column : columns) {
+      for (ByteWriter column : columns.inOrder()) {
+        boolean isLong = column.size() >= OWN_BLOCK_BYTES;
+        // Looking for repeats among scattered numbers takes time, and makes them larger.
+        boolean isScattered =
+            column == columns.heads() || column == columns.sawSteps() || column == columns.sizes();
+        deflater.setStrategy(
+            isLong && isScattered ? Deflater.HUFFMAN_ONLY : Deflater.DEFAULT_STRATEGY);
+        // A new strategy takes effect at the next call, which must bring no input.
+        drain(deflater, Deflater.NO_FLUSH, chunk, out);
         deflater.setInput(column.toBytes());
-        int flush = column.size() < OWN_BLOCK_BYTES ? Deflater.NO_FLUSH : Deflater.SYNC_FLUSH;
-        int written;
-        do {
-          written = deflater.deflate(chunk, 0, chunk.length, flush);
-          out.writeRaw(chunk, written);
-        } while (written == chunk.length || !deflater.needsInput());
+        drain(deflater, isLong ? Deflater.SYNC_FLUSH : Deflater.NO_FLUSH, chunk, out);
       }
       deflater.finish();
       while (!deflater.finished()) {
@@ -130,6 +133,14 @@ public final class Batch {
       }
     }
     return out.toBytes();
+  }
+
+  private static void drain(Deflater deflater, int flush, byte[] chunk, ByteWriter out) {
+    int written;
+    do {
+      written = deflater.deflate(chunk, 0, chunk.length, flush);
+      out.writeRaw(chunk, written);
+    } while (written == chunk.length || !deflater.needsInput());
   }
 
   private static Columns<ByteReader> inflate(ByteReader in, int maxWeight) {

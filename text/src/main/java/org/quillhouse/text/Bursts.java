@@ -53,7 +53,8 @@ final class Bursts {
     stamps.writeSigned(stamp.epochSeconds() - firstSeconds);
     stamps.writeByte(stamp.saw().size());
     int lamport = latest[log.index * STRIDE + LAMPORT];
-    for (Id seen : stamp.saw()) {
+    for (int i = 0; i < stamp.saw().size(); i++) {
+      Id seen = stamp.saw().get(i);
       AuthorLog other = logs.of(seen.author());
       stamps.writeVarint(other.index);
       stamps.writeVarint(seen.number());

@@ -15,17 +15,18 @@ final class Characters {
   private byte[] bytes = NONE;
   private int width = 1;
 
-  /// Stores `text` from `step` on.
-  void put(int step, String text) {
-    int at = step;
-    for (int i = 0; i < text.length(); at++) {
+  /// Stores the `length` characters of `text` from `step` on.
+  void put(int step, String text, int length) {
+    if ((step + length) * width > bytes.length) {
+      bytes = Arrays.copyOf(bytes, (step + length + step / 4 + 4) * width);
+    }
+    if (isLatin1() && putLatin1(step, text, length)) {
+      return;
+    }
+    for (int i = 0, at = step; i < text.length(); at++) {
       int character = text.codePointAt(i);
       if (character >>> (8 * width) != 0) {
         widen(character > 0xFFFF ? 3 : 2);
-      }
-      if ((at + 1) * width > bytes.length) {
-        int needed = at + text.length() - i;
-        bytes = Arrays.copyOf(bytes, (needed + at / 4 + 4) * width);
       }
       set(at, character);
       i += Character.charCount(character);
@@ -74,6 +75,17 @@ final class Characters {
       }
     }
     return units;
+  }
+
+  /// Stores the low bytes in a loop with no branch, and says whether that was all there was.
+  private boolean putLatin1(int step, String text, int length) {
+    int bitsSeen = 0;
+    for (int i = 0; i < length; i++) {
+      char unit = text.charAt(i);
+      bitsSeen |= unit;
+      bytes[step + i] = (byte) unit;
+    }
+    return bitsSeen <= 0xFF;
   }
 
   private void set(int step, int character) {

@@ -182,8 +182,8 @@ public sealed interface Edit {
   private static void checkSteps(Author author, int number, int length, @Nullable Stamp stamp) {
     checkArgument(0 <= number && number <= Id.MAX_STEPS - length, "a step number is out of range");
     if (stamp != null) {
-      for (Id seen : stamp.saw()) {
-        checkArgument(!seen.author().equals(author), "a stamp names its own author");
+      for (int i = 0; i < stamp.saw().size(); i++) {
+        checkArgument(!stamp.saw().get(i).author().equals(author), "a stamp names its own author");
       }
     }
   }

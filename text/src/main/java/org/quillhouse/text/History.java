@@ -165,6 +165,10 @@ public final class History implements Known {
     return !one.equals(other) && !hadSeen(one, other) && !hadSeen(other, one);
   }
 
+  int spanCount() {
+    return arrivals;
+  }
+
   /// Has `listener` told of each log that grows, with the count that it had before.
   void onGrowth(ObjIntConsumer<AuthorLog> listener) {
     onGrowth = listener;

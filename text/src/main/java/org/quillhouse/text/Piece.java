@@ -7,7 +7,7 @@ package org.quillhouse.text;
 /// a multiple of 256 steps. That keeps its length to a byte, and lets [LeafIndex] be a plain array.
 final class Piece {
   static final int BLOCK_BITS = 8;
-  static final int BLOCK = 1 << BLOCK_BITS;
+  private static final int BLOCK = 1 << BLOCK_BITS;
 
   private static final int STEP_BITS = 28;
   private static final int KEY_SHIFT = BLOCK_BITS + 1;
@@ -32,6 +32,11 @@ final class Piece {
   /// How far `key` is into its block.
   static int offset(long key) {
     return (int) key & (BLOCK - 1);
+  }
+
+  /// How many steps from `key` on are in its block.
+  static int roomInBlock(long key) {
+    return BLOCK - offset(key);
   }
 
   static long of(long first, int length, boolean deleted) {

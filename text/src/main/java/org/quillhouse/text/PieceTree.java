@@ -31,6 +31,11 @@ final class PieceTree {
   /// A leaf's arrays grow by this many slots, so half-full leaves cost no more than they hold.
   private static final int LEAF_GROWTH = 8;
 
+  /// A tree that is built at once leaves some room, so that the first edits split nothing.
+  private static final int APPENDED_LEAF_SLOTS = LEAF_SLOTS - LEAF_GROWTH;
+
+  private static final int APPENDED_BRANCH_SLOTS = BRANCH_SLOTS * 3 / 4;
+
   private abstract static sealed class Node {
     @Nullable Branch parent;
     int slot;
@@ -115,6 +120,16 @@ final class PieceTree {
       return place + 1;
     }
     return leaf.next == null ? NOWHERE : place(leaf.next, 0);
+  }
+
+  /// The first visible piece after `place`, of which there must be one. O(1) as a rule, and O(log
+  /// pieces) across any number of markers.
+  int nextVisible(int place) {
+    int at = next(place);
+    for (int steps = 0; Piece.isDeleted(piece(at)); steps++) {
+      at = steps < LEAF_SLOTS ? next(at) : find(keyAt(positionOf(at)));
+    }
+    return at;
   }
 
   int previous(int place) {
@@ -232,7 +247,7 @@ final class PieceTree {
     int at = place;
     for (int done = 0; done < count; ) {
       long key = first + done;
-      int part = Math.min(count - done, Piece.BLOCK - Piece.offset(key));
+      int part = Math.min(count - done, Piece.roomInBlock(key));
       long piece = Piece.of(key, part, false);
       if (isContinuedBy(leaf(at), slot(at), piece, rightDepth + done, leftDepth)) {
         leaf(at).pieces[slot(at)] = joined(piece(at), piece);
@@ -257,6 +272,37 @@ final class PieceTree {
     addVisible(leaf, -Piece.length(piece));
     joinWithNext(leaf, slot);
     joinWithNext(leaf, slot - 1);
+  }
+
+  /// Adds a piece at the end of a new tree, which is of no other use until `finishAppending`.
+  void append(long piece, int rightDepth, int leftDepth) {
+    Leaf leaf = lastLeaf;
+    length += Piece.visible(piece);
+    if (isContinuedBy(leaf, leaf.size - 1, piece, rightDepth, leftDepth)) {
+      leaf.pieces[leaf.size - 1] = joined(leaf.pieces[leaf.size - 1], piece);
+      return;
+    }
+    if (leaf.size == APPENDED_LEAF_SLOTS) {
+      leaf = newLeafAfter(leaf);
+      leaf.take(leaf, 0, APPENDED_LEAF_SLOTS);
+    }
+    insert(leaf, leaf.size, piece, rightDepth, leftDepth);
+    index.add(Piece.first(piece), leaf.number);
+  }
+
+  /// Builds the branches over the appended leaves.
+  void finishAppending() {
+    Node[] level = Arrays.copyOf(leaves, leafCount, Node[].class);
+    while (level.length > 1) {
+      var above = new Branch[Math.ceilDiv(level.length, APPENDED_BRANCH_SLOTS)];
+      Arrays.setAll(above, _ -> new Branch());
+      for (int i = 0; i < level.length; i++) {
+        Branch branch = above[i / APPENDED_BRANCH_SLOTS];
+        setChild(branch, branch.size++, level[i]);
+      }
+      level = above;
+    }
+    top = level[0];
   }
 
   /// Checks every summary, link and index entry against the pieces. O(pieces).
@@ -382,11 +428,7 @@ final class PieceTree {
       return place;
     }
     int half = LEAF_SLOTS / 2;
-    var right = new Leaf(leafCount);
-    if (leafCount == leaves.length) {
-      leaves = Arrays.copyOf(leaves, 2 * leafCount);
-    }
-    leaves[leafCount++] = right;
+    Leaf right = newLeafAfter(leaf);
     right.take(leaf, half, half + LEAF_GROWTH);
     leaf.take(leaf, 0, half + LEAF_GROWTH);
     right.size = half;
@@ -394,16 +436,25 @@ final class PieceTree {
     for (int slot = 0; slot < half; slot++) {
       index.move(Piece.first(right.pieces[slot]), right.number);
     }
-    right.previous = leaf;
-    right.next = leaf.next;
-    if (leaf.next == null) {
-      lastLeaf = right;
-    } else {
-      leaf.next.previous = right;
-    }
-    leaf.next = right;
     adopt(leaf, right);
     return slot(place) < half ? place : place(right, slot(place) - half);
+  }
+
+  private Leaf newLeafAfter(Leaf leaf) {
+    var added = new Leaf(leafCount);
+    if (leafCount == leaves.length) {
+      leaves = Arrays.copyOf(leaves, 2 * leafCount);
+    }
+    leaves[leafCount++] = added;
+    added.previous = leaf;
+    added.next = leaf.next;
+    if (leaf.next == null) {
+      lastLeaf = added;
+    } else {
+      leaf.next.previous = added;
+    }
+    leaf.next = added;
+    return added;
   }
 
   /// Files `right`, which has just been split from `left`, after it.

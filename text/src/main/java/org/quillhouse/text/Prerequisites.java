@@ -23,7 +23,8 @@ public final class Prerequisites {
     Edit edit = offered.number() == have ? offered : offered.slice(have, offered.end());
     Stamp stamp = edit.stamp();
     if (stamp != null) {
-      for (Id seen : stamp.saw()) {
+      for (int i = 0; i < stamp.saw().size(); i++) {
+        Id seen = stamp.saw().get(i);
         if (known.count(seen.author()) <= seen.number()) {
           return new Admission.Missing(seen);
         }

@@ -6,7 +6,7 @@ import static org.quillhouse.text.Checks.checkState;
 import static org.quillhouse.text.PieceTree.NOWHERE;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 
 /// One copy of a story that can be read and edited: a [History], and the order of its text.
@@ -123,14 +123,8 @@ public final class Replica {
     checkArgument(history.version().covers(version), "that version has not arrived");
     AuthorLogs logs = history.logs;
     var counts = new int[logs.size()];
-    var deleted = new BitSet[logs.size()];
-    for (int index = 0; index < logs.size(); index++) {
-      counts[index] = version.count(logs.get(index).author);
-      deleted[index] = new BitSet();
-    }
-    for (int index = 0; index < logs.size(); index++) {
-      markDeleted(logs.get(index), counts[index], deleted);
-    }
+    Arrays.setAll(counts, index -> version.count(logs.get(index).author));
+    var markers = new Markers(logs, log -> counts[log.index]);
     var text = new StringBuilder();
     PieceTree pieces = order.pieces();
     for (int place = pieces.next(0); place != NOWHERE; place = pieces.next(place)) {
@@ -138,7 +132,7 @@ public final class Replica {
       int author = Piece.author(Piece.first(piece));
       int end = Math.min(counts[author], Piece.step(Piece.last(piece)) + 1);
       for (int step = Piece.step(Piece.first(piece)); step < end; step++) {
-        if (!deleted[author].get(step)) {
+        if (!markers.isDeleted(author, step)) {
           text.appendCodePoint(logs.get(author).characters.get(step));
         }
       }
@@ -235,11 +229,7 @@ public final class Replica {
       if (rest == 0) {
         return;
       }
-      place = pieces.next(place);
-      // A search steps over any number of markers at once.
-      if (Piece.isDeleted(pieces.piece(place))) {
-        place = pieces.find(pieces.keyAt(to - rest));
-      }
+      place = pieces.nextVisible(place);
       key = Piece.first(pieces.piece(place));
     }
   }
@@ -268,17 +258,6 @@ public final class Replica {
     public String toString() {
       var start = new String(latin1, 0, latin1Length, ISO_8859_1);
       return rest.isEmpty() ? start : start + rest;
-    }
-  }
-
-  private static void markDeleted(AuthorLog log, int count, BitSet[] deleted) {
-    for (int span = 0; span < log.spanCount() && log.start(span) < count; span++) {
-      if (log.isDelete(span)) {
-        int from = log.start(span);
-        int to = Math.min(count, log.end(span));
-        int lowest = log.lowestDeleted(span, from, to);
-        deleted[log.targetAuthor(span)].set(lowest, lowest + to - from);
-      }
     }
   }
 

@@ -28,11 +28,15 @@ final class TextOrder {
   /// Fewer siblings than this are found again by stepping from one to the next.
   private static final int LONG_TIE = 4;
 
+  /// A [TreeWalk] of everything is quicker once this many spans wait, if they are a quarter of all.
+  private static final int LONG_BACKLOG = 64;
+
   /// Where R1 hangs a new character.
   record Anchor(@Nullable Id parent, Side side) {}
 
+  private final History history;
   private final AuthorLogs logs;
-  private final PieceTree tree = new PieceTree();
+  private PieceTree tree = new PieceTree();
 
   /// The siblings that go by id, under twice their parent's key plus their side.
   private final Map<Long, TreeSet<Id>> longTies = new HashMap<>();
@@ -44,9 +48,11 @@ final class TextOrder {
   private int[] behind = {};
 
   private int behindCount;
+  private int spansPlaced;
   private final SpanWalk backlog;
 
   TextOrder(History history) {
+    this.history = history;
     logs = history.logs;
     backlog = new SpanWalk(logs);
     history.onGrowth(this::fallBehind);
@@ -60,11 +66,20 @@ final class TextOrder {
     return tree;
   }
 
-  /// Places everything in the history, and tells `listener` how the text changes.
+  /// Places everything in the history. With a `listener`, only one edit may be waiting.
   void catchUp(@Nullable ChangeListener listener) {
+    int waiting = history.spanCount() - spansPlaced;
+    spansPlaced = history.spanCount();
+    boolean startOver = waiting >= Math.max(LONG_BACKLOG, spansPlaced / 4);
+    if (startOver) {
+      tree = TreeWalk.of(logs);
+      longTies.clear();
+    }
     while (behindCount > 0) {
       AuthorLog log = logs.get(behind[--behindCount]);
-      backlog.include(log, placed[log.index]);
+      if (!startOver) {
+        backlog.include(log, placed[log.index]);
+      }
       placed[log.index] = log.count();
     }
     for (; !backlog.isDone(); backlog.advance()) {

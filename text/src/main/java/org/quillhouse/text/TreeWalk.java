@@ -1,0 +1,197 @@
+package org.quillhouse.text;
+
+import java.util.Arrays;
+import org.quillhouse.text.AuthorLog.Kind;
+
+/// Puts a whole history in order at once, by sorting every span under its parent and walking the
+/// Fugue tree with a stack. It gives what [TextOrder] would, a span at a time, but reads and writes
+/// memory in order, so a story opens several times faster.
+///
+/// Spans are numbered here by ascending id, which is how R2 orders most siblings. A span's
+/// characters form a chain, so its subtree reads: for each character, its left children, itself,
+/// and its author's later right children; then others' right children, of the last character first.
+final class TreeWalk {
+  // A child is a long: its parent's step, its group under that parent, its place in the group.
+  private static final int STEP_SHIFT = 34;
+  private static final int GROUP_SHIFT = 32;
+  private static final int LEFT_CHILD = 0;
+  private static final int OWN_CHILD = 1;
+  private static final int OTHERS_CHILD = 2;
+
+  // What is kept for each span. Its children end where the next span's begin.
+  private static final int AUTHOR = 0;
+  private static final int START = 1;
+  private static final int END = 2;
+  private static final int FIRST_CHILD = 3;
+  private static final int STRIDE = 4;
+
+  /// An item of work is an author, two steps and two depths; or this, a span, and two depths.
+  private static final int SUBTREE = -1;
+
+  private static final int ITEM = 5;
+
+  private final AuthorLogs logs;
+  private final int[] inOrder;
+  private final int spanCount;
+  private final int[] spans;
+  private final long[] children;
+  private final Markers markers;
+  private final PieceTree tree = new PieceTree();
+  private int[] stack = new int[64 * ITEM];
+  private int top;
+
+  static PieceTree of(AuthorLogs logs) {
+    return new TreeWalk(logs).walk();
+  }
+
+  private TreeWalk(AuthorLogs logs) {
+    this.logs = logs;
+    inOrder = logs.indexesInOrder();
+    spanCount = Arrays.stream(inOrder).map(index -> logs.get(index).spanCount()).sum();
+    // The root comes last as a span with no steps, and one more ends its children.
+    spans = new int[(spanCount + 2) * STRIDE];
+    children = new long[spanCount];
+    markers = new Markers(logs, AuthorLog::count);
+    sortChildren(fileChildren());
+  }
+
+  /// Files each insert with the others whose parent has the same author, and returns where each
+  /// such heap ends. The root's is at 0, and an author's at its index plus one.
+  private int[] fileChildren() {
+    var next = new int[logs.size() + 1];
+    for (int index : inOrder) {
+      AuthorLog log = logs.get(index);
+      for (int span = 0; span < log.spanCount(); span++) {
+        next[log.targetAuthor(span) + 1] += log.isInsert(span) ? 1 : 0;
+      }
+    }
+    int filed = 0;
+    for (int rank = 0; rank <= inOrder.length; rank++) {
+      int heap = rank < inOrder.length ? inOrder[rank] + 1 : 0;
+      int size = next[heap];
+      next[heap] = filed;
+      filed += size;
+    }
+    int number = 0;
+    for (int index : inOrder) {
+      AuthorLog log = logs.get(index);
+      for (int span = 0; span < log.spanCount(); span++, number++) {
+        if (log.isInsert(span)) {
+          children[next[log.targetAuthor(span) + 1]++] = child(log, span, number);
+        }
+      }
+    }
+    return next;
+  }
+
+  private static long child(AuthorLog log, int span, int number) {
+    int group =
+        log.kind(span) == Kind.INSERT_LEFT
+            ? LEFT_CHILD
+            : log.targetAuthor(span) == log.index ? OWN_CHILD : OTHERS_CHILD;
+    return ((long) log.targetStep(span) << STEP_SHIFT)
+        | ((long) group << GROUP_SHIFT)
+        | (group == OWN_CHILD ? Integer.MAX_VALUE - number : number);
+  }
+
+  private void sortChildren(int[] heapEnds) {
+    int child = 0;
+    int at = 0;
+    for (int index : inOrder) {
+      AuthorLog log = logs.get(index);
+      int heapEnd = heapEnds[index + 1];
+      Arrays.sort(children, child, heapEnd);
+      for (int span = 0; span < log.spanCount(); span++, at += STRIDE) {
+        spans[at + AUTHOR] = index;
+        spans[at + START] = log.start(span);
+        spans[at + END] = log.end(span);
+        spans[at + FIRST_CHILD] = child;
+        while (child < heapEnd && parentStep(children[child]) < log.end(span)) {
+          child++;
+        }
+      }
+    }
+    Arrays.sort(children, child, heapEnds[0]);
+    spans[at + FIRST_CHILD] = child;
+    spans[at + STRIDE + FIRST_CHILD] = heapEnds[0];
+  }
+
+  private PieceTree walk() {
+    expand(spanCount, 0, 0);
+    while (top > 0) {
+      top -= ITEM;
+      if (stack[top] == SUBTREE) {
+        expand(stack[top + 1], stack[top + 3], stack[top + 4]);
+      } else {
+        emit(stack[top], stack[top + 1], stack[top + 2], stack[top + 3], stack[top + 4]);
+      }
+    }
+    tree.finishAppending();
+    return tree;
+  }
+
+  /// Pushes the parts of a span's subtree, last first. The depths are of its first character.
+  private void expand(int span, int rightDepth, int leftDepth) {
+    int at = span * STRIDE;
+    int author = spans[at + AUTHOR];
+    int start = spans[at + START];
+    int first = spans[at + FIRST_CHILD];
+    int limit = spans[at + STRIDE + FIRST_CHILD];
+    int depthAtZero = rightDepth - start;
+    for (int from = first, to; from < limit; from = to) {
+      int step = parentStep(children[from]);
+      to = from + 1;
+      while (to < limit && parentStep(children[to]) == step) {
+        to++;
+      }
+      for (int i = to - 1; i >= from && group(children[i]) == OTHERS_CHILD; i--) {
+        push(SUBTREE, spanOf(children[i]), 0, depthAtZero + step + 1, leftDepth);
+      }
+    }
+    int end = spans[at + END];
+    for (int i = limit - 1; i >= first; i--) {
+      long child = children[i];
+      if (group(child) != OTHERS_CHILD) {
+        int own = group(child) == OWN_CHILD ? 1 : 0;
+        int cut = parentStep(child) + own;
+        if (cut < end) {
+          push(author, cut, end, depthAtZero + cut, leftDepth);
+          end = cut;
+        }
+        push(SUBTREE, spanOf(child), 0, depthAtZero + cut, leftDepth + 1 - own);
+      }
+    }
+    emit(author, start, end, rightDepth, leftDepth);
+  }
+
+  private void emit(int author, int from, int to, int rightDepth, int leftDepth) {
+    for (int step = from, end; step < to; step = end) {
+      end = markers.stretchEnd(author, step, Math.min(to, step + Piece.roomInBlock(step)));
+      long piece = Piece.of(Piece.key(author, step), end - step, markers.isDeleted(author, step));
+      tree.append(piece, rightDepth + step - from, leftDepth);
+    }
+  }
+
+  private void push(int author, int from, int to, int rightDepth, int leftDepth) {
+    if (top == stack.length) {
+      stack = Arrays.copyOf(stack, 2 * top);
+    }
+    stack[top++] = author;
+    stack[top++] = from;
+    stack[top++] = to;
+    stack[top++] = rightDepth;
+    stack[top++] = leftDepth;
+  }
+
+  private static int parentStep(long child) {
+    return (int) (child >>> STEP_SHIFT);
+  }
+
+  private static int group(long child) {
+    return (int) (child >>> GROUP_SHIFT) & 3;
+  }
+
+  private static int spanOf(long child) {
+    return group(child) == OWN_CHILD ? Integer.MAX_VALUE - (int) child : (int) child;
+  }
+}
