@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       LaptopsCommand.class,
       CommandLine.HelpCommand.class,
+      ReplayCommand.class,
     })
 public final class Quillhouse {
   @Option(

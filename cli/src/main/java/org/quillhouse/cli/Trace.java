@@ -1,0 +1,130 @@
+package org.quillhouse.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.zip.GZIPInputStream;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Replica;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/// A recording of real typing, in the format of github.com/josephg/editing-traces.
+///
+/// @param concurrent whether several agents typed, each transaction against the merge of its
+///   parents
+/// @param endContent the text that the recording ended with, if it says
+public record Trace(List<Transaction> transactions, boolean concurrent, String endContent) {
+  /// Deletes `deleted` code points from `at` on, then inserts there.
+  public record Patch(int at, int deleted, String inserted) {}
+
+  public record Transaction(int agent, List<Integer> parents, List<Patch> patches) {}
+
+  /// Reads gzipped JSON.
+  public static Trace read(Path file) {
+    try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+      JsonNode root = Json.MAPPER.readTree(in);
+      var transactions = new ArrayList<Transaction>();
+      for (JsonNode transaction : root.required("txns")) {
+        transactions.add(transaction(transaction, transactions.size()));
+      }
+      return new Trace(transactions, root.has("numAgents"), root.path("endContent").asString(""));
+    } catch (IOException | JacksonException | IllegalArgumentException e) {
+      throw new SetupException("cannot read " + file.getFileName() + " as a trace", e);
+    }
+  }
+
+  /// Types every patch as an edit of its own, and returns a replica that has them all.
+  ///
+  /// @throws IllegalArgumentException if a patch is out of range
+  public Replica replay() {
+    return concurrent ? replayConcurrent() : replaySequential();
+  }
+
+  private Replica replaySequential() {
+    var agent = new Agent(0);
+    var edits = new ArrayList<Edit>();
+    for (Transaction transaction : transactions) {
+      agent.type(transaction, edits);
+      edits.clear();
+    }
+    return agent.replica;
+  }
+
+  private Replica replayConcurrent() {
+    var agents = new TreeMap<Integer, Agent>();
+    var made = new ArrayList<List<Edit>>();
+    for (Transaction transaction : transactions) {
+      Agent agent = agents.computeIfAbsent(transaction.agent(), Agent::new);
+      for (int ancestor : ancestorsLacking(transaction, agent.has)) {
+        made.get(ancestor).forEach(agent.replica::apply);
+      }
+      agent.has.set(made.size());
+      made.add(new ArrayList<>());
+      agent.type(transaction, made.getLast());
+    }
+    var merged = new Replica();
+    made.forEach(edits -> edits.forEach(merged::apply));
+    return merged;
+  }
+
+  /// The ancestors that are not in `has`, oldest first. It adds them to `has`.
+  private TreeSet<Integer> ancestorsLacking(Transaction transaction, BitSet has) {
+    var lacking = new TreeSet<Integer>();
+    var pending = new ArrayDeque<>(transaction.parents());
+    while (!pending.isEmpty()) {
+      int ancestor = pending.remove();
+      if (!has.get(ancestor)) {
+        has.set(ancestor);
+        lacking.add(ancestor);
+        pending.addAll(transactions.get(ancestor).parents());
+      }
+    }
+    return lacking;
+  }
+
+  private static Transaction transaction(JsonNode json, int index) {
+    List<Integer> parents = json.path("parents").valueStream().map(JsonNode::intValue).toList();
+    if (parents.stream().anyMatch(parent -> parent < 0 || parent >= index)) {
+      throw new IllegalArgumentException(
+          "transaction " + index + " has a parent that is not earlier");
+    }
+    List<Patch> patches = json.required("patches").valueStream().map(Trace::patch).toList();
+    return new Transaction(json.path("agent").asInt(0), parents, patches);
+  }
+
+  private static Patch patch(JsonNode json) {
+    return new Patch(
+        json.required(0).intValue(), json.required(1).intValue(), json.required(2).stringValue());
+  }
+
+  private static final class Agent {
+    final Author author;
+    final Replica replica = new Replica();
+    final BitSet has = new BitSet();
+
+    Agent(int number) {
+      author = new Author("agent", number);
+    }
+
+    void type(Transaction transaction, List<Edit> edits) {
+      for (Patch patch : transaction.patches()) {
+        if (patch.deleted() != 0) {
+          edits.addAll(replica.delete(author, patch.at(), patch.at() + patch.deleted(), 0));
+        }
+        if (!patch.inserted().isEmpty()) {
+          edits.add(replica.insert(author, patch.at(), patch.inserted(), 0));
+        }
+      }
+    }
+  }
+}
