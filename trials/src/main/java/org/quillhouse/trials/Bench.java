@@ -1,6 +1,6 @@
 package org.quillhouse.trials;
 
-import picocli.CommandLine;
+import org.quillhouse.trials.text.TextBench;
 import picocli.CommandLine.Command;
 
 /// `quillhouse bench NAME`. Every benchmark takes a seed, checks its answers before it reports a
@@ -10,6 +10,6 @@ import picocli.CommandLine.Command;
     description = "Runs a benchmark.",
     synopsisSubcommandLabel = "NAME",
     subcommands = {
-      CommandLine.HelpCommand.class,
+      TextBench.class,
     })
 final class Bench {}

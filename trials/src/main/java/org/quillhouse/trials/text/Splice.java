@@ -1,5 +1,6 @@
 package org.quillhouse.trials.text;
 
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import org.quillhouse.text.Author;
@@ -7,7 +8,7 @@ import org.quillhouse.text.Edit;
 import org.quillhouse.text.Replica;
 
 /// An edit by position: `typist` deletes some characters from `at` on, then inserts some there.
-public record Splice(int at, int deleted, String inserted, int typist) {
+public record Splice(int at, int deleted, String inserted, int typist) implements Serializable {
   /// Makes this edit in `replica`, and returns what other replicas need.
   public List<Edit> typeInto(Replica replica, Author author, long epochSeconds) {
     var edits = new ArrayList<Edit>(1);

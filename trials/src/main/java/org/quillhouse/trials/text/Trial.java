@@ -1,0 +1,126 @@
+package org.quillhouse.trials.text;
+
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.quillhouse.cli.Trace;
+import org.quillhouse.text.Admission;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Budget;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.HoldBack;
+import org.quillhouse.text.Replica;
+
+/// Something to time, with all its input as bytes, so that a new JVM can run it without having run
+/// the code that made the input.
+sealed interface Trial extends Serializable {
+  /// A replica, and the text that was read from it.
+  record Outcome(Replica replica, String text) {}
+
+  /// Does the untimed part of one run, and returns the timed part.
+  Supplier<Outcome> prepare();
+
+  /// What the text must come to, found some other way.
+  String expectedText();
+
+  /// Types a trace, an edit at a time, and reads the text.
+  record Replay(String file, String expectedText) implements Trial {
+    @Override
+    public Supplier<Outcome> prepare() {
+      Trace trace = Trace.read(Path.of(file));
+      return () -> read(trace.replay());
+    }
+  }
+
+  /// Loads a snapshot, reads the text, and makes one edit to show that it is ready.
+  record Load(byte[] snapshot, String expectedText) implements Trial {
+    @Override
+    public Supplier<Outcome> prepare() {
+      return () -> {
+        Outcome outcome = read(Replica.load(List.of(snapshot)));
+        outcome.replica().insert(BigStory.author(-1), outcome.replica().length() / 2, "x", 0);
+        return outcome;
+      };
+    }
+  }
+
+  /// Decodes one batch into an open story, and reads the text.
+  record Merge(byte[] snapshot, byte[] batch, String expectedText) implements Trial {
+    @Override
+    public Supplier<Outcome> prepare() {
+      Replica replica = open(snapshot);
+      return () -> {
+        Batch.decode(batch, Integer.MAX_VALUE).forEach(replica::apply);
+        return read(replica);
+      };
+    }
+  }
+
+  /// Decodes batches into an open story, holding back what comes early, and reads the text. Each
+  /// edit is put in order and reported by position before the next, as an editor needs.
+  record OneByOne(byte[] snapshot, List<byte[]> batches, String expectedText) implements Trial {
+    private static final long HELD_BYTES = 64 << 20;
+
+    @Override
+    public Supplier<Outcome> prepare() {
+      Replica replica = open(snapshot);
+      var holdBack = new HoldBack(new Budget(HELD_BYTES));
+      return () -> {
+        for (byte[] batch : batches) {
+          for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
+            Admission admission = show(replica, edit);
+            if (admission instanceof Admission.Missing missing) {
+              holdBack.hold(edit, missing.id());
+            } else {
+              holdBack.release(edit, woken -> show(replica, woken));
+            }
+          }
+        }
+        return read(replica);
+      };
+    }
+
+    private static Admission show(Replica replica, Edit edit) {
+      return replica.apply(edit, (_, _, _) -> {});
+    }
+  }
+
+  /// Types into an open story. Reading the text, which costs by its length, is left out.
+  record Typing(byte[] snapshot, List<Splice> keys, String expectedText) implements Trial {
+    /// `count` keystrokes, each in a new place.
+    static List<Splice> scattered(SplittableRandom random, int length, int count) {
+      return random.ints(count, 0, length).mapToObj(at -> new Splice(at, 0, "x", 0)).toList();
+    }
+
+    @Override
+    public Supplier<Outcome> prepare() {
+      Replica replica = open(snapshot);
+      Author author = BigStory.author(-1);
+      return () -> {
+        keys.forEach(key -> key.typeInto(replica, author, BigStory.EPOCH_SECONDS));
+        return new Outcome(replica, replica.text(0, 1));
+      };
+    }
+
+    @Override
+    public String textOf(Outcome outcome) {
+      return outcome.replica().text();
+    }
+  }
+
+  /// The text to check, once the clock has stopped.
+  default String textOf(Outcome outcome) {
+    return outcome.text();
+  }
+
+  private static Replica open(byte[] snapshot) {
+    return read(Replica.load(List.of(snapshot))).replica();
+  }
+
+  private static Outcome read(Replica replica) {
+    return new Outcome(replica, replica.text());
+  }
+}
