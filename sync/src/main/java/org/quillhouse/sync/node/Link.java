@@ -83,7 +83,7 @@ final class Link {
     } else {
       if (!isFromHome()) {
         story.use();
-        story.room().sendAll(this);
+        story.withRoom(room -> room.sendAll(this));
       }
       story.voice.repeatVotes(this);
       stream(story, has);
@@ -174,10 +174,7 @@ final class Link {
     if (ticket != null) {
       story.gate.withdraw(ticket);
     }
-    Room room = story.roomIfAny();
-    if (room != null) {
-      room.onLeft(this);
-    }
+    story.withRoom(room -> room.onLeft(this));
     if (isLaptop()) {
       story.use();
     }

@@ -26,6 +26,7 @@ final class Shard {
   private final Node node;
   private Placement placement;
   private long fingerprint;
+  private int seat;
 
   /// Rises whenever what was found out about the shard stops being true.
   private int generation;
@@ -44,6 +45,7 @@ final class Shard {
     this.index = placement.shard();
     this.placement = placement;
     this.fingerprint = placement.fingerprint();
+    this.seat = placement.names().indexOf(node.name);
     this.marked = marked;
     this.digests = digests;
     this.moves = new Moves(this, node);
@@ -66,15 +68,16 @@ final class Shard {
     return settled;
   }
 
+  /// This node's index among the homes, or -1.
   int seat() {
-    return seatOf(node.name);
+    return seat;
   }
 
   int seatOf(String name) {
     List<Placement.Home> homes = placement.homes();
-    for (int seat = 0; seat < homes.size(); seat++) {
-      if (homes.get(seat).name().equals(name)) {
-        return seat;
+    for (int i = 0; i < homes.size(); i++) {
+      if (homes.get(i).name().equals(name)) {
+        return i;
       }
     }
     return -1;
@@ -175,6 +178,7 @@ final class Shard {
     boolean keepsMark = (sameRole && isHome()) || justReplaced;
     placement = next;
     fingerprint = next.fingerprint();
+    seat = seatOf(node.name);
     node.commit.add(
         Layout.put(Layout.fact(Fact.PLACEMENT, index), out -> Parts.writePlacement(out, next)));
     if (!keepsMark) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.wire.Reply.Vote;
 import org.quillhouse.text.Author;
@@ -81,8 +82,11 @@ final class Story implements Copy.Listener {
     return room;
   }
 
-  @Nullable Room roomIfAny() {
-    return room;
+  /// Does nothing unless somebody has said where they are, as robots never do.
+  void withRoom(Consumer<Room> action) {
+    if (room != null) {
+      action.accept(room);
+    }
   }
 
   /// Somebody has a use for the story, so it must follow its homes.
@@ -226,9 +230,7 @@ final class Story implements Copy.Listener {
   /// Called each second. Links from other homes keep a story in memory but not in use; otherwise
   /// three homes would keep each other busy for ever.
   void sweep(boolean memoryIsShort) {
-    if (room != null) {
-      room.sweep();
-    }
+    withRoom(Room::sweep);
     boolean lingers = !memoryIsShort && node.clock.nowMillis() < usedUntilMillis;
     if (lingers || audience.hasVisitors() || !gate.isEmpty() || upstreams.isCopying()) {
       return;

@@ -73,10 +73,7 @@ final class Upstream {
     peer.send(new Request.Open(link, story.id, story.copy.saved().version()));
     story.upstreams.probe(this);
     relay(story.copy.unsaved(_ -> true));
-    Room room = story.roomIfAny();
-    if (room != null) {
-      room.announceAgain();
-    }
+    story.withRoom(Room::announceAgain);
   }
 
   void onLost() {
