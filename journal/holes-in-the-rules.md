@@ -1,0 +1,51 @@
+# Holes in the rules, and how they were closed
+
+The rules were reviewed before there was any code. Writing the code found these cases, each by working through what one more failure at the
+worst moment would do. [docs/design.md](../docs/design.md) has the rules as they now stand. Holes that a test found are in [bugs.md](bugs.md).
+
+## R5: a saved edit could rest on an unsaved one
+
+Mallory gives one id two contents, P on home A and Q on home B. A second edit names that id as its parent. Both homes log it, and its own author's checksum
+is the same on both, so it was saved, though what it refers to was not, and means something different on each.
+
+Now an edit is saved only after all that it refers to. And a laptop may refer only to saved edits and to its own user's, so that nobody else's
+typing can hang on a dispute. The first idea was to apply that stricter test between homes too. It deadlocks: after a restart a home's log is all unsaved, a peer
+would hold those edits until they were saved, and they cannot be saved until that peer has them and vouches.
+
+## R5: "all three set it aside" let two contents win
+
+With P, Q and R on the three homes, each sets its own aside and is free again. P is resent to B, which still has A's old vote for P, and saves it; meanwhile A and C save Q.
+Now a home whose content two others contradict takes no other *unsaved* content for those steps. Simply giving up at the first mismatch looked safe as well, and
+is not: a home may have saved Q, shown it to readers and crashed, and it would then find Q unsaved in its log and drop it.
+
+## R5: a laptop could aim for a checksum
+
+A sum that anyone can compute can be made to collide. The nodes' checksum is keyed with the cluster's secret, and laptops never compute one.
+
+## R11: the replaced home is not always a good source
+
+D replaces C, copies from B and C, and then votes with A for a new edit. D loses its disk, and copies from B and C again, as the rule allowed. The edit is now on A alone, and
+B and D can answer a read without it. So the replaced home counts only for a newcomer that has not lost a disk. For the same reason it counts only if it was fit in the
+very last placement, and not in one before a spell away.
+
+## R11: new disks and lost disks looked alike
+
+"Three homes without marks that have synced are fit" would also have let two wiped homes rebuild silently from the third, without the edits that only those two had. But a
+cluster whose data folders were not copied from `init` must start. Peers' memory tells the two apart: a founder that nobody remembers is *fresh*, and may be copied from.
+
+## R11: an old disk could be copied before it was found out
+
+A node learns that its disk is old from a peer's greeting, but may be asked for its shard sooner, by a newcomer that has no memory of it. It now claims nothing until the other homes
+have greeted it or been silent for a second.
+
+## R11: a pause looked like everybody else's silence
+
+A home may go ahead without a peer that has been silent for a second. By the clock, that is true of every peer after a pause of its own. Silence is counted in ticks.
+
+## R13: one number, two placements
+
+A ZooKeeper that has lost its data can give a number out twice. Votes and reports carry a fingerprint of the whole placement, so they never mix. The rule
+had no way out of that state; now the placement that has two fit homes takes the next number.
+
+R13 also had a placement take effect once both homes that stay had fsynced it, which stops the shard if one of them dies at that moment. Any two of the three old homes are enough,
+since every old pair includes one of them; and a newcomer copies from just such a pair. So no separate step is needed.
