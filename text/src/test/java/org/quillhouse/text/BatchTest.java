@@ -1,0 +1,109 @@
+package org.quillhouse.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BatchTest {
+  private static final int ANY_WEIGHT = Integer.MAX_VALUE;
+
+  @Test
+  void anyListOfEditsComesBackAsItWasWithinItsOwnWeight() {
+    Seeds.forEach(
+        300,
+        random -> {
+          var edits = new ArrayList<>(HostileHistory.generate(random, 1 << random.nextInt(12)));
+          if (random.nextBoolean()) {
+            Collections.shuffle(edits, random);
+          }
+          int weight = edits.stream().mapToInt(Edit::weight).sum();
+
+          for (byte[] bytes : List.of(Batch.encode(edits), Batch.pack(edits))) {
+            assertThat(Batch.decode(bytes, weight)).isEqualTo(edits);
+            assertMalformed(bytes, weight - 1);
+          }
+        });
+  }
+
+  @Test
+  void aCrowdWithLongNamesIsNotMistakenForABomb() {
+    List<Edit.Insert> edits =
+        IntStream.range(0, 100)
+            .mapToObj(i -> new Author("x".repeat(128), i))
+            .map(author -> new Edit.Insert(author, 0, null, null, Side.RIGHT, "x"))
+            .toList();
+
+    assertThat(Batch.decode(Batch.pack(edits), 1300)).isEqualTo(edits);
+  }
+
+  @Test
+  void aReaderCanJoinAStreamLateAndSurviveABadBatch() {
+    Seeds.forEach(
+        100,
+        random -> {
+          var writer = new AuthorTable();
+          var reader = new AuthorTable();
+          for (Edit edit : HostileHistory.generate(random, 100)) {
+            var latecomer = new AuthorTable(writer.authors());
+            byte[] bytes = Batch.encode(List.of(edit), writer);
+            byte[] cut = Arrays.copyOf(bytes, bytes.length - 1);
+
+            assertThatThrownBy(() -> Batch.decode(cut, reader, ANY_WEIGHT))
+                .isInstanceOf(MalformedException.class);
+            assertThat(Batch.decode(bytes, reader, ANY_WEIGHT)).containsExactly(edit);
+            assertThat(Batch.decode(bytes, latecomer, ANY_WEIGHT)).containsExactly(edit);
+          }
+        });
+  }
+
+  @Test
+  void aKeystrokeTakesAFewBytes() {
+    Desk desk = Desk.withText("x".repeat(10_000));
+    Desk.Person ana = desk.person("ana");
+    var stream = new AuthorTable();
+    ana.type(0, "x".repeat(10_000));
+    Batch.encode(Desk.everything(ana.replica), stream);
+    ana.clock += 60;
+
+    assertThat(Batch.encode(List.of(ana.type(15_000, "a")), stream)).hasSizeLessThanOrEqualTo(20);
+    assertThat(Batch.encode(List.of(ana.type(15_001, "b")), stream)).hasSizeLessThanOrEqualTo(8);
+  }
+
+  @Test
+  void aBatchCutShortAnywhereOrWithMoreAfterItIsRefused() {
+    List<Edit> edits = HostileHistory.generate(new Random(1), 100);
+    for (byte[] bytes : List.of(Batch.encode(edits), Batch.pack(edits))) {
+      for (int length = 0; length < bytes.length; length++) {
+        assertMalformed(Arrays.copyOf(bytes, length), ANY_WEIGHT);
+      }
+      assertMalformed(Arrays.copyOf(bytes, bytes.length + 1), ANY_WEIGHT);
+    }
+  }
+
+  @Test
+  void aBombIsRefusedBeforeItIsInflated() {
+    var author = new Author("mallory", 1);
+    String text = "x".repeat(20_000_000);
+    byte[] bomb = Batch.pack(List.of(new Edit.Insert(author, 0, null, null, Side.RIGHT, text)));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    assertMalformed(new byte[0], 0);
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    assertMalformed(bomb, 1 << 20);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(2_000_000);
+  }
+
+  private static void assertMalformed(byte[] bytes, int maxWeight) {
+    assertThatThrownBy(() -> Batch.decode(bytes, maxWeight)).isInstanceOf(MalformedException.class);
+  }
+}

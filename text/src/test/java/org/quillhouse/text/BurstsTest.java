@@ -1,0 +1,110 @@
+package org.quillhouse.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class BurstsTest {
+  private final Desk desk = Desk.withText("He said no.");
+  private final Desk.Person ana = desk.person("ana");
+  private final Desk.Person ben = desk.person("ben");
+  private final Desk.Person cy = desk.person("cy");
+
+  @Test
+  void twoFixesToOneQuoteAreKnownAfterwardsToHaveBeenConcurrent() {
+    Id anasFix = first(ana.type(10, "t yet"));
+    Id bensFix = first(ben.delete(8, 10).getFirst());
+    Id cysFix = first(cy.receive(ana).type(0, "“"));
+    History history = ana.receive(ben).receive(cy).replica.history();
+
+    assertThat(history.areConcurrent(anasFix, bensFix)).isTrue();
+    assertThat(history.areConcurrent(bensFix, cysFix)).isTrue();
+    assertThat(history.areConcurrent(anasFix, cysFix)).isFalse();
+    assertThat(history.hadSeen(cysFix, anasFix)).isTrue();
+  }
+
+  @Test
+  void aHeadlineSetAfterSeeingAnotherWinsWhateverTheClocksSay() {
+    ben.clock += 1000;
+    ben.setField("headline", "Minister resigns");
+    ana.receive(ben).setField("headline", "Minister stays");
+
+    assertThat(ben.receive(ana).replica.history().fields())
+        .isEqualTo(Map.of("headline", "Minister stays"));
+  }
+
+  @Test
+  void headlinesSetAtOnceEndTheSameEverywhereAndBothAreKept() {
+    Edit.Field anas = ana.setField("headline", "Ana's");
+    Edit.Field bens = ben.setField("headline", "Ben's");
+
+    assertThat(ana.receive(ben).replica.history().field("headline")).isEqualTo(bens);
+    assertThat(ben.receive(ana).replica.history().fieldChanges()).containsExactly(anas, bens);
+  }
+
+  @Test
+  void aFieldChangeWinsEvenWhenMoreBurstsCameThanAStampCanName() {
+    for (int change = 0; change < 5; change++) {
+      ben.setField("slug", "old");
+    }
+    ana.receive(ben);
+    for (int other = 0; other < 2 * Stamp.MAX_SAW; other++) {
+      Desk.Person person = desk.person("reporter-" + other);
+      ana.replica.apply(person.type(0, "x"));
+    }
+
+    ana.setField("slug", "new");
+
+    assertThat(ana.replica.history().fields()).containsEntry("slug", "new");
+  }
+
+  @Test
+  void steadyTypingIsStampedEveryTenSeconds() {
+    var stamped = new ArrayList<Integer>();
+    for (int second = 0; second < 25; second++, ana.clock++) {
+      ben.type(ben.replica.length(), "b");
+      if (ana.receive(ben).type(second, "a").stamp() != null) {
+        stamped.add(second);
+      }
+    }
+
+    assertThat(stamped).containsExactly(0, 10, 20);
+  }
+
+  @Test
+  void stampsTellExactlyWhichBurstsEachAuthorHad() {
+    Seeds.forEach(
+        100,
+        random -> {
+          Desk story = Desk.withText("");
+          var had = new HashMap<Id, Set<Id>>();
+          var bursts = new ArrayList<Id>();
+          for (int step = 0; step < 60; step++) {
+            Desk.Person person = story.person("p" + random.nextInt(6));
+            person.receive(story.person("p" + random.nextInt(6))).clock += 10;
+            var arrived = new HashSet<>(bursts);
+            arrived.removeIf(id -> person.replica.history().count(id.author()) <= id.number());
+            bursts.add(first(person.type(random.nextInt(person.replica.length() + 1), "ab")));
+            had.put(bursts.getLast(), arrived);
+          }
+          story.agreedText();
+          History history = story.person(bursts.getFirst().author().user()).replica.history();
+
+          for (Id later : bursts) {
+            List<Id> seen = bursts.stream().filter(id -> history.hadSeen(later, id)).toList();
+            assertThat(Set.copyOf(seen)).isEqualTo(Objects.requireNonNull(had.get(later)));
+          }
+        });
+  }
+
+  private static Id first(Edit edit) {
+    return new Id(edit.author(), edit.number());
+  }
+}

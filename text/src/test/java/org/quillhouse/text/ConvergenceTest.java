@@ -1,0 +1,170 @@
+package org.quillhouse.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// Random histories, checked against the naive [Model].
+class ConvergenceTest {
+  @Test
+  void anyArrivalOrderGivesTheSameText() {
+    Seeds.forEach(400, random -> checkEveryDelivery(random, 1 + random.nextInt(400)));
+  }
+
+  @Test
+  void soItDoesInStoriesThatNeedSeveralLevelsOfBranches() {
+    Seeds.forEach(4, random -> checkEveryDelivery(random, 30_000));
+  }
+
+  @Test
+  void typingMakesTheEditsThatTheRulesCallFor() {
+    Seeds.forEach(
+        200,
+        random -> {
+          Desk desk = Desk.withText("");
+          var people =
+              IntStream.rangeClosed(0, random.nextInt(6))
+                  .mapToObj(i -> desk.person("p" + i))
+                  .toList();
+          for (int step = 0; step < 150; step++) {
+            Desk.Person person = people.get(random.nextInt(people.size()));
+            person.clock += random.nextInt(3);
+            if (random.nextInt(4) == 0) {
+              person.receive(people.get(random.nextInt(people.size())));
+            }
+            editAndCompare(random, person);
+          }
+          assertThat(desk.agreedText())
+              .isEqualTo(Model.of(Desk.everything(people.getFirst().replica)).text());
+        });
+  }
+
+  @Test
+  void earlierVersionsReadAsTheyDidAndCaretsKeepTheirCharacter() {
+    Seeds.forEach(
+        200,
+        random -> {
+          var replica = new Replica();
+          Model model = Model.of(List.of());
+          var texts = new LinkedHashMap<Version, String>();
+          var carets = new ArrayList<Id>();
+          for (Edit edit : HostileHistory.recut(random, HostileHistory.generate(random, 150))) {
+            replica.apply(edit);
+            model.apply(edit);
+            if (random.nextInt(15) == 0 && replica.length() > 0) {
+              texts.put(replica.history().version(), model.text());
+              carets.add(replica.idAt(random.nextInt(replica.length())));
+            }
+          }
+          texts.forEach((version, text) -> assertThat(replica.textAt(version)).isEqualTo(text));
+          carets.forEach(id ->
+              assertThat(replica.positionOf(new Caret(id))).isEqualTo(model.positionAfter(id)));
+        });
+  }
+
+  @Test
+  void anEditorThatFollowsTheChangesShowsTheText() {
+    Seeds.forEach(
+        300,
+        random -> {
+          var replica = new Replica();
+          var shown = new ArrayList<Integer>();
+          for (Edit edit : HostileHistory.generate(random, 300)) {
+            replica.apply(
+                edit,
+                (at, deleted, inserted) -> {
+                  shown.subList(at, at + deleted).clear();
+                  shown.addAll(at, inserted.codePoints().boxed().toList());
+                });
+          }
+          assertThat(shown).isEqualTo(replica.text().codePoints().boxed().toList());
+        });
+  }
+
+  private static void checkEveryDelivery(Random random, int count) {
+    List<Edit> edits = HostileHistory.generate(random, count);
+    var jumbled = new ArrayList<>(HostileHistory.recut(random, edits));
+    jumbled.addAll(HostileHistory.recut(random, edits));
+    Collections.shuffle(jumbled, random);
+    Model model = Model.of(edits);
+    Replica first = deliver(edits, random, 0);
+    for (Replica replica :
+        List.of(
+            first,
+            deliver(edits, random, 1),
+            deliver(edits.reversed(), random, 1),
+            deliver(jumbled, random, 1),
+            deliver(jumbled, random, 1 + random.nextInt(200)),
+            deliver(HostileHistory.recut(random, edits), random, 1 + random.nextInt(200)),
+            Replica.load(List.of(first.snapshot())))) {
+      replica.checkInvariants();
+      assertThat(ids(replica.idsBetween(0, replica.length()))).isEqualTo(model.ids());
+      assertThat(replica.text()).isEqualTo(model.text());
+      assertThat(replica.history().version()).isEqualTo(Version.EMPTY.with(edits));
+      assertThat(replica.history().fields()).isEqualTo(first.history().fields());
+      assertThat(replica.history().signOffs()).isEqualTo(first.history().signOffs());
+    }
+  }
+
+  /// Reads the text after one edit in `readOneIn`, or never for 0, which decides how it is ordered.
+  private static Replica deliver(List<Edit> edits, Random random, int readOneIn) {
+    var replica = new Replica();
+    var holdBack = new HoldBack(new Budget(Long.MAX_VALUE));
+    Function<Edit, Admission> apply =
+        edit -> {
+          if (readOneIn > 0 && random.nextInt(readOneIn) == 0) {
+            assertThat(replica.length()).isNotNegative();
+          }
+          return replica.apply(edit);
+        };
+    for (Edit edit : edits) {
+      if (apply.apply(edit) instanceof Admission.Missing missing) {
+        holdBack.hold(edit, missing.id());
+      } else {
+        holdBack.release(edit, apply);
+      }
+    }
+    assertThat(holdBack.heldBytes()).isZero();
+    return replica;
+  }
+
+  private static void editAndCompare(Random random, Desk.Person person) {
+    Model model = Model.of(Desk.everything(person.replica));
+    var expected = new StringBuilder(model.text());
+    int length = person.replica.length();
+    int at = List.of(0, length, random.nextInt(length + 1)).get(random.nextInt(3));
+    int offset = expected.offsetByCodePoints(0, at);
+    assertThat(person.replica.utf16OffsetOf(at)).isEqualTo(offset);
+    assertThat(person.replica.positionOfUtf16(offset)).isEqualTo(at);
+    if (at < length && random.nextInt(3) == 0) {
+      int to = Math.min(length, at + 1 + random.nextInt(5));
+      int end = expected.offsetByCodePoints(0, to);
+      assertThat(person.replica.text(at, to)).isEqualTo(expected.substring(offset, end));
+      var targets = person.delete(at, to).stream().map(edit -> ((Edit.Delete) edit).target());
+      assertThat(ids(targets.toList())).isEqualTo(model.ids().subList(at, to));
+      expected.delete(offset, end);
+    } else {
+      String text = HostileHistory.text(random, 1 + random.nextInt(3));
+      Edit.Insert byTheRules = model.insert(person.author, at, text);
+      Edit.Insert made = person.type(at, text);
+      assertThat(made.parent()).isEqualTo(byTheRules.parent());
+      assertThat(made.side()).isEqualTo(byTheRules.side());
+      expected.insert(offset, text);
+    }
+    assertThat(person.replica.text()).isEqualTo(expected.toString());
+  }
+
+  private static List<Id> ids(List<IdRange> ranges) {
+    return ranges.stream()
+        .flatMap(range ->
+            IntStream.range(range.from(), range.to()).mapToObj(n -> new Id(range.author(), n)))
+        .toList();
+  }
+}

@@ -1,0 +1,89 @@
+package org.quillhouse.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Holds the encoding to the bytes that are on people's disks. A change that fails here needs a new
+/// format number, not new golden files.
+class GoldenTest {
+  private static final Path FOLDER =
+      Path.of(System.getProperty("quillhouse.root"), "text/src/test/resources/golden");
+
+  private final Desk desk = Desk.withText("");
+  private final Desk.Person ana = desk.person("ana");
+  private final Desk.Person zoe = desk.person("zoë😀");
+
+  /// A story with every kind of edit, as the batches that it was typed in.
+  final List<List<Edit>> typed = new ArrayList<>();
+
+  GoldenTest() {
+    ana.clock = 100;
+    typed.add(List.of(ana.type(0, "Hi")));
+    typed.add(List.of(ana.type(2, "!")));
+    typed.add(List.of(zoe.receive(ana).type(3, " Verdict: guilty"), zoe.type(0, "\uFEFF")));
+    typed.add(List.of(ana.type(3, "\r\n字😀"), ana.type(1, "e")));
+    ana.receive(zoe).clock = 90;
+    typed.add(List.of(ana.type(19, "not "), ana.setField("headline", "Not “guilty”")));
+    typed.add(zoe.receive(ana).delete(1, 7));
+    for (int end = zoe.replica.length(), key = 0; key < 3; key++) {
+      typed.add(zoe.delete(end - key - 1, end - key));
+    }
+    typed.add(List.of(zoe.type(zoe.replica.length(), "lty.".repeat(150))));
+    typed.add(List.of(zoe.replica.signOff(zoe.author, "approved", zoe.clock + 5)));
+  }
+
+  @Test
+  void liveTypingIsWrittenAndReadByteForByte() throws IOException {
+    List<byte[]> stream = read("stream.hex");
+    var writer = new AuthorTable();
+    var reader = new AuthorTable();
+
+    assertThat(typed.stream().map(edits -> Batch.encode(edits, writer)))
+        .containsExactlyElementsOf(stream);
+    assertThat(stream.stream().map(bytes -> Batch.decode(bytes, reader, 1000))).isEqualTo(typed);
+  }
+
+  @Test
+  void aWholeStoryIsReadFromEitherForm() throws IOException {
+    List<Edit> joined = Desk.everything(zoe.replica);
+
+    assertThat(Batch.encode(joined)).isEqualTo(read("rows.hex").getFirst());
+    // Deflate's output differs between libraries, so the packed form is only read.
+    assertThat(Batch.decode(read("packed.hex").getFirst(), 2000)).isEqualTo(joined);
+    assertThat(Replica.load(read("packed.hex")).text())
+        .isEqualTo(new ByteReader(read("text.hex").getFirst()).readString());
+  }
+
+  @Test
+  void aVersionIsWrittenByteForByte() throws IOException {
+    var out = new ByteWriter();
+    zoe.replica.history().version().write(out);
+
+    assertThat(out.toBytes()).isEqualTo(read("version.hex").getFirst());
+  }
+
+  @Test
+  void badBatchesAreRefused() throws IOException {
+    for (byte[] bytes : read("malformed.hex")) {
+      assertThatThrownBy(() -> Batch.decode(bytes, 1 << 20), HexFormat.of().formatHex(bytes))
+          .isInstanceOf(MalformedException.class);
+    }
+  }
+
+  /// One item a line, in hex. Spaces mean nothing, and `#` starts a comment.
+  static List<byte[]> read(String file) throws IOException {
+    return Files.readAllLines(FOLDER.resolve(file)).stream()
+        .map(line -> line.replaceAll("#.*|\\s", ""))
+        .filter(line -> !line.isEmpty())
+        .map(HexFormat.of()::parseHex)
+        .toList();
+  }
+}
