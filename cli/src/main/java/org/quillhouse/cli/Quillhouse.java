@@ -16,11 +16,19 @@ import picocli.CommandLine.ScopeType;
     description = "A replicated text editor for a breaking-news desk.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      UpCommand.class,
+      InitCommand.class,
+      NodeCommand.class,
+      TokenCommand.class,
+      StatusCommand.class,
+      InspectCommand.class,
       LaptopsCommand.class,
-      CommandLine.HelpCommand.class,
       ReplayCommand.class,
     })
 public final class Quillhouse {
+  /// Begins the one line that says why a command failed.
+  static final String PREFIX = "quillhouse: ";
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -44,7 +52,7 @@ public final class Quillhouse {
 
   private static int wrongUsage(ParameterException wrong) {
     CommandLine command = wrong.getCommandLine();
-    command.getErr().println("quillhouse: " + wrong.getMessage());
+    command.getErr().println(PREFIX + wrong.getMessage());
     if (command.getSubcommands().isEmpty()) {
       command.getErr().print("Usage: " + command.getHelp().synopsis("Usage: ".length()));
     } else {
@@ -59,7 +67,7 @@ public final class Quillhouse {
     if (!(failure instanceof SetupException)) {
       throw failure;
     }
-    command.getErr().println("quillhouse: " + failure.getMessage());
+    command.getErr().println(PREFIX + failure.getMessage());
     return CommandLine.ExitCode.SOFTWARE;
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Placement;
 
 /// A node's `node.json`, field for field; [NodeConfig] says what each means. Paths are relative to
 /// the file, so a node's folder can be copied to its machine as it is.
@@ -69,7 +70,7 @@ public record ConfigFile(
     checkMembers(members);
     checkMembers(founders);
     require(
-        founders.stream().map(Member::rack).distinct().count() >= 3,
+        founders.stream().map(Member::rack).distinct().count() >= Placement.HOMES,
         "the founders must be in at least three racks");
   }
 

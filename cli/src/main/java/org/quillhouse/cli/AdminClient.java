@@ -1,0 +1,67 @@
+package org.quillhouse.cli;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.Pem;
+import org.quillhouse.node.http.NodeView;
+import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.sync.Role;
+
+/// Asks a cluster's nodes over HTTP, as the admin that whoever has the cluster's folder is. Any
+/// thread may call it.
+final class AdminClient implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final HttpClient http;
+  private final Tokens tokens;
+
+  AdminClient(ClusterFolder folder) {
+    String ca = folder.clusterFile().ca();
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(TIMEOUT);
+    http = (ca == null ? builder : builder.sslContext(Pem.trusting(Path.of(ca)))).build();
+    tokens = new Tokens(folder.secret(), InstantSource.system());
+  }
+
+  /// A request with a token, for [#send].
+  HttpRequest.Builder request(String url) {
+    String token = tokens.issue("operator", Role.ADMIN, Duration.ofHours(1));
+    return HttpRequest.newBuilder(URI.create(url))
+        .timeout(TIMEOUT)
+        .header("Authorization", "Bearer " + token);
+  }
+
+  CompletableFuture<HttpResponse<String>> send(HttpRequest request) {
+    long timeoutMillis = 2 * request.timeout().orElse(TIMEOUT).toMillis();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /// What the node at `url` sees, or nothing if it does not say.
+  CompletableFuture<Optional<NodeView>> view(String url) {
+    return send(request(url + "/api/status").build())
+        .thenApply(response ->
+            Optional.of(response)
+                .filter(answer -> answer.statusCode() == 200)
+                .map(answer -> Json.MAPPER.readValue(answer.body(), NodeView.class)))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

@@ -1,0 +1,148 @@
+package org.quillhouse.cli;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.quillhouse.node.http.NodeView;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+
+/// What all the nodes say, put together. A shard has a *copy* on each home that answers and says
+/// that it is fit, going by the highest placement that any node knows.
+record ClusterStatus(
+    List<NodeLine> nodes, List<RackLine> racks, int shards, List<ShortShard> shortShards) {
+  record NodeLine(
+      String name,
+      String rack,
+      String url,
+      boolean up,
+      long homeOf,
+      long fitFor,
+      long laptops,
+      long storiesLoaded,
+      List<String> cannotReach) {}
+
+  record RackLine(String name, long up, long nodes) {}
+
+  record ShortShard(int shard, int copies, List<String> missing) {}
+
+  /// Puts together `views`, in which each node that answered is found by its name.
+  static ClusterStatus of(Collection<Member> members, Map<String, NodeView> views) {
+    var newest = new TreeMap<Integer, NodeView.Shard>();
+    views.values().stream()
+        .flatMap(view -> view.shards().stream())
+        .forEach(s -> newest.merge(s.shard(), s, (a, b) -> a.number() >= b.number() ? a : b));
+    var shortShards = new ArrayList<ShortShard>();
+    for (NodeView.Shard shard : newest.values()) {
+      List<String> missing =
+          shard.homes().stream().filter(home -> !isFit(views, home, shard.shard())).toList();
+      if (!missing.isEmpty()) {
+        shortShards.add(new ShortShard(shard.shard(), Placement.HOMES - missing.size(), missing));
+      }
+    }
+    List<NodeLine> nodes =
+        members.stream().map(member -> lineOf(member, views, newest.values())).toList();
+    return new ClusterStatus(nodes, racksOf(nodes), newest.size(), shortShards);
+  }
+
+  String table() {
+    int name = widest(nodes.stream().map(NodeLine::name).toList(), "NODE");
+    int rack = widest(nodes.stream().map(NodeLine::rack).toList(), "RACK");
+    int url = widest(nodes.stream().map(NodeLine::url).toList(), "URL");
+    String format = "%-" + name + "s  %-" + rack + "s  %-" + url + "s  %-5s  %7s  %7s  %7s  %s";
+    var lines = new ArrayList<String>();
+    lines.add(format.formatted("NODE", "RACK", "URL", "STATE", "SHARDS", "LAPTOPS", "STORIES", ""));
+    for (NodeLine node : nodes) {
+      lines.add(
+          format.formatted(
+              node.name(),
+              node.rack(),
+              node.url(),
+              node.up() ? "up" : "DOWN",
+              node.fitFor() + "/" + node.homeOf(),
+              node.up() ? node.laptops() : "-",
+              node.up() ? node.storiesLoaded() : "-",
+              node.cannotReach().isEmpty()
+                  ? ""
+                  : "cannot reach " + String.join(", ", node.cannotReach())));
+    }
+    lines.add("");
+    racks.forEach(r -> lines.add("Rack %s: %d of %d nodes up.".formatted(r.name, r.up, r.nodes)));
+    lines.addAll(shardLines());
+    return lines.stream().map(String::stripTrailing).collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  private List<String> shardLines() {
+    if (shards == 0) {
+      return List.of("No node answers, so nothing is known of the shards.");
+    }
+    if (shortShards.isEmpty()) {
+      return List.of("All " + shards + " shards have three copies.");
+    }
+    var lines =
+        new ArrayList<>(
+            List.of(shortShards.size() + " of " + shards + " shards are short of a copy:"));
+    shortShards.stream()
+        .sorted(Comparator.comparingInt(ShortShard::copies))
+        .collect(
+            Collectors.groupingBy(
+                shard -> shard.missing().stream().sorted().toList(),
+                LinkedHashMap::new,
+                Collectors.mapping(shard -> String.valueOf(shard.shard()), Collectors.toList())))
+        .forEach((missing, numbers) ->
+            lines.add(
+                "  %d lack %s%s: %s%s"
+                    .formatted(
+                        numbers.size(),
+                        String.join(" and ", missing),
+                        missing.size() > 1 ? ", and CANNOT SAVE" : "",
+                        String.join(" ", numbers.subList(0, Math.min(12, numbers.size()))),
+                        numbers.size() > 12 ? " ..." : "")));
+    return lines;
+  }
+
+  private static NodeLine lineOf(
+      Member member, Map<String, NodeView> views, Collection<NodeView.Shard> shards) {
+    NodeView view = views.get(member.name());
+    List<NodeView.Shard> own =
+        shards.stream().filter(shard -> shard.homes().contains(member.name())).toList();
+    return new NodeLine(
+        member.name(),
+        member.rack(),
+        member.url(),
+        view != null,
+        own.size(),
+        own.stream().filter(shard -> isFit(views, member.name(), shard.shard())).count(),
+        view == null ? 0 : view.laptops(),
+        view == null ? 0 : view.storiesLoaded(),
+        // That nobody reaches a node that is down is no news.
+        view == null ? List.of() : view.unreachable().stream().filter(views::containsKey).toList());
+  }
+
+  private static List<RackLine> racksOf(List<NodeLine> nodes) {
+    return nodes.stream()
+        .collect(Collectors.groupingBy(NodeLine::rack, TreeMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(rack ->
+            new RackLine(
+                rack.getKey(),
+                rack.getValue().stream().filter(NodeLine::up).count(),
+                rack.getValue().size()))
+        .toList();
+  }
+
+  private static boolean isFit(Map<String, NodeView> views, String node, int shard) {
+    NodeView view = views.get(node);
+    return view != null && view.shards().stream().anyMatch(s -> s.shard() == shard && s.fit());
+  }
+
+  private static int widest(List<String> cells, String heading) {
+    return cells.stream().mapToInt(String::length).reduce(heading.length(), Math::max);
+  }
+}

@@ -1,0 +1,96 @@
+package org.quillhouse.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.disk.DataFolder;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.Layout;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(name = "init", description = "Writes a new cluster's keys and each node's configuration.")
+final class InitCommand implements Runnable {
+  static final Duration REPLACE_AFTER = Duration.ofMinutes(5);
+
+  @Spec CommandSpec spec;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "A new folder.")
+  Path dir;
+
+  @Option(
+      names = "--node",
+      required = true,
+      arity = "1..*",
+      paramLabel = NodeSpec.LABEL,
+      converter = NodeSpec.Converter.class,
+      description = "A node, which may use PORT to PORT+9. They must fill at least three racks.")
+  List<NodeSpec> nodes;
+
+  @Option(names = "--plaintext", description = "No TLS, although some host is not loopback.")
+  boolean plaintext;
+
+  @Option(names = "--tls", description = "TLS, although every host is loopback.")
+  boolean tls;
+
+  @Option(
+      names = "--replace-after",
+      paramLabel = "TIME",
+      converter = Lifetime.class,
+      description = "How long a node may be dead before others take its shards (5m).")
+  Duration replaceAfter = REPLACE_AFTER;
+
+  @Override
+  public void run() {
+    check();
+    boolean secure =
+        tls || (!plaintext && !nodes.stream().allMatch(node -> node.address().isLoopback()));
+    var folder = new ClusterFolder(dir);
+    found(folder, nodes.stream().map(node -> node.member(secure)).toList(), replaceAfter);
+    System.err.printf(
+        "Wrote %s, for %d nodes %s TLS. Copy each folder under %s to its machine, and there run:"
+            + " quillhouse node FOLDER/node.json%n",
+        folder.path().resolve(ClusterFile.NAME),
+        nodes.size(),
+        secure ? "with" : "without",
+        folder.path().resolve("nodes"));
+  }
+
+  static void found(ClusterFolder folder, List<Member> founders, Duration replaceAfter) {
+    folder.found(
+        founders,
+        replaceAfter,
+        config -> DataFolder.prepare(config, Layout.firstMarks(config.self().name(), founders)));
+  }
+
+  private void check() {
+    if (tls && plaintext) {
+      throw wrong("--tls and --plaintext contradict each other");
+    }
+    if (nodes.stream().map(NodeSpec::rack).distinct().count() < Placement.HOMES) {
+      throw wrong("each story has a home in three racks, so the nodes must be in at least three");
+    }
+    for (int i = 0; i < nodes.size(); i++) {
+      NodeSpec node = nodes.get(i);
+      for (NodeSpec earlier : nodes.subList(0, i)) {
+        // Each has a folder, and some file systems ignore case.
+        if (earlier.name().equalsIgnoreCase(node.name())) {
+          throw wrong("two nodes are called " + node.name());
+        }
+        if (earlier.sharesPortsWith(node.address())) {
+          throw wrong(earlier.name() + " and " + node.name() + " must be ten ports apart");
+        }
+      }
+    }
+  }
+
+  private ParameterException wrong(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+}

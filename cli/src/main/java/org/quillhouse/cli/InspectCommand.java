@@ -1,0 +1,43 @@
+package org.quillhouse.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.quillhouse.node.disk.DataFolder;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.Layout;
+import org.quillhouse.text.Replica;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "inspect", description = "Prints a story from a stopped node's data folder.")
+final class InspectCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Parameters(paramLabel = "DATA", description = "The data folder, in which nothing changes.")
+  Path data;
+
+  @Option(names = "--story", required = true, paramLabel = "ID")
+  String story;
+
+  @Override
+  public Integer call() {
+    if (!Names.isValid(story)) {
+      throw new ParameterException(spec.commandLine(), "a story's id is " + Names.RULE);
+    }
+    List<byte[]> batches =
+        DataFolder.inspect(data, Layout.storyPrefix(story), Layout::batches).orElse(List.of());
+    if (batches.isEmpty()) {
+      System.err.println("no copy");
+      return 1;
+    }
+    System.out.writeBytes(Replica.load(batches).text().getBytes(UTF_8));
+    return System.out.checkError() ? 1 : 0;
+  }
+}

@@ -1,0 +1,57 @@
+package org.quillhouse.cli;
+
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.NodeView;
+import org.quillhouse.sync.Member;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description =
+        "Shows the nodes, the racks, and shards short of a copy. Fails if no node answers.")
+final class StatusCommand implements Callable<Integer> {
+  @Option(names = "--dir", paramLabel = "DIR", description = "From init or up (.quillhouse).")
+  Path dir = Path.of(UpCommand.DEFAULT_DIR);
+
+  @Option(names = "--json", description = "Prints one JSON object instead of a table.")
+  boolean json;
+
+  @Override
+  public Integer call() {
+    var folder = new ClusterFolder(dir);
+    var members = new LinkedHashMap<String, Member>();
+    folder
+        .clusterFile()
+        .nodes()
+        .forEach(
+            node -> members.put(node.name(), new Member(node.name(), node.rack(), node.url())));
+    var views = new HashMap<String, NodeView>();
+    try (var admin = new AdminClient(folder)) {
+      ask(admin, members.values(), views);
+      // This copy of cluster.json may not know of nodes that were added from another.
+      List<Member> others =
+          views.values().stream()
+              .flatMap(view -> view.members().stream())
+              .filter(member -> members.putIfAbsent(member.name(), member) == null)
+              .toList();
+      ask(admin, others, views);
+    }
+    ClusterStatus status = ClusterStatus.of(members.values(), views);
+    System.out.print(json ? Json.MAPPER.writeValueAsString(status) + "\n" : status.table());
+    return views.isEmpty() ? 1 : 0;
+  }
+
+  private static void ask(AdminClient admin, Collection<Member> whom, Map<String, NodeView> views) {
+    var answers = whom.stream().map(member -> admin.view(member.url())).toList();
+    answers.forEach(answer -> answer.join().ifPresent(view -> views.put(view.node(), view)));
+  }
+}

@@ -1,0 +1,53 @@
+package org.quillhouse.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.sync.Role;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(name = "token", description = "Prints a token for each user, one a line.")
+final class TokenCommand implements Runnable {
+  static final Duration LIFETIME = Duration.ofDays(30);
+
+  @Spec CommandSpec spec;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "From init.")
+  Path dir;
+
+  @Option(names = "--user", required = true, arity = "1..*", paramLabel = "NAME")
+  List<String> users;
+
+  @Option(
+      names = "--role",
+      paramLabel = "ROLE",
+      description = "reader, reporter, editor (the default) or admin.")
+  Role role = Role.EDITOR;
+
+  @Option(
+      names = "--valid-for",
+      paramLabel = "TIME",
+      converter = Lifetime.class,
+      description = "Such as 90s, 12h or 30d (the default).")
+  Duration lifetime = LIFETIME;
+
+  @Override
+  public void run() {
+    if (!users.stream().allMatch(Tokens::isValidUser)) {
+      throw new ParameterException(spec.commandLine(), "a user's name is " + Tokens.USER_RULE);
+    }
+    var tokens = new Tokens(new ClusterFolder(dir).secret(), InstantSource.system());
+    System.out.println(
+        users.stream()
+            .map(user -> tokens.issue(user, role, lifetime))
+            .collect(Collectors.joining("\n")));
+  }
+}

@@ -1,0 +1,213 @@
+package org.quillhouse.cli;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Address;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Role;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "up",
+    description = "Runs a whole cluster on this machine, and prints a link that signs you in.")
+final class UpCommand implements Callable<Integer> {
+  static final String DEFAULT_DIR = ".quillhouse";
+
+  private static final int DEFAULT_PORT = 7400;
+  private static final int POLL_MILLIS = 50;
+  private static final int STOP_SECONDS = 5;
+
+  @Spec CommandSpec spec;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Three (the default) or more.")
+  @Nullable Integer count;
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "Where all is kept (.quillhouse).")
+  Path dir = Path.of(DEFAULT_DIR);
+
+  @Option(names = "--port", paramLabel = "PORT", description = "The first node's (7400).")
+  @Nullable Integer port;
+
+  /// Guarded by `this`, like `stopping`, since Ctrl-C comes on a thread of its own.
+  private final List<ChildNode> children = new ArrayList<>();
+
+  private boolean stopping;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var folder = new ClusterFolder(dir);
+    List<Member> wanted = wantedNodes();
+    if (!folder.isFounded()) {
+      wanted.forEach(member -> checkIsFree(Address.of(member.url())));
+      System.err.printf("Making a cluster of %d nodes in %s%n", wanted.size(), folder.path());
+      InitCommand.found(folder, wanted, InitCommand.REPLACE_AFTER);
+    }
+    List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
+    if ((count != null && count != nodes.size())
+        || (port != null && port != Address.of(nodes.getFirst().url()).port())) {
+      System.err.println(
+          folder.path() + " holds a cluster already, which keeps its nodes and ports.");
+    }
+    try (var lock = FileChannel.open(folder.path().resolve("up.lock"), CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new SetupException("the cluster in " + folder.path() + " is up already");
+      }
+      Runtime.getRuntime().addShutdownHook(new Thread(this::onInterrupt));
+      try {
+        startAll(folder, nodes);
+        System.err.println("Open this link to sign in. Ctrl-C stops the cluster.");
+        System.out.println(link(folder, nodes.getFirst()));
+        watch();
+      } finally {
+        stopAll();
+      }
+    }
+    throw new SetupException("every node has stopped");
+  }
+
+  private List<Member> wantedNodes() {
+    int nodes = count == null ? Placement.HOMES : count;
+    int first = port == null ? DEFAULT_PORT : port;
+    if (nodes < Placement.HOMES) {
+      throw new ParameterException(spec.commandLine(), "a cluster has at least three nodes");
+    }
+    if (first < 1 || first + (long) nodes * Address.PORTS > 65_536) {
+      throw new ParameterException(spec.commandLine(), "each node needs ten ports below 65536");
+    }
+    return IntStream.range(0, nodes)
+        .mapToObj(i ->
+            new Member(
+                "n" + (i + 1),
+                "r" + (i % Placement.HOMES + 1),
+                new Address("127.0.0.1", first + i * Address.PORTS).url(false)))
+        .toList();
+  }
+
+  // Before anything is written, so that the same folder can be tried with another port.
+  private static void checkIsFree(Address address) {
+    for (int port : new int[] {address.port(), address.peerPort()}) {
+      try {
+        new ServerSocket(port, 1, address.literal().orElseThrow()).close();
+      } catch (IOException e) {
+        throw new SetupException("cannot listen on port " + port + "; try another --port", e);
+      }
+    }
+  }
+
+  // A few at a time: thirty JVMs that start at once on two cores all take a long, silent while.
+  private void startAll(ClusterFolder folder, List<ClusterFile.Entry> nodes)
+      throws IOException, InterruptedException {
+    int atOnce = Math.max(Placement.HOMES, Runtime.getRuntime().availableProcessors());
+    var waiting = new ArrayDeque<>(nodes);
+    var starting = new ArrayList<ChildNode>();
+    try (var admin = new AdminClient(folder)) {
+      for (int ready = 0; ready < nodes.size(); ) {
+        while (starting.size() < atOnce && !waiting.isEmpty()) {
+          starting.add(start(waiting.remove(), folder.path()));
+        }
+        Thread.sleep(POLL_MILLIS);
+        for (ChildNode child : List.copyOf(starting)) {
+          if (isReady(admin, child)) {
+            starting.remove(child);
+            System.err.printf(
+                "[%d/%d] %s is ready at %s%n",
+                ++ready, nodes.size(), child.entry().name(), child.entry().url());
+          }
+        }
+      }
+    }
+  }
+
+  private synchronized ChildNode start(ClusterFile.Entry entry, Path folder) throws IOException {
+    ChildNode child = ChildNode.start(entry, folder);
+    children.add(child);
+    return child;
+  }
+
+  private static boolean isReady(AdminClient admin, ChildNode child) throws IOException {
+    boolean answers = admin.view(child.entry().url()).join().isPresent();
+    if (!child.process().isAlive()) {
+      throw new SetupException(child.entry().name() + " did not start: " + child.lastWords());
+    }
+    return answers;
+  }
+
+  private static String link(ClusterFolder folder, ClusterFile.Entry node) {
+    String user = System.getProperty("user.name", "");
+    String token =
+        new Tokens(folder.secret(), InstantSource.system())
+            .issue(Tokens.isValidUser(user) ? user : "admin", Role.ADMIN, TokenCommand.LIFETIME);
+    return node.url() + "/#token=" + token;
+  }
+
+  // A node that dies stays dead: killing one is how people try the cluster out.
+  private void watch() throws InterruptedException {
+    List<ChildNode> running;
+    synchronized (this) {
+      running = new ArrayList<>(children);
+    }
+    while (!running.isEmpty()) {
+      List<ChildNode> dead = running.stream().filter(child -> !child.process().isAlive()).toList();
+      // Ctrl-C reaches the nodes too, and may reach them first.
+      Thread.sleep(10L * POLL_MILLIS);
+      running.removeAll(dead);
+      dead.forEach(this::report);
+    }
+  }
+
+  private synchronized void report(ChildNode child) {
+    System.err.printf(
+        "%s has stopped, with status %d. To start it again: quillhouse node %s%n",
+        child.entry().name(), child.process().exitValue(), child.entry().config());
+  }
+
+  // Holds the lock to the end, so that nothing more is started or reported.
+  private synchronized void onInterrupt() {
+    if (!stopping) {
+      System.err.println("Stopping the cluster. Its stories stay in " + dir);
+      stopAll();
+      Runtime.getRuntime().halt(0);
+    }
+  }
+
+  private synchronized void stopAll() {
+    stopping = true;
+    children.forEach(child -> child.process().destroy());
+    var exits = children.stream().map(child -> child.process().onExit());
+    CompletableFuture.allOf(exits.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, STOP_SECONDS, TimeUnit.SECONDS)
+        .join();
+    for (ChildNode child : children) {
+      child.process().destroyForcibly().onExit().join();
+      try {
+        Files.deleteIfExists(child.pidFile());
+      } catch (IOException e) {
+        System.err.println(Quillhouse.PREFIX + "cannot delete " + e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package org.quillhouse.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.DoubleStream;
+import org.quillhouse.node.http.Response;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.net.Dismissal;
+import org.quillhouse.node.net.Dismissals;
+
+/// What `/metrics` says. Meters are added before the node listens; then any thread may record. The
+/// core's own figures are copied on its thread, all at one moment, for each request.
+final class Metrics {
+  private static final String PREFIX = "quillhouse_";
+  private static final String TOTAL = "_total";
+  private static final Duration[] BUCKETS =
+      DoubleStream.of(0.5, 1, 2, 5, 10, 20, 50, 100, 250, 500, 1000, 5000)
+          .mapToObj(millis -> Duration.ofNanos((long) (millis * 1e6)))
+          .toArray(Duration[]::new);
+
+  private final CoreLoop core;
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Timer saves = timer("save", "From an edit's arrival to its being saved");
+  private final Timer diskWrites = timer("disk_write", "A write and its fsync");
+  private final List<Runnable> copies = new ArrayList<>();
+
+  /// Micrometer holds what a counter reads only weakly.
+  private final List<LongSupplier> sources = new ArrayList<>();
+
+  Metrics(CoreLoop core) {
+    this.core = core;
+    new JvmMemoryMetrics().bindTo(registry);
+    new JvmGcMetrics().bindTo(registry);
+    new JvmThreadMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+  }
+
+  void onSaved(long waitedMillis) {
+    saves.record(waitedMillis, TimeUnit.MILLISECONDS);
+  }
+
+  void onDiskWrite(long tookNanos) {
+    diskWrites.record(tookNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /// Adds a figure that any thread may read. It is a counter if its name ends in `_total`.
+  void add(String name, String help, LongSupplier source, String... tags) {
+    sources.add(source);
+    String full = PREFIX + name.toLowerCase(Locale.ROOT);
+    if (full.endsWith(TOTAL)) {
+      FunctionCounter.builder(full, source, LongSupplier::getAsLong)
+          .description(help)
+          .tags(tags)
+          .register(registry);
+    } else {
+      Gauge.builder(full, source, LongSupplier::getAsLong)
+          .description(help)
+          .tags(tags)
+          .register(registry);
+    }
+  }
+
+  /// Adds a figure that only the core's thread may read.
+  void addFromCore(String name, String help, LongSupplier source) {
+    var copy = new AtomicLong();
+    copies.add(() -> copy.set(source.getAsLong()));
+    add(name, help, copy::get);
+  }
+
+  void add(Dismissals dismissals) {
+    for (Dismissal reason : Dismissal.values()) {
+      add(
+          "dismissals_total",
+          "Connections ended at the edge",
+          () -> dismissals.count(reason),
+          "reason",
+          reason.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  Route route() {
+    return Route.open("/metrics", _ -> scrape());
+  }
+
+  private Response scrape() throws InterruptedException {
+    try {
+      core.await(done -> {
+        copies.forEach(Runnable::run);
+        done.accept(true);
+      });
+    } catch (CoreBusyException _) {
+      // The core's figures stay as they were. The others are wanted now more than ever.
+    }
+    return Response.of(
+        "text/plain; version=0.0.4; charset=utf-8", registry.scrape().getBytes(UTF_8));
+  }
+
+  private Timer timer(String name, String help) {
+    return Timer.builder(PREFIX + name)
+        .description(help)
+        .serviceLevelObjectives(BUCKETS)
+        .register(registry);
+  }
+}

@@ -1,0 +1,185 @@
+package org.quillhouse.node;
+
+import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
+import java.security.Security;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.disk.DataFolder;
+import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.node.http.EditorRoutes;
+import org.quillhouse.node.http.HealthRoutes;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.http.Router;
+import org.quillhouse.node.http.StoryRoutes;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.net.Dismissals;
+import org.quillhouse.node.net.PeerNetwork;
+import org.quillhouse.node.net.PublicPort;
+import org.quillhouse.node.net.Tls;
+import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.sync.node.Charter;
+import org.quillhouse.sync.node.Meter;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.Register;
+import org.quillhouse.sync.node.Supervisor;
+import org.quillhouse.sync.node.Surroundings;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// One node as a process: the core, joined to a real disk, real sockets and the cluster.
+///
+/// It owns the process, and there is one way to stop it: the process ends. Nothing needs writing
+/// first, since all that was promised is already on disk, so a clean stop and a crash leave the
+/// same.
+public final class Server {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final int READY_POLL_MILLIS = 5;
+
+  private final NodeConfig config;
+  private final CoreLoop core = new CoreLoop(Server::onBroken);
+  private final Dismissals dismissals = new Dismissals();
+  private final Metrics metrics;
+  private final RocksDisk disk;
+  private final PeerNetwork peers;
+  private final Node node;
+  private final StoryRoutes stories;
+  private final PublicPort publicPort;
+
+  private Server(NodeConfig config) {
+    this.config = config;
+    DataFolder folder = DataFolder.claim(config);
+    // Most of a start is loading classes, and these three share few.
+    var pendingMetrics = inBackground(() -> new Metrics(core));
+    var pendingTokens = inBackground(() -> warmTokens(config));
+    Tls tls = config.tls() == null ? null : new Tls(config.tls());
+    disk = new RocksDisk(folder, core, this::onDiskFailure, this::onDiskWrite);
+    peers = new PeerNetwork(core, config, tls, dismissals);
+    Tokens tokens = pendingTokens.join();
+    metrics = pendingMetrics.join();
+
+    Register register = (_, _, _) -> {};
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    node =
+        new Node(
+            new Charter(
+                config.self(), config.founders(), config.members(), config.secret().checksumKey()),
+            new Surroundings(core, random, disk, peers, tokens, register, new Watch()));
+
+    stories = new StoryRoutes(core, node);
+    List<Route> routes = new ArrayList<>(stories.routes());
+    routes.addAll(new HealthRoutes(config.self().name(), core, node).routes());
+    routes.addAll(new EditorRoutes(tls != null).routes());
+    routes.add(metrics.route());
+    var router = new Router(routes, tokens);
+    publicPort =
+        new PublicPort(
+            core, new PublicPort.Plan(tls, router::serve, node::acceptLaptop, dismissals));
+  }
+
+  /// Starts a node, whose threads then keep the process alive. Throws a `SetupException` if there
+  /// is something for the operator to put right.
+  public static void start(NodeConfig config) {
+    // The JDK would remember for 30 seconds where a node was, and for 10 that it was nowhere.
+    Security.setProperty("networkaddress.cache.ttl", "2");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    new Server(config).start();
+  }
+
+  private void start() {
+    addMeters();
+    publicPort.listen(config.address());
+    peers.listen(node::acceptNode);
+    Logs.neverBlock();
+    Runtime.getRuntime().addShutdownHook(new Thread(this::onAskedToStop, "stop"));
+    core.execute(() -> {
+      node.start();
+      awaitReady();
+    });
+  }
+
+  private void awaitReady() {
+    if (!node.isReady()) {
+      core.schedule(READY_POLL_MILLIS, this::awaitReady);
+      return;
+    }
+    LOG.info(
+        "{} of rack {} is ready at {}, after {} ms",
+        config.self().name(),
+        config.self().rack(),
+        config.self().url(),
+        ManagementFactory.getRuntimeMXBean().getUptime());
+  }
+
+  private void addMeters() {
+    for (Meter meter : Meter.values()) {
+      metrics.addFromCore(meter.name(), meter.help(), () -> node.meter(meter));
+    }
+    metrics.addFromCore(
+        "intake_bytes", "Laptops' messages waiting for the core", core::intakeBytes);
+    metrics.addFromCore("peer_unsent_bytes", "Waiting to go to other nodes", peers::queuedBytes);
+    metrics.add("core_tasks", "Other threads' tasks waiting for the core", core::tasksWaiting);
+    metrics.add("connections", "Connections to the public port", publicPort::connections);
+    metrics.add(
+        "unfinished_bytes", "Requests and frames half received", publicPort::unfinishedBytes);
+    metrics.add(
+        "unsent_bytes", "Waiting to go to laptops and HTTP readers", publicPort::unsentBytes);
+    metrics.add("disk_reads_waiting", "Reads waiting for a disk thread", disk::readsWaiting);
+    metrics.add("text_reads", "HTTP reads of a text, under way or waiting", stories::reads);
+    metrics.add(dismissals);
+  }
+
+  private void onDiskFailure(String reason) {
+    node.onDiskFailure(reason);
+  }
+
+  private void onDiskWrite(long tookNanos) {
+    metrics.onDiskWrite(tookNanos);
+  }
+
+  private void onAskedToStop() {
+    LOG.info("{} is stopping", config.self().name());
+    halt(0);
+  }
+
+  private static void onBroken(Throwable cause) {
+    try {
+      LOG.error("Stopping, because something that must always hold did not", cause);
+    } finally {
+      halt(1);
+    }
+  }
+
+  private static void halt(int status) {
+    Logs.finish();
+    Runtime.getRuntime().halt(status);
+  }
+
+  private static Tokens warmTokens(NodeConfig config) {
+    var tokens = new Tokens(config.secret(), InstantSource.system());
+    tokens.warmUp();
+    return tokens;
+  }
+
+  private static <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, task -> Thread.ofPlatform().daemon().start(task));
+  }
+
+  private final class Watch implements Supervisor {
+    @Override
+    public void onSaved(long waitedMillis) {
+      metrics.onSaved(waitedMillis);
+    }
+
+    @Override
+    public void onFailure(String reason) {
+      LOG.error("Stopping, so that the cluster replaces this node: {}", reason);
+      Thread.ofPlatform().name("leave").start(() -> halt(1));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package org.quillhouse.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.quillhouse.sync.Member;
+
+/// The folder that `init` fills, from which an operator runs a cluster:
+///
+/// ```
+/// cluster.json      where everything is
+/// cluster.key       the secret, from which tokens are made
+/// ca.pem, ca.key    with TLS: the authority that signs nodes' certificates
+/// nodes/NAME/       all that one node needs, to be copied to its machine:
+///   node.json, cluster.key, data/, and with TLS node.pem, node.key, ca.pem
+/// ```
+public final class ClusterFolder {
+  private static final String SECRET = "cluster.key";
+  private static final String CA = "ca.pem";
+  private static final String CA_KEY = "ca.key";
+  private static final ConfigFile.Tls TLS_FILES = new ConfigFile.Tls("node.pem", "node.key", CA);
+  private static final int KEEPERS = 3;
+
+  private final Path dir;
+
+  public ClusterFolder(Path dir) {
+    this.dir = dir.toAbsolutePath().normalize();
+  }
+
+  public Path path() {
+    return dir;
+  }
+
+  public boolean isFounded() {
+    return Files.exists(dir.resolve(ClusterFile.NAME));
+  }
+
+  public ClusterFile clusterFile() {
+    requireFounded();
+    return ClusterFile.read(dir);
+  }
+
+  public ClusterSecret secret() {
+    if (!Files.exists(dir.resolve(SECRET))) {
+      requireFounded();
+    }
+    return ClusterSecret.read(dir.resolve(SECRET));
+  }
+
+  /// Writes a new cluster's files. `cluster.json` comes last, so a folder that has it is complete.
+  ///
+  /// @param founders whose URLs say whether there is TLS
+  /// @param prepareData is given each node's configuration, on several threads at once
+  public void found(
+      List<Member> founders, Duration replaceAfter, Consumer<NodeConfig> prepareData) {
+    if (isFounded() || Files.exists(dir.resolve("nodes"))) {
+      throw new SetupException(dir + " already holds a cluster, or part of one; use a new folder");
+    }
+    boolean tls = founders.getFirst().url().startsWith("https:");
+    String id = UUID.randomUUID().toString();
+    try {
+      DurableFiles.createFolder(dir.resolve("nodes"));
+      DurableFiles.writeSecret(dir.resolve(SECRET), ClusterSecret.generate().fileText());
+      if (tls) {
+        Authority.Issued authority = Authority.found(id);
+        DurableFiles.write(dir.resolve(CA), authority.certificate());
+        DurableFiles.writeSecret(dir.resolve(CA_KEY), authority.key());
+      }
+    } catch (IOException e) {
+      throw new SetupException("cannot write to " + dir, e);
+    }
+    var racks = new HashSet<String>();
+    List<Member> keepers =
+        founders.stream().filter(member -> racks.add(member.rack())).limit(KEEPERS).toList();
+    List<ClusterFile.Entry> entries =
+        founders.parallelStream()
+            .map(member -> {
+              var file =
+                  new ConfigFile(
+                      id,
+                      member.name(),
+                      "data",
+                      SECRET,
+                      tls ? TLS_FILES : null,
+                      replaceAfter.toSeconds(),
+                      keepers,
+                      founders,
+                      founders);
+              ClusterFile.Entry entry = writeNode(member, file);
+              prepareData.accept(NodeConfig.read(Path.of(entry.config())));
+              return entry;
+            })
+            .toList();
+    write(new ClusterFile(entries, tls ? dir.resolve(CA).toString() : null));
+  }
+
+  /// Writes one node's folder, with a new certificate if `file` asks for TLS.
+  public ClusterFile.Entry writeNode(Member member, ConfigFile file) {
+    Path folder = dir.resolve("nodes").resolve(member.name());
+    Path config = folder.resolve("node.json");
+    try {
+      DurableFiles.createFolder(folder);
+      DurableFiles.writeSecret(folder.resolve(file.secret()), secret().fileText());
+      ConfigFile.Tls tls = file.tls();
+      if (tls != null) {
+        Authority.Issued issued =
+            Authority.read(dir.resolve(CA), dir.resolve(CA_KEY))
+                .issue(member.name(), Address.of(member.url()));
+        DurableFiles.write(folder.resolve(tls.certificate()), issued.certificate());
+        DurableFiles.writeSecret(folder.resolve(tls.key()), issued.key());
+        DurableFiles.write(folder.resolve(tls.ca()), Files.readString(dir.resolve(CA)));
+      }
+      DurableFiles.write(config, Json.pretty(file));
+    } catch (IOException e) {
+      throw new SetupException("cannot write to " + folder, e);
+    }
+    return new ClusterFile.Entry(
+        member.name(),
+        member.rack(),
+        member.url(),
+        config.toString(),
+        folder.resolve(file.data()).toString());
+  }
+
+  public void write(ClusterFile file) {
+    try {
+      DurableFiles.write(dir.resolve(ClusterFile.NAME), Json.pretty(file));
+    } catch (IOException e) {
+      throw new SetupException("cannot write to " + dir, e);
+    }
+  }
+
+  private void requireFounded() {
+    if (!isFounded()) {
+      throw new SetupException(dir + " holds no cluster; `quillhouse init` or `up` makes one");
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.quillhouse.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import java.util.Set;
+
+/// Small files and folders that are whole or absent after a power cut, never half there.
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  public static void write(Path file, String text) throws IOException {
+    write(file, text, "rw-r--r--");
+  }
+
+  /// For its owner's eyes only.
+  public static void writeSecret(Path file, String text) throws IOException {
+    write(file, text, "rw-------");
+  }
+
+  public static void createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createFolder(parentOf(folder));
+      Files.createDirectories(folder);
+      syncFolder(parentOf(folder));
+    }
+  }
+
+  public static void move(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    syncFolder(parentOf(to));
+  }
+
+  private static void write(Path file, String text, String permissions) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    Files.deleteIfExists(draft);
+    var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
+    try (var out = FileChannel.open(draft, Set.of(CREATE_NEW, WRITE), mode)) {
+      ByteBuffer bytes = UTF_8.encode(text);
+      while (bytes.hasRemaining()) {
+        out.write(bytes);
+      }
+      out.force(true);
+    }
+    move(draft, file);
+  }
+
+  private static void syncFolder(Path folder) throws IOException {
+    try (var channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path parentOf(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

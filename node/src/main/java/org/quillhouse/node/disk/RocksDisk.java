@@ -1,0 +1,111 @@
+package org.quillhouse.node.disk;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.quillhouse.sync.node.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The real disk: a [Store], with one thread that writes and fsyncs and a few that read, so that
+/// the core never waits. The core bounds what it asks for. After the first failure nothing more is
+/// written or answered (R4).
+public final class RocksDisk implements Disk, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDisk.class);
+
+  /// Enough that an ordinary story need not wait while a couple of big ones are decoded.
+  private static final int READERS = 3;
+
+  private final DataFolder folder;
+  private final Store store;
+  private final Executor core;
+  private final Consumer<String> onFailure;
+  private final LongConsumer onWriteNanos;
+  private final ExecutorService writer = threads("disk-write", 1);
+  private final ExecutorService readers = threads("disk-read", READERS);
+  private final AtomicInteger readsWaiting = new AtomicInteger();
+  private final AtomicBoolean failed = new AtomicBoolean();
+
+  /// Opens the folder's store. `onFailure` is called on `core`, and `onWriteNanos` on the writer.
+  public RocksDisk(
+      DataFolder folder, Executor core, Consumer<String> onFailure, LongConsumer onWriteNanos) {
+    this.folder = folder;
+    this.store = folder.openStore();
+    this.core = core;
+    this.onFailure = onFailure;
+    this.onWriteNanos = onWriteNanos;
+  }
+
+  @Override
+  public void write(List<Change> changes, Runnable whenDurable) {
+    writer.execute(() ->
+        attempt(() -> {
+          long start = System.nanoTime();
+          store.write(changes);
+          long tookNanos = System.nanoTime() - start;
+          core.execute(whenDurable);
+          onWriteNanos.accept(tookNanos);
+        }));
+  }
+
+  @Override
+  public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
+    readsWaiting.incrementAndGet();
+    readers.execute(() -> {
+      readsWaiting.decrementAndGet();
+      attempt(() -> {
+        T result = store.read(prefix, decode);
+        core.execute(() -> then.accept(result));
+      });
+    });
+  }
+
+  /// Any thread may ask.
+  public int readsWaiting() {
+    return readsWaiting.get();
+  }
+
+  /// Waits for what is under way.
+  @Override
+  public void close() {
+    writer.close();
+    readers.close();
+    store.close();
+  }
+
+  private void attempt(Runnable work) {
+    if (failed.get()) {
+      return;
+    }
+    try {
+      work.run();
+    } catch (StoreException e) {
+      if (e.isDamage()) {
+        folder.noteDamage(String.valueOf(e.getMessage()));
+      }
+      fail(String.valueOf(e.getMessage()));
+    } catch (RuntimeException | Error e) {
+      // Not noted as damage: a bug in decoding would make all three homes throw their stores away.
+      LOG.error("Could not make sense of what is on the disk", e);
+      fail(e.toString());
+    }
+  }
+
+  private void fail(String reason) {
+    if (!failed.getAndSet(true)) {
+      core.execute(() -> onFailure.accept(reason));
+    }
+  }
+
+  private static ExecutorService threads(String name, int count) {
+    return Executors.newFixedThreadPool(
+        count, Thread.ofPlatform().name(name + "-", 1).daemon().factory());
+  }
+}

@@ -1,0 +1,151 @@
+package org.quillhouse.node.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.PrematureChannelClosureException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import org.quillhouse.node.net.Dismissal;
+import org.quillhouse.node.net.Visit;
+import org.quillhouse.sync.wire.Wire;
+
+/// The requests of one connection, answered one at a time and in order, each on a virtual thread.
+/// So the limit on connections also bounds the work under way. Called on the connection's lane.
+final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final int MAX_PIPELINED = 32;
+
+  private record Turn(Supplier<Response> answer, boolean keepAlive) {}
+
+  private final Router router;
+  private final Visit visit;
+
+  /// The first is being answered.
+  private final ArrayDeque<Turn> turns = new ArrayDeque<>(1);
+
+  Conversation(Router router, Visit visit) {
+    this.router = router;
+    this.visit = visit;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    Throwable fault = request.decoderResult().cause();
+    if (fault instanceof PrematureChannelClosureException) {
+      context.close();
+    } else if (fault instanceof TooLongFrameException) {
+      refuse(context, new Problem(431, "The request's line or headers are too long."));
+    } else if (fault != null) {
+      refuse(context, Problem.badRequest("This is not an HTTP request."));
+    } else if (new QueryStringDecoder(request.uri()).rawPath().equals(Wire.SOCKET_PATH)) {
+      upgrade(context, request);
+    } else {
+      String method = request.method().name();
+      String target = request.uri();
+      String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+      byte[] body = ByteBufUtil.getBytes(request.content());
+      enqueue(
+          context,
+          new Turn(
+              () -> router.answer(method, target, authorization, body),
+              HttpUtil.isKeepAlive(request)));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof TooLongFrameException) {
+      int limit = WholeRequests.MAX_BODY_BYTES;
+      refuse(context, new Problem(413, "A body is at most " + limit + " bytes."));
+    } else {
+      visit.onError(cause);
+    }
+  }
+
+  // Any Origin is welcome: a page fails over to other nodes, and carries its token in a message.
+  private void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
+    HttpHeaders headers = request.headers();
+    if (!turns.isEmpty()
+        || !request.method().equals(HttpMethod.GET)
+        || !headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
+        || !headers.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+        || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)
+        || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)) {
+      refuse(context, Problem.badRequest("This path takes only a WebSocket, of version 13."));
+    } else if (visit.isFullOfLaptops()) {
+      refuse(context, Problem.notNow("This node has as many laptops as it can take."));
+    } else {
+      context.pipeline().remove(this).remove(WholeRequests.class);
+      visit.becomeWebSocket(request);
+    }
+  }
+
+  private void refuse(ChannelHandlerContext context, Problem problem) {
+    enqueue(context, new Turn(problem::response, false));
+  }
+
+  private void enqueue(ChannelHandlerContext context, Turn turn) {
+    if (turns.size() >= MAX_PIPELINED) {
+      visit.dismiss(Dismissal.NOT_READING);
+      return;
+    }
+    visit.onRequest();
+    turns.add(turn);
+    if (turns.size() == 1) {
+      begin(context, turn);
+    }
+  }
+
+  private void begin(ChannelHandlerContext context, Turn turn) {
+    Thread.startVirtualThread(() -> {
+      Response response = turn.answer().get();
+      context.executor().execute(() -> send(context, response, turn.keepAlive()));
+    });
+  }
+
+  private void send(ChannelHandlerContext context, Response wanted, boolean keepAlive) {
+    Response response =
+        visit.isTooCrowdedFor(wanted.body().length)
+            ? Problem.notNow("This node is sending too much to slow readers.").response()
+            : wanted;
+    var message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            Unpooled.wrappedBuffer(response.body()));
+    message
+        .headers()
+        .set("Content-Type", response.contentType())
+        .set("Content-Length", response.body().length)
+        .set("Cache-Control", "no-store")
+        .set("X-Content-Type-Options", "nosniff")
+        .set("Connection", keepAlive ? "keep-alive" : "close");
+    response.headers().forEach(message.headers()::set);
+    visit.write(message, response.body().length, () -> onSent(context, keepAlive));
+  }
+
+  private void onSent(ChannelHandlerContext context, boolean keepAlive) {
+    if (!keepAlive) {
+      visit.finish();
+      return;
+    }
+    turns.remove();
+    if (turns.isEmpty()) {
+      visit.onAnswered();
+    } else {
+      begin(context, turns.getFirst());
+    }
+  }
+}

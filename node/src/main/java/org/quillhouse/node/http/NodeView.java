@@ -1,0 +1,46 @@
+package org.quillhouse.node.http;
+
+import java.util.List;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.Meter;
+import org.quillhouse.sync.node.Node;
+
+/// The cluster as one node sees it: the answer to `GET /api/status`.
+///
+/// @param unreachable the members that do not answer this node in time
+public record NodeView(
+    String node,
+    long laptops,
+    long storiesLoaded,
+    List<Member> members,
+    List<String> unreachable,
+    List<Shard> shards) {
+
+  /// One shard's placement, and this node's own part in it.
+  public record Shard(
+      int shard, int number, List<String> homes, boolean fit, boolean vouches, boolean stored) {}
+
+  /// Called on the core's thread.
+  static NodeView of(String name, Node node) {
+    List<Member> members = List.copyOf(node.members());
+    return new NodeView(
+        name,
+        node.meter(Meter.LAPTOPS),
+        node.meter(Meter.STORIES_LOADED),
+        members,
+        members.stream()
+            .map(Member::name)
+            .filter(other -> !other.equals(name) && !node.isReachable(other))
+            .toList(),
+        node.shards().stream()
+            .map(status ->
+                new Shard(
+                    status.placement().shard(),
+                    status.placement().number(),
+                    status.placement().names(),
+                    status.fit(),
+                    status.vouches(),
+                    status.stored()))
+            .toList());
+  }
+}

@@ -1,0 +1,48 @@
+package org.quillhouse.node.http;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.sync.Role;
+import org.quillhouse.sync.node.Doorman;
+import tools.jackson.core.JacksonException;
+
+/// A request that has matched a [Route].
+///
+/// @param names what stood for each `{name}` of the pattern
+/// @param pass who is asking, or null outside `/api`
+public record Request(
+    Map<String, String> names,
+    Map<String, List<String>> query,
+    byte[] body,
+    Doorman.@Nullable Pass pass) {
+
+  public String name(String placeholder) {
+    return Objects.requireNonNull(names.get(placeholder), placeholder);
+  }
+
+  public void require(Role role) {
+    require(pass, role);
+  }
+
+  static void require(Doorman.@Nullable Pass pass, Role role) {
+    if (pass == null || !pass.role().includes(role)) {
+      throw new Problem(403, "This needs the role " + role.name().toLowerCase(Locale.ROOT) + ".");
+    }
+  }
+
+  public <T> T json(Class<T> type) {
+    try {
+      T value = Json.MAPPER.readValue(body, type);
+      if (value == null) {
+        throw Problem.badRequest("The body is null.");
+      }
+      return value;
+    } catch (JacksonException e) {
+      throw Problem.badRequest("The body is not as expected: " + e.getOriginalMessage());
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package org.quillhouse.node.http;
+
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.Visit;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.Doorman;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Finds a request's [Route], and checks it first for a token (401), then for a role (403), then
+/// for valid names (400). Immutable.
+public final class Router {
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+  private static final String BEARER = "Bearer ";
+
+  private final List<Route> routes;
+  private final Doorman doorman;
+
+  /// Makes a router. `doorman` is called on many threads.
+  public Router(List<Route> routes, Doorman doorman) {
+    this.routes = List.copyOf(routes);
+    this.doorman = doorman;
+  }
+
+  /// Has a new connection speak HTTP.
+  public void serve(ChannelPipeline pipeline, Visit visit) {
+    pipeline.addLast(new HttpServerCodec(), new WholeRequests(), new Conversation(this, visit));
+  }
+
+  /// May block for as long as the route does.
+  Response answer(String method, String target, @Nullable String authorization, byte[] body) {
+    try {
+      return route(method.equals("HEAD") ? "GET" : method, target, authorization, body);
+    } catch (Problem problem) {
+      return problem.response();
+    } catch (CoreBusyException | InterruptedException _) {
+      return Problem.notNow("This node is too busy to answer.").response();
+    } catch (RuntimeException e) {
+      LOG.error("Could not answer an HTTP request", e);
+      return new Problem(500, "This node failed to answer; its log says why.").response();
+    }
+  }
+
+  private Response route(String method, String target, @Nullable String authorization, byte[] body)
+      throws InterruptedException, CoreBusyException {
+    var uri = new QueryStringDecoder(target);
+    String[] path = uri.rawPath().split("/", -1);
+    Doorman.Pass pass = path.length > 1 && path[1].equals("api") ? admit(authorization) : null;
+    List<Route> found = routes.stream().filter(route -> matches(route, path)).toList();
+    if (found.isEmpty()) {
+      throw Problem.notFound("There is nothing at this path.");
+    }
+    Route route = found.stream().filter(r -> r.method().equals(method)).findAny().orElse(null);
+    if (route == null) {
+      String allowed = found.stream().map(Route::method).collect(Collectors.joining(", "));
+      return new Problem(405, "This path takes " + allowed + ".").response().with("Allow", allowed);
+    }
+    if (route.role() != null) {
+      Request.require(pass, route.role());
+    }
+    Request request;
+    try {
+      request = new Request(namesIn(route, path), uri.parameters(), body, pass);
+    } catch (IllegalArgumentException _) {
+      throw Problem.badRequest("The URL has a broken escape.");
+    }
+    return route.handler().answer(request);
+  }
+
+  private Doorman.Pass admit(@Nullable String authorization) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new Problem(401, "This needs the header Authorization: Bearer TOKEN.");
+    }
+    return switch (doorman.check(authorization.substring(BEARER.length()).strip())) {
+      case Doorman.Pass pass -> pass;
+      case Doorman.TurnedDown no -> throw new Problem(401, "Turned down: " + no.reason() + ".");
+    };
+  }
+
+  private static boolean matches(Route route, String[] path) {
+    return Arrays.equals(
+        route.pattern().split("/", -1),
+        path,
+        (wanted, given) -> wanted.startsWith("{") ? 0 : wanted.compareTo(given));
+  }
+
+  private static Map<String, String> namesIn(Route route, String[] path) {
+    var names = new HashMap<String, String>();
+    String[] pattern = route.pattern().split("/", -1);
+    for (int i = 0; i < pattern.length; i++) {
+      if (pattern[i].startsWith("{")) {
+        String name = QueryStringDecoder.decodeComponent(path[i]);
+        if (!Names.isValid(name)) {
+          throw Problem.badRequest("An id is " + Names.RULE + ".");
+        }
+        names.put(pattern[i].substring(1, pattern[i].length() - 1), name);
+      }
+    }
+    return names;
+  }
+}

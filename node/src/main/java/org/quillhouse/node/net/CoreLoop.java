@@ -1,0 +1,175 @@
+package org.quillhouse.node.net;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.quillhouse.sync.Clock;
+
+/// The one thread on which the core runs. The sockets to other nodes are on it too, so a keystroke
+/// crosses no thread between nodes.
+///
+/// Each turn reads the sockets that are ready, takes what other threads have sent and the timers
+/// that are due, gives laptops' messages their share ([Intake]), runs the tasks scheduled with no
+/// delay, and only then writes: once for each connection. A task that a turn's last steps schedule
+/// waits for the next turn, so long work that is cut into slices never keeps out a keystroke.
+///
+/// Whatever escapes the core is a broken invariant. It goes to `onBroken`, which must not return.
+public final class CoreLoop implements Clock, Executor {
+  private static final int UNHURRIED_MILLIS = 20;
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Loop loop = new Loop();
+  private final Consumer<Throwable> onBroken;
+  private final long startNanos = System.nanoTime();
+  private final Intake intake = new Intake();
+  private final ArrayDeque<Runnable> undelayed = new ArrayDeque<>();
+  private final ArrayDeque<Outlet> hurried = new ArrayDeque<>();
+  private final ArrayDeque<Outlet> unhurried = new ArrayDeque<>();
+  private final ArrayDeque<Handover> handovers = new ArrayDeque<>();
+  private final AtomicInteger tasksWaiting = new AtomicInteger();
+
+  public CoreLoop(Consumer<Throwable> onBroken) {
+    this.onBroken = onBroken;
+  }
+
+  @Override
+  public long nowMillis() {
+    return (System.nanoTime() - startNanos) / 1_000_000;
+  }
+
+  @Override
+  public long epochMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    if (delayMillis <= 0) {
+      undelayed.add(task);
+    } else {
+      loop.schedule(() -> guard(task), delayMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /// Runs `task` on the core's thread. Any thread may call this, and bounds what it has under way.
+  @Override
+  public void execute(Runnable task) {
+    tasksWaiting.incrementAndGet();
+    loop.execute(() -> {
+      tasksWaiting.decrementAndGet();
+      guard(task);
+    });
+  }
+
+  /// Blocks another thread until the core has worked out `question`.
+  public <T> T ask(Supplier<T> question) throws InterruptedException, CoreBusyException {
+    return await(answer -> answer.accept(question.get()));
+  }
+
+  /// Like [#ask], for a question that the core answers later.
+  public <T> T await(Consumer<Consumer<T>> question)
+      throws InterruptedException, CoreBusyException {
+    var answer = new CompletableFuture<T>();
+    execute(() -> question.accept(answer::complete));
+    try {
+      return answer.get(ANSWER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new CoreBusyException(e);
+    }
+  }
+
+  /// Tasks from other threads that have not begun. Any thread may ask.
+  public int tasksWaiting() {
+    return tasksWaiting.get();
+  }
+
+  /// Laptops' messages that wait for their turn.
+  public long intakeBytes() {
+    return intake.bytes();
+  }
+
+  /// Ends the thread, and its sockets with it.
+  public void stop() {
+    loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+
+  EventLoop eventLoop() {
+    return loop;
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  /// For calls into the core from Netty, which would log what they throw and carry on.
+  void guard(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      onBroken.accept(e);
+    }
+  }
+
+  void flushThisTurn(Outlet outlet) {
+    hurried.add(outlet);
+  }
+
+  void flushThisTurn(Handover handover) {
+    handovers.add(handover);
+  }
+
+  void flushEventually(Outlet outlet) {
+    if (unhurried.isEmpty()) {
+      schedule(UNHURRIED_MILLIS, this::hurryUp);
+    }
+    unhurried.add(outlet);
+  }
+
+  private void hurryUp() {
+    while (!unhurried.isEmpty()) {
+      unhurried.remove().stopWaiting();
+    }
+  }
+
+  private void endTurn() {
+    intake.serve();
+    for (int due = undelayed.size(); due > 0; due--) {
+      undelayed.remove().run();
+    }
+    while (!hurried.isEmpty()) {
+      hurried.remove().flush();
+    }
+    while (!handovers.isEmpty()) {
+      handovers.remove().flush();
+    }
+  }
+
+  private final class Loop extends SingleThreadIoEventLoop {
+    private final Runnable endTurn = CoreLoop.this::endTurn;
+
+    Loop() {
+      super(null, new DefaultThreadFactory("core"), Transport.handlers());
+    }
+
+    @Override
+    protected boolean hasTasks() {
+      return super.hasTasks() || !undelayed.isEmpty() || !intake.isIdle();
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+      super.afterRunningAllTasks();
+      guard(endTurn);
+    }
+  }
+}

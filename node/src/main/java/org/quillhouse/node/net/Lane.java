@@ -1,0 +1,164 @@
+package org.quillhouse.node.net;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/// One of the few threads that carry laptops and HTTP, so that TLS and a fan-out to a thousand
+/// sockets never hold up the core. It owns its [Visit]s, and the sums of what they hold.
+///
+/// Called on its own thread, except for [#adopt], [#stop] and the figures.
+final class Lane {
+  /// Small reads, and few in a row, so that one busy socket neither hogs the lane nor overshoots
+  /// its window by much.
+  private static final int MAX_READ_BYTES = 16 << 10;
+
+  private static final int READS_IN_A_ROW = 4;
+
+  private final EventLoop loop;
+  private final CoreLoop core;
+  private final PublicPort.Plan plan;
+  private final Limits limits;
+  private final Handover toCore;
+  private final Handover fromCore;
+  private final SequencedSet<Visit> strangers = new LinkedHashSet<>();
+  private final Set<Visit> laptops = new HashSet<>();
+  private final AtomicInteger connections = new AtomicInteger();
+  private final AtomicLong unfinishedBytes = new AtomicLong();
+  private final AtomicLong unsentBytes = new AtomicLong();
+
+  /// One lane's share of what the node allows itself.
+  record Limits(int strangers, int laptops, long unfinishedBytes, long unsentBytes) {}
+
+  Lane(CoreLoop core, PublicPort.Plan plan, Limits limits) {
+    EventLoop loop =
+        new SingleThreadIoEventLoop(null, new DefaultThreadFactory("lane"), Transport.handlers());
+    this.loop = loop;
+    this.core = core;
+    this.plan = plan;
+    this.limits = limits;
+    this.toCore = new Handover(core, handover -> loop.execute(handover::flush));
+    this.fromCore = new Handover(loop, core::flushThisTurn);
+  }
+
+  EventLoop eventLoop() {
+    return loop;
+  }
+
+  void adopt(Channel socket) {
+    connections.incrementAndGet();
+    loop.execute(() -> welcome(socket));
+  }
+
+  void stop() {
+    loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+
+  int connections() {
+    return connections.get();
+  }
+
+  long unfinishedBytes() {
+    return unfinishedBytes.get();
+  }
+
+  long unsentBytes() {
+    return unsentBytes.get();
+  }
+
+  void startKeepingTime() {
+    loop.scheduleWithFixedDelay(
+        () -> {
+          List.copyOf(strangers).forEach(Visit::checkTime);
+          List.copyOf(laptops).forEach(Visit::checkTime);
+        },
+        1,
+        1,
+        TimeUnit.SECONDS);
+  }
+
+  LaptopConnection connectionFor(LaptopSocket socket) {
+    return new LaptopConnection(core, socket, fromCore, plan.acceptLaptop());
+  }
+
+  void toCore(Runnable task) {
+    toCore.add(task);
+  }
+
+  void count(Dismissal reason) {
+    plan.dismissals().add(reason);
+  }
+
+  /// Makes a stranger the last that would be pushed out.
+  void renew(Visit visit) {
+    if (strangers.remove(visit)) {
+      strangers.add(visit);
+    }
+  }
+
+  void onIntroduced(Visit visit) {
+    if (strangers.remove(visit)) {
+      laptops.add(visit);
+    }
+  }
+
+  void addUnfinished(long bytes) {
+    unfinishedBytes.addAndGet(bytes);
+  }
+
+  void addUnsent(long bytes) {
+    unsentBytes.addAndGet(bytes);
+  }
+
+  boolean isFullOfLaptops() {
+    return laptops.size() >= limits.laptops();
+  }
+
+  boolean holdsTooMuchUnfinished() {
+    return unfinishedBytes.get() > limits.unfinishedBytes();
+  }
+
+  boolean isShortOfMemory() {
+    return unsentBytes.get() > limits.unsentBytes();
+  }
+
+  private void welcome(Channel socket) {
+    // The oldest makes way, or anyone who held enough sockets open would lock the desk out.
+    if (strangers.size() >= limits.strangers()) {
+      strangers.removeFirst().dismiss(Dismissal.CROWDED);
+    }
+    var visit = new Visit(this, socket);
+    strangers.add(visit);
+    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+    socket
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(64, 1024, MAX_READ_BYTES)
+                .maxMessagesPerRead(READS_IN_A_ROW));
+    if (plan.tls() != null) {
+      socket.pipeline().addLast(plan.tls().forVisitor());
+    }
+    socket.pipeline().addLast(visit);
+    plan.speakHttp().accept(socket.pipeline(), visit);
+    socket.closeFuture().addListener(_ -> forget(visit));
+    loop.register(socket);
+  }
+
+  private void forget(Visit visit) {
+    visit.onClosed();
+    strangers.remove(visit);
+    laptops.remove(visit);
+    connections.decrementAndGet();
+  }
+}

@@ -1,0 +1,184 @@
+package org.quillhouse.node.net;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.DecoderException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Address;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Network;
+import org.quillhouse.sync.Receiver;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A node's second port, and its calls to other nodes' second ports. The core is given a caller
+/// only once it has proved itself. Called on the core's thread, except for [#listen].
+public final class PeerNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+  private static final int MAX_UNPROVEN = 256;
+  private static final int INTRODUCTION_MILLIS = 10_000;
+  private static final int QUIET_MILLIS = 10_000;
+
+  /// Few reads in a row, so that a shard being copied does not keep other nodes waiting.
+  private static final int READS_IN_A_ROW = 2;
+
+  private final CoreLoop core;
+  private final NodeConfig config;
+  private final @Nullable Tls tls;
+  private final Dismissals dismissals;
+  private final byte[] key;
+  private final HostNames hostNames;
+  private final SequencedSet<PeerConnection> unproven = new LinkedHashSet<>();
+  private final Set<PeerConnection> open = new HashSet<>();
+  private long nextWarningMillis;
+  private boolean sweeping;
+
+  public PeerNetwork(CoreLoop core, NodeConfig config, @Nullable Tls tls, Dismissals dismissals) {
+    this.core = core;
+    this.config = config;
+    this.tls = tls;
+    this.dismissals = dismissals;
+    this.key = Introduction.keyOf(config.secret(), config.clusterId());
+    this.hostNames = new HostNames(core);
+  }
+
+  /// Blocks until it has the port, and throws if it cannot have it.
+  public void listen(Function<Connection, Receiver> accept) {
+    Address address = config.address();
+    Transport.listen(
+        core.eventLoop(), address, address.peerPort(), socket -> onAccepted(socket, accept));
+  }
+
+  /// What waits to go to other nodes.
+  public long queuedBytes() {
+    return open.stream().mapToLong(PeerConnection::queuedBytes).sum();
+  }
+
+  @Override
+  public Connection dial(String url, Receiver receiver) {
+    Address address;
+    Channel socket;
+    try {
+      address = Address.of(url);
+      socket = Transport.newSocket();
+    } catch (IllegalArgumentException | ChannelException e) {
+      warn("Cannot call " + url, e);
+      return new FailedCall(core, receiver);
+    }
+    var peer = new PeerConnection(core, socket, dismissals);
+    peer.setReceiver(receiver);
+    if (tls != null) {
+      socket.pipeline().addLast(tls.toNode(address));
+    }
+    register(peer, new Introduction(Introduction.Side.CALLER, key, url, peer::onProven), url);
+    hostNames.resolve(address, host -> connect(socket, host, address.peerPort()));
+    return peer;
+  }
+
+  private void connect(Channel socket, @Nullable InetAddress host, int port) {
+    if (host == null) {
+      socket.close();
+      return;
+    }
+    // Calls come from the node's own address, so that a firewall can tell nodes on one machine
+    // apart.
+    InetSocketAddress from =
+        config
+            .address()
+            .literal()
+            .filter(own -> own.getClass() == host.getClass())
+            .filter(own -> own.isLoopbackAddress() == host.isLoopbackAddress())
+            .map(own -> new InetSocketAddress(own, 0))
+            .orElse(null);
+    socket
+        .connect(new InetSocketAddress(host, port), from)
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  private void onAccepted(Channel socket, Function<Connection, Receiver> accept) {
+    if (unproven.size() >= MAX_UNPROVEN) {
+      unproven.removeFirst().dismiss(Dismissal.CROWDED);
+    }
+    var peer = new PeerConnection(core, socket, dismissals);
+    unproven.add(peer);
+    if (tls != null) {
+      socket.pipeline().addLast(tls.fromNode());
+    }
+    Runnable whenProven =
+        () -> {
+          if (unproven.remove(peer)) {
+            peer.onProven();
+            core.guard(() -> peer.setReceiver(accept.apply(peer)));
+          }
+        };
+    register(
+        peer,
+        new Introduction(Introduction.Side.LISTENER, key, config.self().url(), whenProven),
+        "a caller at " + socket.remoteAddress());
+    if (!sweeping) {
+      sweeping = true;
+      sweep(Set.copyOf(unproven));
+    }
+  }
+
+  // One timer serves all callers, so a flood of them leaves nothing behind.
+  private void sweep(Set<PeerConnection> waiting) {
+    core.schedule(
+        INTRODUCTION_MILLIS / 2,
+        () -> {
+          waiting.stream()
+              .filter(peer -> !peer.isEstablished())
+              .forEach(peer -> peer.dismiss(Dismissal.TOO_SLOW));
+          sweeping = !unproven.isEmpty();
+          if (sweeping) {
+            sweep(Set.copyOf(unproven));
+          }
+        });
+  }
+
+  private void register(PeerConnection peer, Introduction introduction, String who) {
+    Channel socket = peer.channel();
+    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+    socket
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_IN_A_ROW));
+    socket.pipeline().addLast(introduction, peer.newDecoder(cause -> onError(who, cause)));
+    open.add(peer);
+    socket
+        .closeFuture()
+        .addListener(_ -> {
+          open.remove(peer);
+          unproven.remove(peer);
+        });
+    core.eventLoop().register(socket);
+  }
+
+  // A reset or a refusal is everyday, and the core reports whom it cannot reach.
+  private void onError(String who, Throwable cause) {
+    if (cause instanceof DecoderException) {
+      dismissals.add(Dismissal.UNPROVEN);
+      warn("Hung up on " + who, cause.getCause() == null ? cause : cause.getCause());
+    }
+  }
+
+  private void warn(String what, Throwable cause) {
+    if (core.nowMillis() >= nextWarningMillis) {
+      nextWarningMillis = core.nowMillis() + QUIET_MILLIS;
+      // A TLS error may quote all that the other side sent.
+      LOG.warn(
+          "{}: {}", what, String.valueOf(cause.getMessage()).replaceAll(": [0-9a-f]{16,}", ""));
+    }
+  }
+}

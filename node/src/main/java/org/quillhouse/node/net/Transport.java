@@ -1,0 +1,85 @@
+package org.quillhouse.node.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import org.quillhouse.node.config.Address;
+import org.quillhouse.node.config.SetupException;
+
+/// Makes sockets: with epoll where there is one, and with the JDK's own elsewhere.
+final class Transport {
+  private static final boolean EPOLL = Epoll.isAvailable();
+
+  /// Room for a rack's laptops to come back at once.
+  private static final int BACKLOG = 4096;
+
+  private Transport() {}
+
+  static IoHandlerFactory handlers() {
+    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static SocketChannel newSocket() {
+    return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  /// Blocks until the port is taken. `accepted` is called on `loop`, and must register or discard
+  /// each socket.
+  static Channel listen(EventLoop loop, Address address, int port, Consumer<Channel> accepted) {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channelFactory(Transport::newListener)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new ChannelInboundHandlerAdapter() {
+                  @Override
+                  public void channelRead(ChannelHandlerContext context, Object socket) {
+                    accepted.accept((Channel) socket);
+                  }
+                })
+            .childHandler(new ChannelInboundHandlerAdapter())
+            .bind(localAddress(address, port))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      String reason = String.valueOf(bound.cause().getMessage()).replaceAll(".*: ", "");
+      throw new SetupException(
+          "cannot listen on port " + port + " of " + address.host() + ": " + reason);
+    }
+    return bound.channel();
+  }
+
+  /// Ends a socket that was never given to a loop.
+  static void discard(Channel unregistered) {
+    unregistered.unsafe().closeForcibly();
+  }
+
+  private static ServerSocketChannel newListener() {
+    return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  // A name is listened for on every interface, since a machine often resolves its own name to an
+  // address that others cannot reach.
+  private static InetSocketAddress localAddress(Address address, int port) {
+    InetAddress named = address.isLoopback() ? InetAddress.getLoopbackAddress() : null;
+    return new InetSocketAddress(address.literal().orElse(named), port);
+  }
+}

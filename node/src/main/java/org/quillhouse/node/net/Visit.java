@@ -1,0 +1,237 @@
+package org.quillhouse.node.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.wire.Wire;
+
+/// One connection to a node's public port, from its first byte to its last, and the limits on it:
+/// how long a request or frame may take to arrive, how much of one is held, and how much may wait
+/// unread. It sees the bytes after TLS and before any decoder. Called on its lane's thread.
+///
+/// A visitor is a *stranger* until it has sent a WebSocket message. That message is a Hello, and
+/// the core hangs up unless its token is good, so only someone signed in can make the node hold
+/// much.
+public final class Visit extends ChannelInboundHandlerAdapter {
+  private static final int STRANGER_MILLIS = 10_000;
+  private static final int FRAME_MILLIS = 30_000;
+  private static final int IDLE_MILLIS = 60_000;
+  private static final int LINGER_MILLIS = 1000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /// The most of an unfinished request or Hello. Anyone may hold this much of a frame.
+  private static final int SMALL_BYTES = 96 << 10;
+
+  /// The core slows down for a reader long before this. It is for whatever the core overlooks.
+  private static final int MAX_UNSENT_BYTES = 64 << 20;
+
+  /// When the lane is short of memory, a reader that has taken nothing for this long must go.
+  private static final int STALL_MILLIS = 2000;
+
+  private static final WebSocketDecoderConfig FRAMES =
+      WebSocketDecoderConfig.newBuilder()
+          .maxFramePayloadLength(Wire.MAX_REQUEST_BYTES)
+          .allowExtensions(false)
+          .closeOnProtocolViolation(false)
+          .withUTF8Validator(false)
+          .build();
+
+  private final Lane lane;
+  private final Channel channel;
+  private long deadlineMillis = now() + STRANGER_MILLIS;
+  private long lastTakenMillis;
+  private long unfinishedBytes;
+  private long unsentBytes;
+  private boolean stranger = true;
+  private boolean lingering;
+
+  Visit(Lane lane, Channel channel) {
+    this.lane = lane;
+    this.channel = channel;
+  }
+
+  /// A whole HTTP request has come. Nothing more is read until [#onAnswered].
+  public void onRequest() {
+    setUnfinished(0);
+    deadlineMillis = NEVER;
+    setReading(false);
+  }
+
+  /// The network has taken the answer, and the next request may come.
+  public void onAnswered() {
+    if (!lingering) {
+      deadlineMillis = now() + IDLE_MILLIS;
+      lane.renew(this);
+      setReading(true);
+    }
+  }
+
+  /// Whether an answer of this size would add to a lane that already holds too much for slow
+  /// readers.
+  public boolean isTooCrowdedFor(int bytes) {
+    return bytes > SMALL_BYTES && lane.isShortOfMemory();
+  }
+
+  public boolean isFullOfLaptops() {
+    return lane.isFullOfLaptops();
+  }
+
+  /// Answers `upgrade`, and from then on carries a laptop's messages. The caller has removed its
+  /// own handlers, all but the HTTP codec.
+  public void becomeWebSocket(FullHttpRequest upgrade) {
+    channel.pipeline().addLast(new WebSocketFrameAggregator(Wire.MAX_REQUEST_BYTES));
+    channel.pipeline().addLast(new LaptopSocket(this, lane));
+    new WebSocketServerHandshaker13(upgrade.uri(), null, FRAMES).handshake(channel, upgrade);
+    deadlineMillis = now() + STRANGER_MILLIS;
+    setReading(true);
+  }
+
+  /// Sends `message`, which weighs `bytes`, and calls `whenTaken` if the network takes it.
+  public void write(Object message, long bytes, Runnable whenTaken) {
+    if (unsentBytes == 0) {
+      lastTakenMillis = now();
+    } else if (unsentBytes + bytes > (stranger ? SMALL_BYTES : MAX_UNSENT_BYTES)) {
+      ReferenceCountUtil.release(message);
+      dismiss(Dismissal.NOT_READING);
+      return;
+    }
+    addUnsent(bytes);
+    channel
+        .writeAndFlush(message)
+        .addListener(written -> {
+          addUnsent(-bytes);
+          if (written.isSuccess()) {
+            lastTakenMillis = unsentBytes > 0 ? now() : 0;
+            whenTaken.run();
+          } else {
+            channel.close();
+          }
+        });
+  }
+
+  /// The network has taken the last answer. A client that waits for the end of the stream gets it
+  /// now.
+  public void finish() {
+    linger();
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    ChannelFuture flushed = tls == null ? channel.newSucceededFuture() : tls.closeOutbound();
+    flushed.addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+  }
+
+  /// Closes soon, reading and ignoring meanwhile: closing with bytes unread resets the connection,
+  /// and the other side might never see why it was turned away.
+  void linger() {
+    lingering = true;
+    deadlineMillis = now() + LINGER_MILLIS;
+    setReading(true);
+  }
+
+  public void dismiss(Dismissal reason) {
+    if (channel.isOpen()) {
+      lane.count(reason);
+      channel.close();
+    }
+  }
+
+  public void onError(Throwable cause) {
+    if (cause instanceof IOException) {
+      channel.close();
+    } else {
+      dismiss(cause instanceof OutOfMemoryError ? Dismissal.CROWDED : Dismissal.MALFORMED);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (lingering) {
+      ReferenceCountUtil.release(bytes);
+      return;
+    }
+    setUnfinished(unfinishedBytes + ((ByteBuf) bytes).readableBytes());
+    context.fireChannelRead(bytes);
+    if (unfinishedBytes == 0 || lingering) {
+      return;
+    }
+    deadlineMillis = Math.min(deadlineMillis, now() + (stranger ? STRANGER_MILLIS : FRAME_MILLIS));
+    if (unfinishedBytes > SMALL_BYTES && stranger) {
+      dismiss(Dismissal.TOO_LARGE);
+    } else if (unfinishedBytes > SMALL_BYTES && lane.holdsTooMuchUnfinished()) {
+      dismiss(Dismissal.CROWDED);
+    }
+  }
+
+  void onClosed() {
+    setUnfinished(0);
+  }
+
+  /// A whole WebSocket message has come. Silence between messages is for the core to judge.
+  void onMessage() {
+    setUnfinished(0);
+    deadlineMillis = NEVER;
+    if (stranger) {
+      stranger = false;
+      lane.onIntroduced(this);
+    }
+  }
+
+  /// These bytes were no part of a message, so they neither finish one nor begin one.
+  void overlook(int bytes) {
+    setUnfinished(Math.max(0, unfinishedBytes - bytes));
+  }
+
+  void setReading(boolean reading) {
+    channel.config().setAutoRead(reading);
+  }
+
+  /// Returns null, having hung up, if there is no memory for it.
+  @Nullable ByteBuf allocate(long bytes) {
+    try {
+      return channel.alloc().ioBuffer(Math.toIntExact(bytes));
+    } catch (OutOfMemoryError | ArithmeticException _) {
+      dismiss(Dismissal.CROWDED);
+      return null;
+    }
+  }
+
+  /// Called about once a second.
+  void checkTime() {
+    long now = now();
+    int patienceMillis = lane.isShortOfMemory() ? STALL_MILLIS : Wire.LAPTOP_SILENCE_MILLIS;
+    if (unsentBytes > 0 && now - lastTakenMillis > patienceMillis) {
+      dismiss(Dismissal.NOT_READING);
+    } else if (now > deadlineMillis && (lingering || (stranger && isIdle()))) {
+      channel.close();
+    } else if (now > deadlineMillis && channel.config().isAutoRead()) {
+      dismiss(Dismissal.TOO_SLOW);
+    }
+  }
+
+  private boolean isIdle() {
+    return unfinishedBytes == 0;
+  }
+
+  private void setUnfinished(long bytes) {
+    lane.addUnfinished(bytes - unfinishedBytes);
+    unfinishedBytes = bytes;
+  }
+
+  private void addUnsent(long bytes) {
+    unsentBytes += bytes;
+    lane.addUnsent(bytes);
+  }
+
+  private static long now() {
+    return System.nanoTime() / 1_000_000;
+  }
+}

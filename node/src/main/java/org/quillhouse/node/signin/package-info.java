@@ -1,0 +1,2 @@
+/// Who a user is, and what they may do.
+package org.quillhouse.node.signin;
