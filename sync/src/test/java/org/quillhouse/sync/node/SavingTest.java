@@ -1,0 +1,149 @@
+package org.quillhouse.sync.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.wire.Reply.Vote;
+import org.quillhouse.text.Admission;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.Version;
+
+/// R5 and R6 on one home's copy. The simulator checks them across a cluster.
+class SavingTest {
+  private static final Checksum CHECKSUM = new Checksum(7);
+  private static final Author ANA = new Author("ana", 1);
+  private static final Author ANA_AFTER_RESTART = new Author("ana", 2);
+  private static final Author BEN = new Author("ben", 1);
+
+  private final Replica laptop = new Replica();
+  private final Copy copy = new Copy(CHECKSUM);
+  private final Tally tally = new Tally(copy);
+
+  @Test
+  void oneHomeSavesNothingHoweverOftenItVotes() {
+    Edit verdict = offer(type(ANA, "guilty"));
+
+    vote(0, verdict);
+    vote(0, verdict);
+    assertThat(savedText()).isEmpty();
+
+    vote(2, verdict);
+    assertThat(savedText()).isEqualTo("guilty");
+  }
+
+  @Test
+  void onlyWhatBothHomesHaveIsSaved() {
+    Edit verdict = offer(type(ANA, "not guilty"));
+
+    vote(0, verdict);
+    vote(1, verdict.slice(0, 3));
+
+    assertThat(savedText()).isEqualTo("not");
+  }
+
+  @Test
+  void votesThatOutrunTheirEditCountWhenItComes() {
+    Edit verdict = type(ANA, "guilty");
+    vote(1, verdict);
+    vote(2, verdict);
+
+    offer(verdict);
+
+    assertThat(savedText()).isEqualTo("guilty");
+  }
+
+  @Test
+  void aVoteIsForgottenWithItsConnection() {
+    Edit verdict = offer(type(ANA, "guilty"));
+    vote(1, verdict);
+
+    tally.forget(1);
+    vote(0, verdict);
+
+    assertThat(savedText()).isEmpty();
+  }
+
+  @Test
+  void aVoteForOtherWordsUnderTheSameIdDoesNotCount() {
+    Edit verdict = offer(type(ANA, "guilty"));
+
+    vote(0, verdict);
+    vote(1, new Replica().insert(ANA, 0, "exempt", 0));
+
+    assertThat(savedText()).isEmpty();
+  }
+
+  @Test
+  void anEditIsNotSavedBeforeTheWordsThatItFollows() {
+    Edit first = offer(type(ANA, "Verdict: "));
+    Edit second = offer(type(ANA_AFTER_RESTART, "guilty"));
+
+    vote(0, second);
+    vote(1, second);
+    assertThat(savedText()).isEmpty();
+
+    vote(0, first);
+    vote(1, first);
+    assertThat(savedText()).isEqualTo("Verdict: guilty");
+  }
+
+  @Test
+  void nobodyBuildsOnAnotherUsersUnsavedWords() {
+    offer(type(ANA, "Verdict: "));
+
+    Admission admission = copy.addUnsaved(type(BEN, "guilty"), copy.openTo("ben"), 0, true);
+
+    assertThat(admission).isInstanceOf(Admission.Missing.class);
+  }
+
+  @Test
+  void savedWordsDisplaceOthersUnderTheSameIdAndSpareBystanders() {
+    offer(type(ANA, "guilty"));
+    offer(type(ANA_AFTER_RESTART, " as charged"));
+    Edit bystander = offer(new Replica().insert(BEN, 0, "Weather: fine", 0));
+    Edit winner = new Replica().insert(ANA, 0, "exempt", 0);
+
+    assertThat(copy.addSaved(winner)).isTrue();
+
+    assertThat(savedText()).isEqualTo("exempt");
+    assertThat(copy.unsaved(_ -> true)).containsExactly(bystander);
+    assertThat(copy.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander));
+  }
+
+  @Test
+  void theFirstForgedCharacterIsFoundAcrossSavedAndUnsavedWords() {
+    Edit verdict = offer(type(ANA, "not guilty"));
+    copy.addSaved(verdict.slice(0, 5));
+
+    assertThat(copy.firstDifference(verdict)).isEqualTo(-1);
+    assertThat(copy.firstDifference(new Replica().insert(ANA, 0, "now guilty", 0))).isEqualTo(2);
+    assertThat(copy.firstDifference(new Replica().insert(ANA, 0, "not guided", 0))).isEqualTo(7);
+  }
+
+  private Edit type(Author author, String text) {
+    return laptop.insert(author, laptop.length(), text, 0);
+  }
+
+  private Edit offer(Edit edit) {
+    assertThat(copy.addUnsaved(edit, copy, 0, false)).isInstanceOf(Admission.Applied.class);
+    tally.onProgress(edit.author());
+    tally.settle();
+    return edit;
+  }
+
+  /// `edit` is all of its author's steps so far.
+  private void vote(int seat, Edit edit) {
+    tally.vote(seat, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)));
+    tally.settle();
+  }
+
+  private String savedText() {
+    List<Edit> saved = copy.saved().lacking(Version.EMPTY, Integer.MAX_VALUE);
+    return Replica.load(List.of(Batch.encode(saved))).text();
+  }
+}
