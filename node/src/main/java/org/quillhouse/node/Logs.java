@@ -14,7 +14,8 @@ import java.nio.charset.StandardCharsets;
 import org.slf4j.LoggerFactory;
 
 /// Sends every log to stderr, a line for each event. Logback finds this class as a service; it is
-/// code because XML would add to every start. `-Dquillhouse.log=debug` says more.
+/// code because XML would add to every start. `-Dquillhouse.log=debug` says more, and
+/// `-Dquillhouse.log.helix=warn` lets Helix and ZooKeeper speak.
 public final class Logs extends ContextAwareBase implements Configurator {
   private static final String STDERR = "stderr";
   private static final int QUEUED_LINES = 1024;
@@ -39,6 +40,12 @@ public final class Logs extends ContextAwareBase implements Configurator {
     context
         .getLogger("org.quillhouse")
         .setLevel(Level.toLevel(System.getProperty("quillhouse.log"), Level.INFO));
+    // These print a stack trace for each retry; the membership package says in a line what matters.
+    Level engine = Level.toLevel(System.getProperty("quillhouse.log.helix"), Level.OFF);
+    context.getLogger("org.apache.helix").setLevel(engine);
+    context.getLogger("org.apache.zookeeper").setLevel(engine);
+    // ZooKeeper trips over a TLS client that comes during an election, and Netty reports it here.
+    context.getLogger("io.netty.util.concurrent.DefaultPromise").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 

@@ -17,6 +17,8 @@ import org.quillhouse.node.http.HealthRoutes;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Router;
 import org.quillhouse.node.http.StoryRoutes;
+import org.quillhouse.node.membership.ClusterRoutes;
+import org.quillhouse.node.membership.Membership;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.Dismissals;
 import org.quillhouse.node.net.PeerNetwork;
@@ -26,7 +28,6 @@ import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.node.Charter;
 import org.quillhouse.sync.node.Meter;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.Register;
 import org.quillhouse.sync.node.Supervisor;
 import org.quillhouse.sync.node.Surroundings;
 import org.slf4j.Logger;
@@ -47,6 +48,7 @@ public final class Server {
   private final Metrics metrics;
   private final RocksDisk disk;
   private final PeerNetwork peers;
+  private final Membership membership;
   private final Node node;
   private final StoryRoutes stories;
   private final PublicPort publicPort;
@@ -63,18 +65,19 @@ public final class Server {
     Tokens tokens = pendingTokens.join();
     metrics = pendingMetrics.join();
 
-    Register register = (_, _, _) -> {};
+    membership = new Membership(config, core, this::onRetired);
     var random = new SplittableRandom(new SecureRandom().nextLong());
     node =
         new Node(
             new Charter(
                 config.self(), config.founders(), config.members(), config.secret().checksumKey()),
-            new Surroundings(core, random, disk, peers, tokens, register, new Watch()));
+            new Surroundings(core, random, disk, peers, tokens, membership, new Watch()));
 
     stories = new StoryRoutes(core, node);
     List<Route> routes = new ArrayList<>(stories.routes());
     routes.addAll(new HealthRoutes(config.self().name(), core, node).routes());
     routes.addAll(new EditorRoutes(tls != null).routes());
+    routes.addAll(new ClusterRoutes(core, node, membership).routes());
     routes.add(metrics.route());
     var router = new Router(routes, tokens);
     publicPort =
@@ -114,6 +117,8 @@ public final class Server {
         config.self().rack(),
         config.self().url(),
         ManagementFactory.getRuntimeMXBean().getUptime());
+    // Only now, so that loading ZooKeeper and Helix never delays the first laptop.
+    membership.start(node);
   }
 
   private void addMeters() {
@@ -131,6 +136,10 @@ public final class Server {
         "unsent_bytes", "Waiting to go to laptops and HTTP readers", publicPort::unsentBytes);
     metrics.add("disk_reads_waiting", "Reads waiting for a disk thread", disk::readsWaiting);
     metrics.add("text_reads", "HTTP reads of a text, under way or waiting", stories::reads);
+    metrics.add(
+        "joined",
+        "1 while this node is in Helix, which takes a working ZooKeeper",
+        () -> membership.isJoined() ? 1 : 0);
     metrics.add(dismissals);
   }
 
@@ -144,6 +153,11 @@ public final class Server {
 
   private void onAskedToStop() {
     LOG.info("{} is stopping", config.self().name());
+    halt(0);
+  }
+
+  private void onRetired() {
+    LOG.info("{} has been retired from the cluster, and is stopping", config.self().name());
     halt(0);
   }
 

@@ -1,0 +1,69 @@
+package org.quillhouse.node.membership;
+
+import java.util.Arrays;
+import java.util.List;
+import org.quillhouse.node.http.Problem;
+import org.quillhouse.node.http.Request;
+import org.quillhouse.node.http.Response;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.Role;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Node;
+
+/// What `quillhouse cluster` asks of a node. Each request can be repeated safely, and is answered
+/// with a [Report].
+public final class ClusterRoutes {
+  public static final String REPORT = "/api/cluster/report";
+
+  /// Takes a [Roster], to be merged into the node's own.
+  public static final String ROSTER = "/api/cluster/roster";
+
+  /// Takes the numbers of shards, to be rebuilt from what survives.
+  public static final String RECOVER = "/api/cluster/recover";
+
+  private final CoreLoop core;
+  private final Node node;
+  private final Membership membership;
+
+  public ClusterRoutes(CoreLoop core, Node node, Membership membership) {
+    this.core = core;
+    this.node = node;
+    this.membership = membership;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.get(REPORT, Role.ADMIN, _ -> report()),
+        Route.post(ROSTER, Role.ADMIN, this::mergeRoster),
+        Route.post(RECOVER, Role.ADMIN, this::recover));
+  }
+
+  private Response mergeRoster(Request request) throws InterruptedException, CoreBusyException {
+    membership.merge(request.json(Roster.class));
+    return report();
+  }
+
+  private Response recover(Request request) throws InterruptedException, CoreBusyException {
+    int[] shards = Arrays.stream(request.json(int[].class)).distinct().toArray();
+    if (Arrays.stream(shards).anyMatch(shard -> shard < 0 || shard >= Shards.COUNT)) {
+      throw Problem.badRequest("Shards are numbered from 0 to " + (Shards.COUNT - 1) + ".");
+    }
+    requireReady();
+    core.execute(() -> Arrays.stream(shards).forEach(node::recover));
+    return report();
+  }
+
+  private Response report() throws InterruptedException, CoreBusyException {
+    requireReady();
+    return Response.json(
+        new Report(membership.roster(), membership.isJoined(), core.ask(node::shards)));
+  }
+
+  private void requireReady() throws InterruptedException, CoreBusyException {
+    if (!core.ask(node::isReady)) {
+      throw Problem.notNow("This node has not read its disk yet.");
+    }
+  }
+}

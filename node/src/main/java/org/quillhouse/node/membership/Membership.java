@@ -1,0 +1,288 @@
+package org.quillhouse.node.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.zookeeper.KeeperException;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.membership.Roster.Standing;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.Register;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Keeps a node in the cluster: Helix says where shards should be, and this asks the node to go
+/// there.
+///
+/// One background thread holds one [Session] after another, for ever. In each it brings ZooKeeper
+/// and the node up to date with each other, whichever is behind, and then goes on doing so. There
+/// is no other path for recovery: a first start, a restart and a wiped ZooKeeper are all a new
+/// session.
+///
+/// The node never waits for any of it. Any thread may call the methods here, and only [#merge]
+/// blocks. It stops when the process does. Idle, it wakes once a second.
+public final class Membership implements Register {
+  private static final Logger log = LoggerFactory.getLogger(Membership.class);
+
+  private static final String ROSTER = "/roster";
+  private static final long IDLE_MILLIS = 1_000;
+  private static final long BUSY_MILLIS = 200;
+  private static final long RETRY_MILLIS = 500;
+  private static final long PRESENCE_MILLIS = 5_000;
+
+  /// An election, or the restart of a keeper, is over sooner and is not worth a warning.
+  private static final long OUTAGE_MILLIS = 20_000;
+
+  private record Proposal(Placement expected, Placement next, Consumer<Placement> holds) {}
+
+  private final NodeConfig config;
+  private final Executor nodeThread;
+  private final RosterFile roster;
+  private final BlockingQueue<Boolean> wakeUp = new ArrayBlockingQueue<>(1);
+  private final Runnable onRetired;
+
+  /// At most one for each shard: a newer one takes the place of an older.
+  private final Map<Integer, Proposal> proposals = new ConcurrentHashMap<>();
+
+  private volatile boolean joined;
+  private volatile boolean hasSession;
+  private volatile boolean rosterChanged;
+
+  private List<Member> toldMembers = List.of();
+  private long lastJoinedMillis = nowMillis();
+  private String trouble = "no member of it answers";
+  private boolean announced;
+  private boolean warned;
+
+  /// Makes one. `onRetired` should end the process: a retired node has nothing left to do.
+  public Membership(NodeConfig config, Executor nodeThread, Runnable onRetired) {
+    this.onRetired = onRetired;
+    this.config = config;
+    this.nodeThread = nodeThread;
+    this.roster = new RosterFile(config);
+  }
+
+  public void start(Node node) {
+    Thread.ofPlatform().name("membership").daemon().start(() -> run(node));
+  }
+
+  Roster roster() {
+    return roster.get();
+  }
+
+  /// Takes an operator's word for a change. It needs no ZooKeeper, so it can replace a dead one.
+  void merge(Roster change) {
+    roster.merge(change);
+    onRosterChange();
+  }
+
+  /// Whether Helix counts this node as alive, as far as the node knows.
+  public boolean isJoined() {
+    return joined;
+  }
+
+  @Override
+  public void compareAndSet(Placement expected, Placement next, Consumer<Placement> holds) {
+    proposals.put(next.shard(), new Proposal(expected, next, holds));
+    wake();
+  }
+
+  private void run(Node node) {
+    var keeper =
+        Thread.ofPlatform()
+            .name("keeper")
+            .daemon()
+            .unstarted(new Keeper(config, roster, () -> hasSession));
+    while (true) {
+      try {
+        Thread.sleep(RETRY_MILLIS);
+        if (!keeper.isAlive()) {
+          ZooKeeperSettings.install(config);
+          keeper.start();
+        }
+        look(node);
+        Optional<Session> session = connect(node);
+        if (session.isPresent()) {
+          serve(node, session.get());
+        }
+      } catch (Exception e) {
+        // Helix throws anything, and the answer to all of it is a new session.
+        trouble = e.toString();
+        log.debug("The session with ZooKeeper ended", e);
+      }
+      if (!warned && nowMillis() - lastJoinedMillis > OUTAGE_MILLIS) {
+        warned = true;
+        log.warn(
+            "Cannot join the cluster through ZooKeeper, which runs in {}: {}. Stories open and save"
+                + " as usual, but no dead node is replaced until two of them are back",
+            roster.get().keepers().stream().map(Member::name).toList(),
+            trouble);
+      }
+    }
+  }
+
+  /// Tries the keepers, nearest first, and then the others: a node with an empty disk and an old
+  /// configuration may not know who the keepers are by now.
+  private Optional<Session> connect(Node node) throws Exception {
+    var candidates = new ArrayList<>(roster.get().keepers());
+    Collections.shuffle(candidates);
+    candidates.sort(Comparator.comparing(keeper -> !keeper.rack().equals(config.self().rack())));
+    if (warned) {
+      var others =
+          ask(() -> node.members().stream().filter(it -> node.isReachable(it.name())).toList());
+      others.stream().filter(other -> !candidates.contains(other)).forEach(candidates::add);
+    }
+    for (Member candidate : candidates) {
+      Optional<Session> session =
+          Session.open(
+              ZooKeeperSettings.clientAddress(candidate),
+              ZooKeeperSettings.sessionMillis(config),
+              this::wake);
+      if (session.isPresent()) {
+        return session;
+      }
+    }
+    trouble = "no majority of its members answers";
+    return Optional.empty();
+  }
+
+  private void serve(Node node, Session session) throws Exception {
+    String self = config.self().name();
+    try (session;
+        var steward = new Steward(config, session);
+        var participant = new Participant(self, session, this::wake)) {
+      hasSession = true;
+      // These were judged safe before the break, which may have been long.
+      proposals.clear();
+      session.watch(ROSTER, _ -> onRosterChange());
+      rosterChanged = true;
+      var ledger = new PlacementLedger(session, this::wake);
+      var mover = new Mover(config.self(), nowMillis() + config.replaceAfter().toMillis());
+      long checkPresenceAtMillis = nowMillis();
+      while (!session.isBroken()) {
+        shareRoster(session);
+        sharePlacements(node, ledger);
+        Mover.View view = look(node);
+        ledger.restore(self, view.shards());
+        steward.tick(roster.get());
+        joined = participant.join();
+        if (joined) {
+          noteJoined();
+          var joins = mover.step(participant.assignment(), roster.get(), view, nowMillis());
+          if (!joins.isEmpty()) {
+            nodeThread.execute(
+                () -> joins.forEach(j -> node.proposeJoin(j.shard(), j.replacing())));
+          }
+        }
+        if (nowMillis() >= checkPresenceAtMillis) {
+          participant.checkPresence();
+          checkPresenceAtMillis = nowMillis() + PRESENCE_MILLIS;
+        }
+        wakeUp.poll(mover.isBusy() || !joined ? BUSY_MILLIS : IDLE_MILLIS, MILLISECONDS);
+      }
+    } finally {
+      hasSession = false;
+      joined = false;
+    }
+  }
+
+  private void shareRoster(Session session) throws KeeperException, InterruptedException {
+    if (rosterChanged) {
+      rosterChanged = false;
+      Roster own = roster.get();
+      roster.merge(session.update(ROSTER, Roster.class, held -> held.map(own::merge).orElse(own)));
+    }
+  }
+
+  private void sharePlacements(Node node, PlacementLedger ledger)
+      throws KeeperException, InterruptedException {
+    for (Integer shard : List.copyOf(proposals.keySet())) {
+      Proposal proposal = proposals.remove(shard);
+      if (proposal != null) {
+        Placement now = ledger.compareAndSet(proposal.expected(), proposal.next());
+        nodeThread.execute(() -> proposal.holds().accept(now));
+      }
+    }
+    List<Placement> news = ledger.news();
+    if (!news.isEmpty()) {
+      nodeThread.execute(() -> news.forEach(node::learn));
+    }
+  }
+
+  /// Brings the node and the roster up to date with each other, and returns what the node knows.
+  private Mover.View look(Node node)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    Roster known = roster.get();
+    if (known.is(config.self().name(), Standing.RETIRED)) {
+      onRetired.run();
+    }
+    List<Member> members = known.members();
+    // Without a session, the roster may be only what `init` wrote, and older than the node's list.
+    if (hasSession && !members.equals(toldMembers)) {
+      toldMembers = members;
+      nodeThread.execute(() -> node.setMembers(members));
+    }
+    Mover.View view =
+        ask(() ->
+            new Mover.View(
+                node.shards(),
+                members.stream().map(Member::name).filter(node::isReachable).collect(toSet())));
+    Roster seen = known;
+    for (Roster.Entry entry : known.entries()) {
+      if (entry.standing() == Standing.AWAITED
+          && view.reachable().contains(entry.member().name())) {
+        seen = seen.with(entry.member(), Standing.SERVING);
+      }
+    }
+    if (!seen.equals(known)) {
+      merge(seen);
+    }
+    return view;
+  }
+
+  private void noteJoined() {
+    lastJoinedMillis = nowMillis();
+    if (!announced || warned) {
+      log.info("Joined the cluster through ZooKeeper, as one of {} nodes", toldMembers.size());
+    }
+    announced = true;
+    warned = false;
+  }
+
+  /// A node whose thread is stuck for this long loses its session, and in the end is replaced.
+  private <T> T ask(Supplier<T> question)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    return CompletableFuture.supplyAsync(question, nodeThread).get(OUTAGE_MILLIS, MILLISECONDS);
+  }
+
+  private void onRosterChange() {
+    rosterChanged = true;
+    wake();
+  }
+
+  private void wake() {
+    wakeUp.offer(true);
+  }
+
+  private static long nowMillis() {
+    return NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -1,0 +1,114 @@
+package org.quillhouse.node.membership;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.naturalOrder;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.quillhouse.node.config.Address;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Names;
+
+/// Every node that has ever been in the cluster, and how it stands.
+///
+/// A roster only grows: entries are never removed, a standing only advances, and a keeper's mark is
+/// never taken back. So any two copies merge, in any order, and an old one (from a backup, or from
+/// the configuration that `init` wrote) can never bring a retired node back. The price is that a
+/// retired node's name cannot be used again.
+public record Roster(List<Entry> entries) {
+
+  /// In the order in which a node passes through them.
+  public enum Standing {
+    /// A founder that has not been seen yet. It keeps its shards however long it takes to start.
+    AWAITED,
+    SERVING,
+    /// Its shards are moving to others.
+    RETIRING,
+    RETIRED
+  }
+
+  /// @param keeper whether it runs a member of ZooKeeper, until it begins to retire
+  public record Entry(Member member, Standing standing, boolean keeper) {
+    public Entry {
+      if (!Names.isValid(member.name()) || !Names.isValid(member.rack()) || standing == null) {
+        throw new IllegalArgumentException("a node needs a valid name, a rack and a standing");
+      }
+      Address.of(member.url());
+    }
+
+    private Entry merge(Entry other) {
+      // The members differ only if two nodes were given one name. All must then pick the same.
+      return new Entry(
+          BinaryOperator.minBy(comparing(Member::toString)).apply(member, other.member),
+          BinaryOperator.<Standing>maxBy(naturalOrder()).apply(standing, other.standing),
+          keeper || other.keeper);
+    }
+
+    private boolean stays() {
+      return standing == Standing.AWAITED || standing == Standing.SERVING;
+    }
+  }
+
+  public Roster {
+    var byName = new TreeMap<String, Entry>();
+    entries.forEach(entry -> byName.merge(entry.member().name(), entry, Entry::merge));
+    entries = List.copyOf(byName.values());
+  }
+
+  /// What a node knows from its configuration alone.
+  static Roster of(NodeConfig config) {
+    var entries = new ArrayList<Entry>();
+    for (Member member : config.members()) {
+      boolean awaited = config.founders().contains(member) && !member.equals(config.self());
+      Standing standing = awaited ? Standing.AWAITED : Standing.SERVING;
+      entries.add(new Entry(member, standing, config.keepers().contains(member)));
+    }
+    return new Roster(entries);
+  }
+
+  public Roster merge(Roster other) {
+    return new Roster(Stream.concat(entries.stream(), other.entries.stream()).toList());
+  }
+
+  /// This roster, with `member` advanced to `standing` if it has not got that far.
+  public Roster with(Member member, Standing standing) {
+    return merge(new Roster(List.of(new Entry(member, standing, false))));
+  }
+
+  public Roster withKeeper(Member member) {
+    return merge(new Roster(List.of(new Entry(member, Standing.SERVING, true))));
+  }
+
+  public Optional<Entry> find(String name) {
+    return entries.stream().filter(entry -> entry.member().name().equals(name)).findAny();
+  }
+
+  public boolean is(String name, Standing standing) {
+    return find(name).filter(entry -> entry.standing() == standing).isPresent();
+  }
+
+  /// Those who are in the cluster, dead or alive, the retiring included.
+  public List<Member> members() {
+    return select(entry -> entry.standing() != Standing.RETIRED);
+  }
+
+  /// Those who may be given shards.
+  public List<Member> staying() {
+    return select(Entry::stays);
+  }
+
+  /// Those who run ZooKeeper.
+  public List<Member> keepers() {
+    return select(entry -> entry.keeper() && entry.stays());
+  }
+
+  private List<Member> select(Predicate<Entry> wanted) {
+    return entries.stream().filter(wanted).map(Entry::member).toList();
+  }
+}

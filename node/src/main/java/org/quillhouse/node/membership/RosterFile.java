@@ -1,0 +1,51 @@
+package org.quillhouse.node.membership;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.config.SetupException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// This node's copy of the roster, in memory and in `roster.json`. Every node has one, so a file
+/// that cannot be read or written is worth a warning and no more. Any thread may read it; merging
+/// waits for the disk, so the node's own thread must not.
+final class RosterFile {
+  private static final Logger log = LoggerFactory.getLogger(RosterFile.class);
+
+  private final Path file;
+  private volatile Roster roster;
+
+  RosterFile(NodeConfig config) {
+    file = config.data().resolve("roster.json");
+    Roster known = Roster.of(config);
+    if (Files.exists(file)) {
+      try {
+        known = known.merge(Json.read(file, Roster.class));
+      } catch (SetupException e) {
+        log.warn("{}; the other nodes have copies", e.getMessage());
+      }
+    }
+    roster = known;
+  }
+
+  Roster get() {
+    return roster;
+  }
+
+  synchronized Roster merge(Roster other) {
+    Roster merged = roster.merge(other);
+    if (!merged.equals(roster)) {
+      try {
+        DurableFiles.write(file, Json.pretty(merged));
+      } catch (IOException e) {
+        log.warn("Cannot write {}: {}", file, e.toString());
+      }
+      roster = merged;
+    }
+    return merged;
+  }
+}

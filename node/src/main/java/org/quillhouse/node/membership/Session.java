@@ -1,0 +1,169 @@
+package org.quillhouse.node.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.zookeeper.AddWatchMode;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.ZKUtil;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.quillhouse.node.config.Address;
+import org.quillhouse.node.config.Json;
+
+/// One unbroken connection to one member of ZooKeeper, whose entries it reads and writes as JSON.
+///
+/// It is never resumed. ZooKeeper may have been wiped or rolled back during any break, however
+/// short, and would not say so; starting afresh each time makes those the ordinary case. The
+/// membership thread calls it, and every call blocks.
+final class Session implements AutoCloseable {
+  private static final int DIAL_MILLIS = 1_000;
+
+  private final Address server;
+  private final CountDownLatch connected = new CountDownLatch(1);
+  private final Runnable onBreak;
+  private final ZooKeeper client;
+  private volatile boolean broken;
+
+  private Session(Address server, int timeoutMillis, Runnable onBreak) throws IOException {
+    this.server = server;
+    this.onBreak = onBreak;
+    this.client = new ZooKeeper(server.toString(), timeoutMillis, this::onState);
+  }
+
+  /// Empty if `server` is not there, or is not part of a majority.
+  static Optional<Session> open(Address server, int timeoutMillis, Runnable onBreak)
+      throws InterruptedException {
+    Session session;
+    // ZooKeeper's client does not report a refused connection, so ask first.
+    try (var probe = new Socket()) {
+      probe.connect(new InetSocketAddress(server.host(), server.port()), DIAL_MILLIS);
+      session = new Session(server, timeoutMillis, onBreak);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+    boolean opened = false;
+    try {
+      opened = session.connected.await(timeoutMillis / 2, MILLISECONDS);
+      return opened ? Optional.of(session) : Optional.empty();
+    } finally {
+      if (!opened) {
+        session.close();
+      }
+    }
+  }
+
+  private void onState(WatchedEvent event) {
+    switch (event.getState()) {
+      case SyncConnected -> {}
+      case SaslAuthenticated -> connected.countDown();
+      default -> {
+        if (connected.getCount() == 0) {
+          broken = true;
+          onBreak.run();
+        }
+      }
+    }
+  }
+
+  Address server() {
+    return server;
+  }
+
+  boolean isBroken() {
+    return broken;
+  }
+
+  /// Tells `changed`, on ZooKeeper's thread, the path of each entry at or under `path` that
+  /// changes.
+  void watch(String path, Consumer<String> changed) throws KeeperException, InterruptedException {
+    client.addWatch(
+        path,
+        event -> Optional.ofNullable(event.getPath()).ifPresent(changed),
+        AddWatchMode.PERSISTENT_RECURSIVE);
+  }
+
+  boolean exists(String path) throws KeeperException, InterruptedException {
+    return client.exists(path, false) != null;
+  }
+
+  List<String> children(String path) throws KeeperException, InterruptedException {
+    return client.getChildren(path, false);
+  }
+
+  <T> Optional<T> read(String path, Class<T> type) throws KeeperException, InterruptedException {
+    return read(path, type, new Stat());
+  }
+
+  private <T> Optional<T> read(String path, Class<T> type, Stat stat)
+      throws KeeperException, InterruptedException {
+    try {
+      return Optional.of(Json.MAPPER.readValue(client.getData(path, false, stat), type));
+    } catch (KeeperException.NoNodeException _) {
+      return Optional.empty();
+    }
+  }
+
+  /// Changes an entry by compare-and-set, trying until it wins, and returns what it then holds.
+  <T> T update(String path, Class<T> type, Function<Optional<T>, T> change)
+      throws KeeperException, InterruptedException {
+    while (true) {
+      var stat = new Stat();
+      Optional<T> held = read(path, type, stat);
+      T next = change.apply(held);
+      try {
+        if (held.isEmpty()) {
+          create(path, next, CreateMode.PERSISTENT);
+        } else if (!held.get().equals(next)) {
+          client.setData(path, Json.MAPPER.writeValueAsBytes(next), stat.getVersion());
+        }
+        return next;
+      } catch (KeeperException.NodeExistsException | KeeperException.BadVersionException _) {
+        // Somebody else wrote first, so look again.
+      }
+    }
+  }
+
+  /// Makes an entry, unless there is one already.
+  boolean tryCreate(String path, Object value, CreateMode mode)
+      throws KeeperException, InterruptedException {
+    try {
+      create(path, value, mode);
+      return true;
+    } catch (KeeperException.NodeExistsException _) {
+      return false;
+    }
+  }
+
+  private void create(String path, Object value, CreateMode mode)
+      throws KeeperException, InterruptedException {
+    // The server takes no request at all from a client that has not proved itself.
+    client.create(path, Json.MAPPER.writeValueAsBytes(value), OPEN_ACL_UNSAFE, mode);
+  }
+
+  /// Deletes an entry, if there is one, and all below it.
+  void delete(String path) throws KeeperException, InterruptedException {
+    if (exists(path)) {
+      ZKUtil.deleteRecursive(client, path);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      client.close();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package org.quillhouse.node.membership;
+
+import java.io.IOException;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.sync.Member;
+
+/// One run of an embedded ZooKeeper server, with a fixed list of fellow members. It has threads of
+/// its own; the [Keeper]'s thread calls it.
+final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
+  private static final int SNAPSHOTS_KEPT = 3;
+
+  private final Path folder;
+  private final Thread thread;
+  private volatile @Nullable Exception failure;
+
+  ZooKeeperMember(NodeConfig config, List<Member> keepers, Path folder)
+      throws IOException, QuorumPeerConfig.ConfigException {
+    this.folder = folder;
+    Files.createDirectories(folder);
+    Files.writeString(folder.resolve("myid"), ZooKeeperSettings.serverId(config.self()) + "\n");
+    var settings = new QuorumPeerConfig();
+    settings.parseProperties(ZooKeeperSettings.member(config, keepers, folder));
+    thread = Thread.ofPlatform().name("zookeeper").daemon().unstarted(() -> run(settings));
+  }
+
+  void start() {
+    // ZooKeeper answers some troubles by ending the process, which would end everybody's typing.
+    ServiceUtils.setSystemExitProcedure(
+        status -> failure = new IllegalStateException("it gave up with status " + status));
+    thread.start();
+  }
+
+  private void run(QuorumPeerConfig settings) {
+    try {
+      runFromConfig(settings);
+      failure = new IllegalStateException("it stopped");
+    } catch (Exception e) {
+      failure = e;
+    }
+  }
+
+  @Nullable Exception failure() {
+    return failure;
+  }
+
+  /// Whether it failed because it could not load its files.
+  boolean isDamaged() {
+    return failure instanceof RuntimeException e
+        && e.getCause() instanceof IOException cause
+        && !(cause instanceof SocketException);
+  }
+
+  /// Whether it is part of a majority, and takes clients.
+  boolean isServing() {
+    ZooKeeperServer server = quorumPeer == null ? null : quorumPeer.getActiveServer();
+    return server != null && server.isRunning();
+  }
+
+  /// Drops the election's connections, which are then dialled anew. After a silent cut, TCP's own
+  /// back-off would keep them useless for tens of seconds.
+  void redial() {
+    QuorumCnxManager links = quorumPeer == null ? null : quorumPeer.getQuorumCnxManager();
+    if (links != null && quorumPeer.getPeerState() == QuorumPeer.ServerState.LOOKING) {
+      links.softHalt();
+    }
+  }
+
+  void deleteOldSnapshots() throws IOException {
+    PurgeTxnLog.purge(folder.toFile(), folder.toFile(), SNAPSHOTS_KEPT);
+  }
+
+  @Override
+  public void close() {
+    try {
+      // A server that is still starting may miss the first request.
+      do {
+        super.close();
+      } while (!thread.join(Duration.ofSeconds(1)));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
