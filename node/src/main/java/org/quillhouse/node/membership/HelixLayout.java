@@ -41,19 +41,16 @@ final class HelixLayout {
         instance.getRecord().getSimpleField("URL"));
   }
 
+  /// A model with one state, so that the controller publishes its assignment and sends no
+  /// transitions. Whether a node has a shard is a fact on its disk, which [Mover] compares with the
+  /// assignment; a second account of it in ZooKeeper would have to be replayed at every start.
   static StateModelDefinition stateModel() {
     return new StateModelDefinition.Builder(STATE_MODEL)
-        .addState("HOME", 1)
-        .addState("CATCHING_UP", 2)
-        .addState("OFFLINE")
+        .addState("ASSIGNED", 1)
         .addState("DROPPED")
-        .initialState("OFFLINE")
-        .addTransition("OFFLINE", "CATCHING_UP")
-        .addTransition("CATCHING_UP", "HOME")
-        .addTransition("CATCHING_UP", "OFFLINE")
-        .addTransition("HOME", "OFFLINE")
-        .addTransition("OFFLINE", "DROPPED")
-        .dynamicUpperBound("HOME", "R")
+        .initialState("ASSIGNED")
+        .addTransition("ASSIGNED", "DROPPED")
+        .dynamicUpperBound("ASSIGNED", "R")
         .build();
   }
 

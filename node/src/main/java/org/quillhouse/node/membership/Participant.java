@@ -47,9 +47,6 @@ final class Participant implements IdealStateChangeListener, AutoCloseable {
       // sleep until that expired.
       session.delete(PropertyPathBuilder.liveInstance(CLUSTER, self));
       helix = new ZKHelixManager(CLUSTER, self, InstanceType.PARTICIPANT, "" + session.server());
-      helix
-          .getStateMachineEngine()
-          .registerStateModelFactory(HelixLayout.stateModel().getId(), new Transitions());
       helix.connect();
       helix.addIdealStateChangeListener(this);
     }
