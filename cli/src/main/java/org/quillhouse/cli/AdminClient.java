@@ -19,13 +19,13 @@ import org.quillhouse.sync.Role;
 
 /// Asks a cluster's nodes over HTTP, as the admin that whoever has the cluster's folder is. Any
 /// thread may call it.
-final class AdminClient implements AutoCloseable {
+public final class AdminClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final HttpClient http;
   private final Tokens tokens;
 
-  AdminClient(ClusterFolder folder) {
+  public AdminClient(ClusterFolder folder) {
     String ca = folder.clusterFile().ca();
     var builder =
         HttpClient.newBuilder()
@@ -37,7 +37,7 @@ final class AdminClient implements AutoCloseable {
   }
 
   /// A request with a token, for [#send].
-  HttpRequest.Builder request(String url) {
+  public HttpRequest.Builder request(String url) {
     String token = tokens.issue("operator", Role.ADMIN, Duration.ofHours(1));
     return HttpRequest.newBuilder(URI.create(url))
         .timeout(TIMEOUT)
@@ -52,11 +52,16 @@ final class AdminClient implements AutoCloseable {
 
   /// What the node at `url` sees, or nothing if it does not say.
   CompletableFuture<Optional<NodeView>> view(String url) {
-    return send(request(url + "/api/status").build())
+    return ask(request(url + "/api/status").build(), NodeView.class);
+  }
+
+  /// The answer as JSON, or nothing if it is anything but 200, or does not come.
+  public <T> CompletableFuture<Optional<T>> ask(HttpRequest request, Class<T> type) {
+    return send(request)
         .thenApply(response ->
             Optional.of(response)
                 .filter(answer -> answer.statusCode() == 200)
-                .map(answer -> Json.MAPPER.readValue(answer.body(), NodeView.class)))
+                .map(answer -> Json.MAPPER.readValue(answer.body(), type)))
         .exceptionally(_ -> Optional.empty());
   }
 

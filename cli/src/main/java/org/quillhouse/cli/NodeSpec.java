@@ -7,19 +7,19 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /// A node as an operator names it: `NAME,RACK,HOST:PORT`.
-record NodeSpec(String name, String rack, Address address) {
-  static final String LABEL = "NAME,RACK,HOST:PORT";
+public record NodeSpec(String name, String rack, Address address) {
+  public static final String LABEL = "NAME,RACK,HOST:PORT";
 
-  Member member(boolean tls) {
+  public Member member(boolean tls) {
     return new Member(name, rack, address.url(tls));
   }
 
-  boolean sharesPortsWith(Address other) {
+  public boolean sharesPortsWith(Address other) {
     return address.host().equalsIgnoreCase(other.host())
         && Math.abs(address.port() - other.port()) < Address.PORTS;
   }
 
-  static final class Converter implements ITypeConverter<NodeSpec> {
+  public static final class Converter implements ITypeConverter<NodeSpec> {
     @Override
     public NodeSpec convert(String value) {
       String[] parts = value.split(",", -1);

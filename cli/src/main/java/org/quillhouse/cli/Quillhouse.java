@@ -1,5 +1,6 @@
 package org.quillhouse.cli;
 
+import org.quillhouse.cli.cluster.ClusterCommand;
 import org.quillhouse.cli.laptops.LaptopsCommand;
 import org.quillhouse.node.config.SetupException;
 import picocli.CommandLine;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       TokenCommand.class,
       StatusCommand.class,
+      ClusterCommand.class,
       InspectCommand.class,
       LaptopsCommand.class,
       ReplayCommand.class,

@@ -1,0 +1,11 @@
+package org.quillhouse.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/// `quillhouse cluster`, which only gathers its subcommands.
+@Command(
+    name = "cluster",
+    description = "Changes a running cluster, while people type.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {Add.class, Retire.class, Recover.class})
+public final class ClusterCommand {}

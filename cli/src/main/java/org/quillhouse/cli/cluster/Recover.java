@@ -1,0 +1,87 @@
+package org.quillhouse.cli.cluster;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Placement;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/// `quillhouse cluster recover`: the operator's word that what two lost disks held is not coming
+/// back.
+@Command(
+    name = "recover",
+    description = {
+      "Rebuilds each shard that has lost two of its three disks, from what survives.",
+      "An edit that only those two disks held is lost, unless its laptop sends it again."
+          + " All three homes must be running, so first start the lost ones with empty disks."
+    })
+final class Recover implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "What init wrote.")
+  Path dir;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    var progress = new Progress(spec.commandLine().getErr());
+    try (var nodes = new RunningNodes(new ClusterFolder(dir))) {
+      Survey first = nodes.survey();
+      List<Placement> stranded =
+          first.placements().stream().filter(it -> first.unfitHomes(it).size() > 1).toList();
+      // A home that is only switched off still has its disk, so nothing is decided without it.
+      List<Placement> lost =
+          stranded.stream().filter(it -> it.names().stream().allMatch(first::answers)).toList();
+      rebuild(lost, nodes, progress);
+      if (!lost.isEmpty()) {
+        spec.commandLine().getOut().println("Rebuilt " + lost.size() + " shards.");
+      }
+      if (lost.size() < stranded.size()) {
+        throw new SetupException(
+            "%d shards cannot be rebuilt until you start %s, with an empty disk if need be"
+                .formatted(
+                    stranded.size() - lost.size(), String.join(", ", first.silentHomes(stranded))));
+      }
+      if (stranded.isEmpty()) {
+        spec.commandLine().getOut().println("No shard has lost two disks.");
+      }
+    }
+    return 0;
+  }
+
+  private static void rebuild(List<Placement> lost, RunningNodes nodes, Progress progress)
+      throws InterruptedException {
+    while (true) {
+      Survey survey = nodes.survey();
+      List<Placement> now = survey.placements();
+      List<Placement> left =
+          lost.stream()
+              .map(it -> now.get(it.shard()))
+              .filter(it -> !survey.unfitHomes(it).isEmpty())
+              .toList();
+      if (left.isEmpty()) {
+        return;
+      }
+      // Said again each time, since a node that restarts forgets it.
+      for (String node : survey.reports().keySet()) {
+        nodes.recover(
+            node,
+            left.stream()
+                .filter(it -> survey.unfitHomes(it).contains(node))
+                .map(Placement::shard)
+                .toList());
+      }
+      List<String> silent = survey.silentHomes(left);
+      progress.sayAndPause(
+          "%d of %d shards rebuilt%s"
+              .formatted(
+                  lost.size() - left.size(),
+                  lost.size(),
+                  silent.isEmpty() ? "" : "; no answer from " + String.join(", ", silent)));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package org.quillhouse.cli.cluster;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.membership.Roster;
+import org.quillhouse.node.membership.Roster.Standing;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/// `quillhouse cluster retire`, which is also how a dead member of ZooKeeper is replaced.
+@Command(
+    name = "retire",
+    description = {
+      "Takes a node, running or dead, out of the cluster for good.",
+      "Its shards, and its member of ZooKeeper if it has one, move to others in its rack."
+          + " When they have, the node stops by itself."
+    })
+final class Retire implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "What init wrote.")
+  Path dir;
+
+  @Parameters(paramLabel = "NAME", description = "The node.")
+  String name;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    var folder = new ClusterFolder(dir);
+    var progress = new Progress(spec.commandLine().getErr());
+    try (var nodes = new RunningNodes(folder)) {
+      Survey survey = nodes.survey();
+      Member member = find(survey.roster(), folder.clusterFile());
+      Roster retiring = handOver(member, survey, progress).with(member, Standing.RETIRING);
+      awaitMoves(nodes, retiring, progress);
+      while (!nodes.tell(retiring.with(member, Standing.RETIRED), nodes.survey())) {
+        progress.sayAndPause("Telling the others that " + name + " has left");
+      }
+    }
+    ClusterFile cluster = folder.clusterFile();
+    var others = cluster.nodes().stream().filter(entry -> !entry.name().equals(name)).toList();
+    folder.write(new ClusterFile(others, cluster.ca()));
+    spec.commandLine().getOut().println(name + " is retired. Its folder may be deleted.");
+    return 0;
+  }
+
+  /// A node that was added and never started is in `cluster.json` alone.
+  private Member find(Roster roster, ClusterFile cluster) {
+    return roster
+        .find(name)
+        .map(Roster.Entry::member)
+        .or(() ->
+            cluster.nodes().stream()
+                .filter(entry -> entry.name().equals(name))
+                .map(RunningNodes::member)
+                .findAny())
+        .orElseThrow(() -> new SetupException("the cluster has no node called " + name));
+  }
+
+  /// Makes sure that somebody can take over, and names the next keeper if this is one.
+  private static Roster handOver(Member member, Survey survey, Progress progress) {
+    Roster roster = survey.roster();
+    if (!roster.staying().contains(member)) {
+      return roster;
+    }
+    Member heir =
+        roster.staying().stream()
+            .filter(other -> other.rack().equals(member.rack()) && !other.equals(member))
+            .filter(other -> survey.answers(other.name()))
+            .findFirst()
+            .orElseThrow(() ->
+                new SetupException(
+                    "%s is the last node of rack %s that could serve; add or start another first"
+                        .formatted(member.name(), member.rack())));
+    if (!roster.keepers().contains(member)) {
+      return roster;
+    }
+    progress.say(member.name() + "'s member of ZooKeeper moves to " + heir.name());
+    return roster.withKeeper(heir);
+  }
+
+  private void awaitMoves(RunningNodes nodes, Roster retiring, Progress progress)
+      throws InterruptedException {
+    while (true) {
+      Survey survey = nodes.survey();
+      nodes.tell(retiring, survey);
+      List<Placement> moving =
+          survey.placements().stream()
+              .filter(it ->
+                  it.hasHome(name)
+                      || (name.equals(it.replaced()) && !survey.unfitHomes(it).isEmpty()))
+              .toList();
+      long stored = survey.shardsStoredBy(name);
+      if (!moving.isEmpty()) {
+        progress.sayAndPause(
+            "%s has %d shards to hand over%s"
+                .formatted(name, moving.size(), survey.obstacle(moving, name)));
+      } else if (stored > 0) {
+        progress.sayAndPause(
+            "%s keeps %d shards until their homes confirm that they have everything"
+                .formatted(name, stored));
+      } else {
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.quillhouse.cli.cluster;
+
+import java.net.http.HttpRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.quillhouse.cli.AdminClient;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.membership.ClusterRoutes;
+import org.quillhouse.node.membership.Report;
+import org.quillhouse.node.membership.Roster;
+import org.quillhouse.sync.Member;
+
+/// The nodes of a cluster, as a command talks to them: those in `cluster.json`, and any others that
+/// they know of. A node that does not answer is left out, never waited for.
+final class RunningNodes implements AutoCloseable {
+  private final AdminClient admin;
+  private final ClusterFolder folder;
+  private final Map<String, Member> members = new TreeMap<>();
+
+  RunningNodes(ClusterFolder folder) {
+    this.folder = folder;
+    this.admin = new AdminClient(folder);
+  }
+
+  static Member member(ClusterFile.Entry entry) {
+    return new Member(entry.name(), entry.rack(), entry.url());
+  }
+
+  Survey survey() {
+    folder.clusterFile().nodes().forEach(entry -> members.put(entry.name(), member(entry)));
+    var answers = new TreeMap<String, CompletableFuture<Optional<Report>>>();
+    members.forEach(
+        (name, it) -> answers.put(name, send(admin.request(it.url() + ClusterRoutes.REPORT))));
+    var reports = new TreeMap<String, Report>();
+    answers.forEach((name, answer) -> answer.join().ifPresent(it -> reports.put(name, it)));
+    if (reports.isEmpty()) {
+      throw new SetupException("no node of the cluster in " + folder.path() + " answers");
+    }
+    var survey = new Survey(reports);
+    survey.roster().members().forEach(member -> members.putIfAbsent(member.name(), member));
+    return members.size() > answers.size() ? survey() : survey;
+  }
+
+  /// Gives `roster` to each node that answered without it. Returns whether any node has it now.
+  boolean tell(Roster roster, Survey survey) {
+    var answers = new ArrayList<CompletableFuture<Optional<Report>>>();
+    survey
+        .reports()
+        .forEach((name, report) ->
+            answers.add(
+                report.roster().merge(roster).equals(report.roster())
+                    ? CompletableFuture.completedFuture(Optional.of(report))
+                    : post(name, ClusterRoutes.ROSTER, roster)));
+    return answers.stream().filter(answer -> answer.join().isPresent()).count() > 0;
+  }
+
+  void recover(String node, List<Integer> shards) {
+    if (!shards.isEmpty()) {
+      post(node, ClusterRoutes.RECOVER, shards).join();
+    }
+  }
+
+  private CompletableFuture<Optional<Report>> post(String node, String path, Object body) {
+    String url = Objects.requireNonNull(members.get(node)).url() + path;
+    var json = HttpRequest.BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body));
+    return send(admin.request(url).POST(json));
+  }
+
+  private CompletableFuture<Optional<Report>> send(HttpRequest.Builder request) {
+    return admin.ask(request.build(), Report.class);
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+  }
+}
