@@ -98,6 +98,11 @@ public final class Story implements AutoCloseable {
     return laptop.call(() -> story.replica().history().version());
   }
 
+  /// Tells the others where the user is, in 1 to 400 bytes that nodes pass on unread.
+  public void here(byte[] whereabouts) {
+    laptop.run(() -> story.here(whereabouts));
+  }
+
   /// Unsaved edits are still sent.
   @Override
   public void close() {
