@@ -98,8 +98,13 @@ public final class Launcher {
 
   /// Sends a signal, such as `STOP`, to a process that is still there.
   public static void signal(Process process, String signal) {
-    if (process.isAlive()) {
-      run(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid()));
+    signal(List.of(process), signal);
+  }
+
+  public static void signal(List<Process> processes, String signal) {
+    var pids = processes.stream().filter(Process::isAlive).map(one -> "" + one.pid()).toList();
+    if (!pids.isEmpty()) {
+      run(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + String.join(" ", pids)));
     }
   }
 

@@ -178,6 +178,15 @@ public final class LocalCluster extends ClusterDirectory {
     Launcher.signal(process(node), "CONT");
   }
 
+  /// Pauses all of them in the same instant.
+  public void pause(List<Node> nodes) {
+    Launcher.signal(nodes.stream().map(this::process).toList(), "STOP");
+  }
+
+  public void resume(List<Node> nodes) {
+    Launcher.signal(nodes.stream().map(this::process).toList(), "CONT");
+  }
+
   /// Kills the node, starts it, and waits until it is ready.
   public void restart(Node node) {
     kill(node);
