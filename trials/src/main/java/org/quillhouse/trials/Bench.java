@@ -1,5 +1,15 @@
 package org.quillhouse.trials;
 
+import org.quillhouse.trials.bench.AgedBench;
+import org.quillhouse.trials.bench.CapacityBench;
+import org.quillhouse.trials.bench.DeskBench;
+import org.quillhouse.trials.bench.ElectionBench;
+import org.quillhouse.trials.bench.FailoverBench;
+import org.quillhouse.trials.bench.HotBench;
+import org.quillhouse.trials.bench.OpenBench;
+import org.quillhouse.trials.bench.OverloadBench;
+import org.quillhouse.trials.bench.ReconnectBench;
+import org.quillhouse.trials.bench.TrainBench;
 import org.quillhouse.trials.text.TextBench;
 import picocli.CommandLine.Command;
 
@@ -11,5 +21,15 @@ import picocli.CommandLine.Command;
     synopsisSubcommandLabel = "NAME",
     subcommands = {
       TextBench.class,
+      HotBench.class,
+      DeskBench.class,
+      FailoverBench.class,
+      ReconnectBench.class,
+      OpenBench.class,
+      TrainBench.class,
+      ElectionBench.class,
+      CapacityBench.class,
+      AgedBench.class,
+      OverloadBench.class,
     })
 final class Bench {}

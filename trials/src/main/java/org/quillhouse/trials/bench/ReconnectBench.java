@@ -1,0 +1,143 @@
+package org.quillhouse.trials.bench;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.sync.laptop.Watcher;
+import org.quillhouse.trials.text.BigStory;
+import org.quillhouse.trials.text.Prose;
+import org.quillhouse.trials.text.Splice;
+import picocli.CommandLine.Command;
+
+/// `quillhouse bench reconnect`. The reporters all run in the leading part.
+@Command(
+    name = "reconnect",
+    description =
+        "40,000 offline edits merge into the big story while hot runs; then 50 times that.")
+public final class ReconnectBench extends ClusterBenchmark {
+  private static final int CROWD = 50;
+
+  /// How long after a merge the others' keys still count as disturbed by it.
+  private static final double AFTERMATH_SECONDS = 1;
+
+  /// The moments of one merge, in seconds of the shift.
+  private record Merge(double began, double saved, double caughtUp) {}
+
+  @Override
+  void run(Rig rig, Figures figures) {
+    try (var shift = new Shift(rig, Shape.hot(false).scaled(options.scale))) {
+      int count = rig.meeting().isLeader() ? 1 + options.scaled(CROWD) : 0;
+      int keys = options.scaled(BigStory.OFFLINE_KEYS);
+      rig.say("%d reporters type %,d keys each, offline".formatted(count, keys));
+      List<Reporter> reporters = IntStream.range(0, count).mapToObj(Reporter::new).toList();
+      rig.signIn(reporters.stream().map(Reporter::user).toList());
+      Waits.inParallel(reporters, CROWD, reporter -> reporter.typeOffline(rig, shift, keys));
+      shift.arrive();
+      shift.begin(options.seconds);
+      shift.sleepUntil(options.seconds / 10.0);
+      Merge one = merge(shift, reporters.stream().limit(1).toList());
+      shift.sleepUntil(Math.max(options.seconds / 3.0, shift.second() + AFTERMATH_SECONDS));
+      Merge crowd = merge(shift, reporters.stream().skip(1).toList());
+      Outcome outcome = shift.end();
+      for (Reporter reporter : reporters) {
+        shift.audit().expectSaved(shift.hotStory(0), reporter.user(), keys);
+        shift.audit().expectEqual(reporter.story());
+      }
+      shift.audit().checkAll();
+      reporters.forEach(reporter -> reporter.laptop().stop().join());
+      add(figures, "one reporter: ", one, outcome, 1_000, 2_000);
+      add(figures, "50 reporters: ", crowd, outcome, 5_000, 5_000);
+      outcome.addCosts(figures, "", null);
+    }
+  }
+
+  private static Merge merge(Shift shift, List<Reporter> reporters) {
+    double began = shift.second();
+    reporters.forEach(reporter -> reporter.laptop().thread().execute(reporter.laptop()::online));
+    List<Double> saved = Waits.forEach(reporters, CROWD, reporter -> reporter.saved);
+    List<Double> live = Waits.forEach(reporters, CROWD, reporter -> reporter.live);
+    return new Merge(
+        began, saved.stream().reduce(began, Math::max), live.stream().reduce(began, Math::max));
+  }
+
+  private static void add(
+      Figures figures, String label, Merge merge, Outcome outcome, double saved, double caughtUp) {
+    figures.atMost(label + "saved", "ms", 1000 * (merge.saved() - merge.began()), saved);
+    figures.atMost(label + "caught up", "ms", 1000 * (merge.caughtUp() - merge.began()), caughtUp);
+    double until = Math.max(merge.saved(), merge.caughtUp()) + AFTERMATH_SECONDS;
+    var others = outcome.of(key -> merge.began() <= key.second() && key.second() < until);
+    figures.atMost(label + "others meanwhile, saved p99", "ms", others.saved().p99(), 50.0);
+    figures.atMost(label + "others meanwhile, saved worst", "ms", others.saved().worst(), 250.0);
+    figures.atMost(label + "others meanwhile, seen p99", "ms", others.seen().p99(), 50.0);
+    figures.atMost(label + "others meanwhile, seen worst", "ms", others.seen().worst(), 250.0);
+    figures.attach(label + "seconds", merge);
+  }
+
+  private static final class Reporter implements LaptopListener, Watcher {
+    private final int number;
+    private final CompletableFuture<Double> saved = new CompletableFuture<>();
+    private final CompletableFuture<Double> live = new CompletableFuture<>();
+    private volatile @Nullable Shift shift;
+    private volatile @Nullable Laptop laptop;
+    private volatile @Nullable Story story;
+    private volatile long keys;
+
+    Reporter(int number) {
+      this.number = number;
+    }
+
+    String user() {
+      return "reporter-" + number;
+    }
+
+    Laptop laptop() {
+      return Objects.requireNonNull(laptop);
+    }
+
+    Story story() {
+      return Objects.requireNonNull(story);
+    }
+
+    boolean typeOffline(Rig rig, Shift of, int count) {
+      laptop = rig.start(user(), number, this).join();
+      story = laptop().open(of.hotStory(0), this).join();
+      laptop().offline();
+      shift = of;
+      keys = count;
+      var random = rig.random(user());
+      List<Splice> typed = BigStory.keystrokes(random, new Prose(random), story().length(), count);
+      return CompletableFuture.supplyAsync(() -> type(typed), laptop().thread()).join();
+    }
+
+    private boolean type(List<Splice> typed) {
+      for (Splice key : typed) {
+        if (key.deleted() > 0) {
+          story().delete(key.at(), key.at() + 1);
+        } else {
+          story().insert(key.at(), key.inserted());
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public void onSaved(String id, long edit) {
+      if (edit == keys) {
+        saved.complete(Objects.requireNonNull(shift).second());
+      }
+    }
+
+    @Override
+    public void changed(int at, int deleted, String inserted) {}
+
+    @Override
+    public void onLive() {
+      live.complete(Objects.requireNonNull(shift).second());
+    }
+  }
+}

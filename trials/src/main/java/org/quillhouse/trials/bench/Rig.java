@@ -1,0 +1,143 @@
+package org.quillhouse.trials.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+import org.quillhouse.laptop.Fleet;
+import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.LaptopOptions;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.Folders;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// What a benchmark runs on: a cluster, its own or somebody else's, and this part's laptops.
+final class Rig implements AutoCloseable {
+  private static final int TOKENS_AT_ONCE = 10_000;
+
+  private final BenchOptions options;
+  private final Meeting meeting;
+  private final Path scratch;
+  private final ClusterDirectory cluster;
+  private final Fleet fleet;
+  private final Map<String, String> tokens = new ConcurrentHashMap<>();
+  private final AtomicLong folders = new AtomicLong();
+  private final long beganNanos = System.nanoTime();
+  private volatile String prefix = "";
+  private final AtomicInteger run = new AtomicInteger();
+
+  /// @param nodes the size of the cluster, if one has to be started
+  Rig(BenchOptions options, Meeting meeting, int nodes) throws IOException {
+    this.options = options;
+    this.meeting = meeting;
+    scratch =
+        Files.createTempDirectory(Files.createDirectories(options.scratch), "quillhouse-bench");
+    if (options.dir != null) {
+      cluster = new ClusterDirectory(options.dir);
+      cluster.awaitReady();
+    } else if (meeting.parts() > 1) {
+      throw new BenchFailure("several parts need a running cluster: give --dir");
+    } else {
+      say("starting " + nodes + " nodes");
+      var own = LocalCluster.of(nodes).in(scratch.resolve("cluster"));
+      cluster = (options.tls ? own.tls() : own).jvmOptions(options.nodeOptions).start();
+    }
+    fleet = new Fleet(cluster.ca());
+  }
+
+  BenchOptions options() {
+    return options;
+  }
+
+  Meeting meeting() {
+    return meeting;
+  }
+
+  ClusterDirectory cluster() {
+    return cluster;
+  }
+
+  void say(String progress) {
+    System.err.printf("[%4d s] %s%n", (System.nanoTime() - beganNanos) / 1_000_000_000, progress);
+  }
+
+  /// From here on, [#story] names stories that the cluster has never seen. Every laptop that was
+  /// started before must have stopped.
+  void beginRun() {
+    run.incrementAndGet();
+    prefix = "bench-" + Long.toString(meeting.agree(System.currentTimeMillis()), 36) + "-";
+    Folders.delete(scratch.resolve("laptops"));
+    // The last run's garbage is not this run's to pay for.
+    System.gc();
+  }
+
+  String story(String name) {
+    return prefix + name;
+  }
+
+  /// The same for the same seed, run and purpose.
+  RandomGenerator random(String purpose) {
+    return new SplittableRandom(Shards.hash(options.seed + " " + run.get() + " " + purpose));
+  }
+
+  /// Gets tokens for many users at the price of one.
+  void signIn(List<String> users) {
+    users.stream()
+        .filter(user -> !tokens.containsKey(user))
+        .gather(Gatherers.windowFixed(TOKENS_AT_ONCE))
+        .forEach(some -> {
+          List<String> made = cluster.tokens(some, "reporter");
+          for (int i = 0; i < some.size(); i++) {
+            tokens.put(some.get(i), made.get(i));
+          }
+        });
+  }
+
+  /// Every node, starting with the one that an even spread gives to this number.
+  LaptopOptions optionsFor(String user, int number) {
+    var servers = new ArrayList<>(cluster.urls());
+    Collections.rotate(servers, -(number % servers.size()));
+    return LaptopOptions.of(Objects.requireNonNull(tokens.get(user), user), servers);
+  }
+
+  Path newFolder() {
+    return scratch.resolve("laptops").resolve(Long.toString(folders.incrementAndGet()));
+  }
+
+  CompletableFuture<Laptop> start(Path folder, LaptopOptions how, LaptopListener listener) {
+    return fleet.start(folder, how, listener);
+  }
+
+  /// A new laptop for a user who has signed in.
+  CompletableFuture<Laptop> start(String user, int number, LaptopListener listener) {
+    return start(newFolder(), optionsFor(user, number), listener);
+  }
+
+  /// After a failure: keeps the nodes' logs and data, and says where.
+  void abandon() {
+    fleet.close();
+    cluster.close();
+    Folders.delete(scratch.resolve("laptops"));
+    say("what the run left is in " + scratch);
+  }
+
+  @Override
+  public void close() {
+    fleet.close();
+    cluster.close();
+    Folders.delete(scratch);
+  }
+}

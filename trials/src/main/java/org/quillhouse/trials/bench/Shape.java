@@ -1,0 +1,67 @@
+package org.quillhouse.trials.bench;
+
+import org.quillhouse.trials.text.BigStory;
+
+/// Who is at work in a [Shift]. Everybody watches the story that they have open.
+record Shape(Hot hot, Ordinary ordinary) {
+  static final double HOT_KEYS_A_SECOND = 4.5;
+
+  /// The big stories, with the people in each of them.
+  ///
+  /// @param tally whether all type at the end of one line, and not all over the story
+  record Hot(int stories, int characters, int typists, int watchers, boolean tally) {}
+
+  /// Everybody else, over stories that start empty and whose popularity is Zipf.
+  ///
+  /// @param roaming whether typists go on to another story about once a minute
+  record Ordinary(int stories, int typists, double keysASecond, int readers, boolean roaming) {
+    static final Ordinary NOBODY = new Ordinary(0, 0, 0, 0, false);
+  }
+
+  static Shape hot(boolean tally) {
+    return new Shape(new Hot(1, BigStory.CHARACTERS, 150, 0, tally), Ordinary.NOBODY);
+  }
+
+  /// 4,200 laptops. The 850 who are neither in the hot story nor typing read ordinary ones.
+  static Shape desk() {
+    return new Shape(
+        new Hot(1, BigStory.CHARACTERS, 150, 1_200, false),
+        new Ordinary(20_000, 2_000, 1.8, 850, true));
+  }
+
+  /// So many desks. There are as few hot stories as will do, with none hotter than the desk's.
+  static Shape desks(double count) {
+    Shape desk = desk();
+    int stories = (int) Math.ceil(count);
+    Hot each = desk.scaled(count / stories).hot();
+    return new Shape(
+        new Hot(stories, desk.hot().characters(), each.typists(), each.watchers(), false),
+        desk.scaled(count).ordinary());
+  }
+
+  Shape scaled(double scale) {
+    return new Shape(
+        new Hot(
+            hot.stories(),
+            times(hot.characters(), scale),
+            times(hot.typists(), scale),
+            times(hot.watchers(), scale),
+            hot.tally()),
+        new Ordinary(
+            times(ordinary.stories(), scale),
+            times(ordinary.typists(), scale),
+            ordinary.keysASecond(),
+            times(ordinary.readers(), scale),
+            ordinary.roaming()));
+  }
+
+  int laptops() {
+    return hot.stories() * (hot.typists() + hot.watchers())
+        + ordinary.typists()
+        + ordinary.readers();
+  }
+
+  private static int times(int count, double scale) {
+    return count == 0 ? 0 : (int) Math.max(2, Math.round(count * scale));
+  }
+}
