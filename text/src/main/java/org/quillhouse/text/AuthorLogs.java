@@ -36,7 +36,9 @@ final class AuthorLogs {
     AuthorLog log = recent[slot];
     if (log == null || !log.author.equals(author)) {
       log = byAuthor.get(author);
-      recent[slot] = log;
+      if (log != null) {
+        recent[slot] = log;
+      }
     }
     return log;
   }

@@ -13,7 +13,12 @@ import java.util.Map;
 /// order. A table grows by what its batches spell out: its owner bounds it by watching `size`. For
 /// one thread.
 public final class AuthorTable {
-  private final List<Author> authors = new ArrayList<>();
+  /// Up to this many authors are searched in order. Most tables are those of one small batch.
+  private static final int FEW = 8;
+
+  private final List<Author> authors = new ArrayList<>(2);
+
+  /// The numbers of the authors after the first few.
   private final Map<Author, Integer> numbers = new HashMap<>();
 
   public AuthorTable() {}
@@ -33,8 +38,13 @@ public final class AuthorTable {
 
   /// The author's number, or `size()` for a newcomer.
   int numberOf(Author author) {
-    Integer number = numbers.get(author);
-    return number == null ? authors.size() : number;
+    for (int number = 0; number < Math.min(FEW, size()); number++) {
+      if (authors.get(number).equals(author)) {
+        return number;
+      }
+    }
+    Integer number = size() > FEW ? numbers.get(author) : null;
+    return number == null ? size() : number;
   }
 
   Author get(int number) {
@@ -42,7 +52,10 @@ public final class AuthorTable {
   }
 
   void add(Author author) {
-    checkArgument(numbers.putIfAbsent(author, authors.size()) == null, "an author is listed twice");
+    checkArgument(numberOf(author) == size(), "an author is listed twice");
+    if (size() >= FEW) {
+      numbers.put(author, size());
+    }
     authors.add(author);
   }
 

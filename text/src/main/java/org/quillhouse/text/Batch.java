@@ -38,7 +38,7 @@ public final class Batch {
     var out = new ByteWriter();
     out.writeByte(ROWS);
     out.writeVarint(edits.size());
-    edits.forEach(new EditWriter(Columns.from(() -> out), table)::write);
+    edits.forEach(new EditWriter(Columns.allIn(out), table)::write);
     return out.toBytes();
   }
 
@@ -84,13 +84,18 @@ public final class Batch {
       throw tooHeavy(maxWeight);
     }
     if (form == ROWS) {
-      return read(Columns.from(() -> in), count, table, maxWeight);
+      return read(Columns.allIn(in), List.of(in), count, table, maxWeight);
     }
-    return read(inflate(in, maxWeight), count, new AuthorTable(), maxWeight);
+    Columns<ByteReader> columns = inflate(in, maxWeight);
+    return read(columns, columns.inOrder(), count, new AuthorTable(), maxWeight);
   }
 
   private static List<Edit> read(
-      Columns<ByteReader> columns, int count, AuthorTable table, int maxWeight) {
+      Columns<ByteReader> columns,
+      List<ByteReader> streams,
+      int count,
+      AuthorTable table,
+      int maxWeight) {
     int authorsBefore = table.size();
     try {
       var reader = new EditReader(columns, table);
@@ -103,7 +108,7 @@ public final class Batch {
         }
         edits.add(edit);
       }
-      columns.inOrder().forEach(ByteReader::expectEnd);
+      streams.forEach(ByteReader::expectEnd);
       return edits;
     } catch (MalformedException | IllegalArgumentException e) {
       table.truncate(authorsBefore);

@@ -34,6 +34,11 @@ record Columns<T>(
         next.get());
   }
 
+  static <T> Columns<T> allIn(T stream) {
+    return new Columns<>(
+        stream, stream, stream, stream, stream, stream, stream, stream, stream, stream, stream);
+  }
+
   List<T> inOrder() {
     return List.of(
         heads,

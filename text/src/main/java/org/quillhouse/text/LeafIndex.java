@@ -12,6 +12,36 @@ final class LeafIndex {
   /// By author and block: the number of entries, then each as a leaf above an offset in the block.
   private int[][][] blocks = {};
 
+  /// Pieces that are gathered by author, so that adding them touches one author's blocks at a time.
+  static final class Entries {
+    private final long[][] byAuthor;
+    private final int[] counts;
+
+    Entries(int authors) {
+      byAuthor = new long[authors][];
+      counts = new int[authors];
+      Arrays.fill(byAuthor, new long[0]);
+    }
+
+    void add(long key, int leaf) {
+      int author = Piece.author(key);
+      if (counts[author] == byAuthor[author].length) {
+        byAuthor[author] = Arrays.copyOf(byAuthor[author], 2 * counts[author] + 1);
+      }
+      byAuthor[author][counts[author]++] = ((long) Piece.step(key) << 32) | leaf;
+    }
+  }
+
+  void addAll(Entries entries) {
+    for (int author = 0; author < entries.counts.length; author++) {
+      long[] pieces = entries.byAuthor[author];
+      Arrays.sort(pieces, 0, entries.counts[author]);
+      for (int i = 0; i < entries.counts[author]; i++) {
+        add(Piece.key(author, (int) (pieces[i] >>> 32)), (int) pieces[i]);
+      }
+    }
+  }
+
   int leafOf(long key) {
     int[] block = block(key);
     return block[entryFor(block, key)] >>> Piece.BLOCK_BITS;

@@ -62,6 +62,12 @@ final class PieceTree {
       return Piece.visible(pieces[slot]);
     }
 
+    void set(int slot, long piece, int rightDepth, int leftDepth) {
+      pieces[slot] = piece;
+      depths[2 * slot + RIGHT] = rightDepth;
+      depths[2 * slot + LEFT] = leftDepth;
+    }
+
     /// Keeps the slots of `source` from `from` on, in arrays with room for `capacity`.
     void take(Leaf source, int from, int capacity) {
       pieces = Arrays.copyOfRange(source.pieces, from, from + capacity);
@@ -284,14 +290,21 @@ final class PieceTree {
     }
     if (leaf.size == APPENDED_LEAF_SLOTS) {
       leaf = newLeafAfter(leaf);
+    }
+    if (leaf.size == leaf.pieces.length) {
       leaf.take(leaf, 0, APPENDED_LEAF_SLOTS);
     }
-    insert(leaf, leaf.size, piece, rightDepth, leftDepth);
-    index.add(Piece.first(piece), leaf.number);
+    leaf.set(leaf.size++, piece, rightDepth, leftDepth);
   }
 
-  /// Builds the branches over the appended leaves.
-  void finishAppending() {
+  /// Builds the index and the branches over the appended leaves, whose pieces have so many authors.
+  void finishAppending(int authors) {
+    var entries = new LeafIndex.Entries(authors);
+    for (int place = next(0); place != NOWHERE; place = next(place)) {
+      entries.add(Piece.first(piece(place)), leaf(place).number);
+    }
+    index.addAll(entries);
+
     Node[] level = Arrays.copyOf(leaves, leafCount, Node[].class);
     while (level.length > 1) {
       var above = new Branch[Math.ceilDiv(level.length, APPENDED_BRANCH_SLOTS)];
@@ -416,9 +429,7 @@ final class PieceTree {
     int moved = leaf.size++ - slot;
     System.arraycopy(leaf.pieces, slot, leaf.pieces, slot + 1, moved);
     System.arraycopy(leaf.depths, 2 * slot, leaf.depths, 2 * slot + 2, 2 * moved);
-    leaf.pieces[slot] = piece;
-    leaf.depths[2 * slot + RIGHT] = rightDepth;
-    leaf.depths[2 * slot + LEFT] = leftDepth;
+    leaf.set(slot, piece, rightDepth, leftDepth);
   }
 
   /// Splits the leaf of `place` if it is full, and returns where that piece is now.

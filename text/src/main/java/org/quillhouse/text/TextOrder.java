@@ -7,7 +7,6 @@ import static org.quillhouse.text.PieceTree.RIGHT;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /// Own-first Fugue: where each character of a [History] stands in the text.
@@ -39,7 +38,7 @@ final class TextOrder {
   private PieceTree tree = new PieceTree();
 
   /// The siblings that go by id, under twice their parent's key plus their side.
-  private final Map<Long, TreeSet<Id>> longTies = new HashMap<>();
+  private final Map<Long, Siblings> longTies = new HashMap<>();
 
   /// For each author, how many steps are in the tree.
   private int[] placed = {};
@@ -184,20 +183,18 @@ final class TextOrder {
       return end;
     }
     Long name = 2 * tie.parent() + tie.side();
-    TreeSet<Id> siblings = longTies.get(name);
+    Siblings siblings = longTies.get(name);
     if (siblings == null) {
-      siblings = new TreeSet<>();
+      siblings = new Siblings(logs);
       for (; sibling != NOWHERE; sibling = lastSibling(tie, beforeSubtree(sibling))) {
-        siblings.add(id(Piece.first(tree.piece(sibling))));
+        siblings.add(Piece.first(tree.piece(sibling)));
       }
       if (siblings.size() >= LONG_TIE) {
         longTies.put(name, siblings);
       }
     }
-    Id id = id(newcomer);
-    Id successor = siblings.higher(id);
-    siblings.add(id);
-    return successor == null ? end : beforeSubtree(tree.find(key(successor)));
+    long successor = siblings.add(newcomer);
+    return successor == Siblings.NONE ? end : beforeSubtree(tree.find(successor));
   }
 
   /// The member of `tie` whose subtree ends with the piece at `end`, if there is one.

@@ -126,7 +126,7 @@ final class TreeWalk {
         emit(stack[top], stack[top + 1], stack[top + 2], stack[top + 3], stack[top + 4]);
       }
     }
-    tree.finishAppending();
+    tree.finishAppending(logs.size());
     return tree;
   }
 

@@ -65,6 +65,8 @@ record Timing(double coldMillis, List<Double> warmMillis, long retainedBytes) {
 
   private static double runMillis(Trial trial) {
     Supplier<Trial.Outcome> timed = trial.prepare();
+    // What preparing left behind is not this run's to collect.
+    ManagementFactory.getMemoryMXBean().gc();
     long startNanos = System.nanoTime();
     Trial.Outcome outcome = timed.get();
     double millis = (System.nanoTime() - startNanos) / 1e6;
