@@ -2,6 +2,7 @@ package org.quillhouse.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -74,6 +75,13 @@ public final class Batch {
   ///
   /// @throws MalformedException if the bytes are bad, or the edits weigh more than `maxWeight`
   public static List<Edit> decode(byte[] bytes, AuthorTable table, int maxWeight) {
+    var edits = new ArrayList<Edit>(1);
+    decode(bytes, table, maxWeight, edits::add);
+    return edits;
+  }
+
+  /// Hands over each edit as it is read, so `each` may have had some when an error is found.
+  static void decode(byte[] bytes, AuthorTable table, int maxWeight, Consumer<Edit> each) {
     var in = new ByteReader(bytes);
     int form = in.readByte();
     if (form != ROWS && form != PACKED) {
@@ -83,36 +91,31 @@ public final class Batch {
     if (count > maxWeight / Edit.BASE_WEIGHT) {
       throw tooHeavy(maxWeight);
     }
-    if (form == ROWS) {
-      return read(Columns.allIn(in), List.of(in), count, table, maxWeight);
-    }
-    Columns<ByteReader> columns = inflate(in, maxWeight);
-    return read(columns, columns.inOrder(), count, new AuthorTable(), maxWeight);
-  }
-
-  private static List<Edit> read(
-      Columns<ByteReader> columns,
-      List<ByteReader> streams,
-      int count,
-      AuthorTable table,
-      int maxWeight) {
     int authorsBefore = table.size();
     try {
-      var reader = new EditReader(columns, table);
-      var edits = new ArrayList<Edit>(Math.min(count, columns.heads().remaining()));
-      for (long weight = 0; edits.size() < count; ) {
-        Edit edit = reader.read();
-        weight += edit.weight();
-        if (weight > maxWeight) {
-          throw tooHeavy(maxWeight);
-        }
-        edits.add(edit);
+      if (form == ROWS) {
+        read(new EditReader(Columns.allIn(in), table), count, maxWeight, each);
+      } else {
+        Columns<ByteReader> columns = inflate(in, maxWeight);
+        read(new EditReader(columns, new AuthorTable()), count, maxWeight, each);
+        columns.inOrder().forEach(ByteReader::expectEnd);
       }
-      streams.forEach(ByteReader::expectEnd);
-      return edits;
+      in.expectEnd();
     } catch (MalformedException | IllegalArgumentException e) {
       table.truncate(authorsBefore);
       throw new MalformedException("bad batch: " + e.getMessage(), e);
+    }
+  }
+
+  private static void read(EditReader reader, int count, int maxWeight, Consumer<Edit> each) {
+    long weight = 0;
+    for (int done = 0; done < count; done++) {
+      Edit edit = reader.read();
+      weight += edit.weight();
+      if (weight > maxWeight) {
+        throw tooHeavy(maxWeight);
+      }
+      each.accept(edit);
     }
   }
 
@@ -152,7 +155,6 @@ public final class Batch {
     List<Integer> sizes = Columns.from(in::readInt).inOrder();
     long total = sizes.stream().mapToLong(size -> size).sum();
     byte[] deflated = in.readBytes();
-    in.expectEnd();
     if (total > Math.min((long) INFLATED_BYTES_PER_WEIGHT * maxWeight, 1 << 30)) {
       throw tooHeavy(maxWeight);
     }

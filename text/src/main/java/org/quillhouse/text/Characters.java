@@ -46,6 +46,9 @@ final class Characters {
     if (isLatin1()) {
       return new String(bytes, from, to - from, ISO_8859_1);
     }
+    if (to - from == 1) {
+      return Character.toString(get(from));
+    }
     var text = new StringBuilder(to - from);
     appendTo(text, from, to);
     return text.toString();

@@ -44,7 +44,8 @@ final class PieceTree {
     /// Two for each slot: a piece's depths, or the least in a child.
     int[] depths = {};
 
-    abstract int visibleAt(int slot);
+    /// The visible length of the slots before `end`.
+    abstract int visibleBefore(int end);
   }
 
   private static final class Leaf extends Node {
@@ -58,8 +59,12 @@ final class PieceTree {
     }
 
     @Override
-    int visibleAt(int slot) {
-      return Piece.visible(pieces[slot]);
+    int visibleBefore(int end) {
+      int sum = 0;
+      for (int i = 0; i < end; i++) {
+        sum += Piece.visible(pieces[i]);
+      }
+      return sum;
     }
 
     void set(int slot, long piece, int rightDepth, int leftDepth) {
@@ -84,8 +89,12 @@ final class PieceTree {
     }
 
     @Override
-    int visibleAt(int slot) {
-      return visible[slot];
+    int visibleBefore(int end) {
+      int sum = 0;
+      for (int i = 0; i < end; i++) {
+        sum += visible[i];
+      }
+      return sum;
     }
   }
 
@@ -186,9 +195,9 @@ final class PieceTree {
   /// How many visible characters come before the piece at `place`.
   int positionOf(int place) {
     Node node = leaf(place);
-    int position = visibleBefore(node, slot(place));
+    int position = node.visibleBefore(slot(place));
     for (; node.parent != null; node = node.parent) {
-      position += visibleBefore(node.parent, node.slot);
+      position += node.parent.visibleBefore(node.slot);
     }
     return position;
   }
@@ -321,7 +330,7 @@ final class PieceTree {
   /// Checks every summary, link and index entry against the pieces. O(pieces).
   void checkInvariants() {
     checkNode(top);
-    checkState(visibleBefore(top, top.size) == length, "the length is wrong");
+    checkState(top.visibleBefore(top.size) == length, "the length is wrong");
     int before = NOWHERE;
     for (int place = 0; place != NOWHERE; before = place, place = next(place)) {
       checkState(previous(place) == before, "the leaves are not linked both ways");
@@ -340,7 +349,7 @@ final class PieceTree {
       for (int slot = 0; slot < branch.size; slot++) {
         Node child = branch.children[slot];
         checkState(child.parent == branch && child.slot == slot, "a child is misfiled");
-        checkState(branch.visible[slot] == visibleBefore(child, child.size), "a length is wrong");
+        checkState(branch.visible[slot] == child.visibleBefore(child.size), "a length is wrong");
         checkState(branch.depths[2 * slot + RIGHT] == least(child, RIGHT), "a depth is wrong");
         checkState(branch.depths[2 * slot + LEFT] == least(child, LEFT), "a depth is wrong");
         checkNode(child);
@@ -493,7 +502,7 @@ final class PieceTree {
 
   private static void setChild(Branch branch, int slot, Node child) {
     link(branch, slot, child);
-    branch.visible[slot] = visibleBefore(child, child.size);
+    branch.visible[slot] = child.visibleBefore(child.size);
     branch.depths[2 * slot + RIGHT] = least(child, RIGHT);
     branch.depths[2 * slot + LEFT] = least(child, LEFT);
   }
@@ -508,14 +517,6 @@ final class PieceTree {
     branch.children[slot] = child;
     child.parent = branch;
     child.slot = slot;
-  }
-
-  private static int visibleBefore(Node node, int end) {
-    int visible = 0;
-    for (int slot = 0; slot < end; slot++) {
-      visible += node.visibleAt(slot);
-    }
-    return visible;
   }
 
   private static int least(Node node, int side) {

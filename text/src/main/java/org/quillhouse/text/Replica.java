@@ -8,6 +8,7 @@ import static org.quillhouse.text.PieceTree.NOWHERE;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// One copy of a story that can be read and edited: a [History], and the order of its text.
 ///
@@ -20,6 +21,11 @@ public final class Replica {
   private final History history = new History();
   private final TextOrder order = new TextOrder(history);
 
+  // Who made the last local insert and where it ended, which holds until the history grows again.
+  private @Nullable Author typist;
+  private int typedTo;
+  private long weightWhenTyped;
+
   public Replica() {}
 
   /// A replica of standalone `batches`, which must apply in the order given.
@@ -28,13 +34,7 @@ public final class Replica {
   public static Replica load(List<byte[]> batches) {
     var replica = new Replica();
     for (byte[] batch : batches) {
-      for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
-        switch (replica.apply(edit)) {
-          case Admission.Applied _, Admission.Duplicate _ -> {}
-          case Admission.Missing(Id id) -> throw new MalformedException(id + " is missing");
-          case Admission.Invalid(String reason) -> throw new MalformedException(reason);
-        }
-      }
+      Batch.decode(batch, new AuthorTable(), Integer.MAX_VALUE, replica::applyLoaded);
     }
     return replica;
   }
@@ -62,15 +62,24 @@ public final class Replica {
 
   /// Types `text` at position `at`, and returns the edit for other replicas.
   public Edit.Insert insert(Author author, int at, String text, long epochSeconds) {
-    checkRange(at, at);
-    TextOrder.Anchor anchor = order.anchorAt(author, at);
     int number = history.count(author);
+    TextOrder.Anchor anchor;
+    if (at == typedTo && history.weight() == weightWhenTyped && author.equals(typist)) {
+      // R1 needs no look at the text, so a run is put in order once, and not key by key.
+      anchor = new TextOrder.Anchor(new Id(author, number - 1), Side.RIGHT);
+    } else {
+      checkRange(at, at);
+      anchor = order.anchorAt(author, at);
+    }
     var insert = new Edit.Insert(author, number, null, anchor.parent(), anchor.side(), text);
     Stamp stamp = history.bursts.stampIfDue(author, epochSeconds, insert.continuesRun());
     if (stamp != null) {
       insert = new Edit.Insert(author, number, stamp, anchor.parent(), anchor.side(), text);
     }
     history.append(insert);
+    typist = author;
+    typedTo = at + insert.length();
+    weightWhenTyped = history.weight();
     return insert;
   }
 
@@ -175,7 +184,7 @@ public final class Replica {
 
   public int positionOf(Caret caret) {
     checkArgument(knows(caret), "the caret's character has not arrived");
-    return caret.left() == null ? 0 : order.positionAfter(caret.left());
+    return caret.left() == null ? 0 : order.positionAfter(order.key(caret.left()));
   }
 
   /// The offset of `position` in `text()` as a Java string. O(pieces before it).
@@ -209,6 +218,14 @@ public final class Replica {
       weight += edit.weight();
     }
     checkState(weight == history.weight(), "the weight is wrong");
+  }
+
+  private void applyLoaded(Edit edit) {
+    switch (apply(edit)) {
+      case Admission.Applied _, Admission.Duplicate _ -> {}
+      case Admission.Missing(Id id) -> throw new MalformedException(id + " is missing");
+      case Admission.Invalid(String reason) -> throw new MalformedException(reason);
+    }
   }
 
   private interface StepsVisitor {

@@ -15,7 +15,7 @@ final class Siblings {
   // An entry is the name's first eight bytes, its next eight, and the key.
   private static final int ENTRY = 3;
   private static final int KEY = 2;
-  private static final int PAGE_ENTRIES = 128;
+  private static final int PAGE_ENTRIES = 64;
 
   private final AuthorLogs logs;
   private long[][] pages = {new long[4 * ENTRY]};

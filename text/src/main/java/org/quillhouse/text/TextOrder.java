@@ -103,9 +103,8 @@ final class TextOrder {
     return new Anchor(leftId, Side.RIGHT);
   }
 
-  /// How many visible characters there are up to and including `character`.
-  int positionAfter(Id character) {
-    long key = key(character);
+  /// How many visible characters there are up to and including `key`.
+  int positionAfter(long key) {
     int place = pieces().find(key);
     long piece = tree.piece(place);
     return tree.positionOf(place)
@@ -145,7 +144,7 @@ final class TextOrder {
           placeRun(first, to - from, parent, side);
         }
         if (listener != null) {
-          listener.changed(positionAfter(id(first)) - 1, 0, log.characters.text(from, to));
+          listener.changed(positionAfter(first) - 1, 0, log.characters.text(from, to));
         }
       }
       case DELETE_FORWARD, DELETE_BACKWARD ->

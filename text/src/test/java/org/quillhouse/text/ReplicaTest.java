@@ -33,6 +33,16 @@ class ReplicaTest {
   }
 
   @Test
+  void typingOnAtTheSamePositionNoticesThatTheTextHasMoved() {
+    ana.type(9, "ab");
+    ben.type(0, ">");
+    ana.receive(ben).type(11, "c");
+    ana.replica.insert(new Author("ana", 2), 12, "d", 0);
+
+    assertThat(desk.agreedText()).isEqualTo(">Verdict: acdb");
+  }
+
+  @Test
   void aDeleteSparesWhatWasTypedInsideItMeanwhile() {
     ana.delete(0, 7);
     ben.type(3, "!");
