@@ -1,0 +1,97 @@
+import type { AuthorTable } from "./author-table";
+import type { ByteReader } from "./byte-reader";
+import { checkArgument } from "./checks";
+import type { Columns } from "./columns";
+import { deleteEdit, type Edit, fieldEdit, insertEdit, type Stamp, signOffEdit } from "./edit";
+import { folded, Head } from "./head";
+import { type Id, id, idRange } from "./id";
+
+/** Reads the edits of one batch, as the mirror of `EditWriter`. */
+export class EditReader {
+  readonly #in: Columns<ByteReader>;
+  readonly #table: AuthorTable;
+  /** Where each author's last edit in this batch ended, by the author's number in the table. */
+  readonly #next: number[] = [];
+  #author = -1;
+  #lastStamper = -1;
+  #lastSeconds = 0;
+
+  constructor(columns: Columns<ByteReader>, table: AuthorTable) {
+    this.#in = columns;
+    this.#table = table;
+  }
+
+  /** @throws RangeError or MalformedError if the bytes are bad */
+  read(): Edit {
+    const head = this.#in.heads.readByte();
+    if (!(head & Head.SAME_AUTHOR)) this.#author = this.#readAuthor(this.#in.authors);
+    checkArgument(this.#author >= 0, "the first edit has no author");
+    const number =
+      head & Head.NEXT_NUMBER ? (this.#next[this.#author] ?? 0) : this.#in.numbers.readInt();
+    const edit = this.#readRest(head, number, head & Head.STAMPED ? this.#readStamp() : undefined);
+    this.#next[this.#author] = edit.end;
+    return edit;
+  }
+
+  #readRest(head: number, number: number, stamp: Stamp | undefined): Edit {
+    const author = this.#table.get(this.#author);
+    const { text } = this.#in;
+    const kind = head & Head.KIND;
+    switch (kind) {
+      case Head.FIELD:
+        return fieldEdit(author, number, stamp, text.readString(), text.readString());
+      case Head.SIGN_OFF:
+        return signOffEdit(author, number, stamp, text.readString());
+      case Head.DELETE_FORWARD:
+      case Head.DELETE_BACKWARD: {
+        const last = this.#readTarget(head, number);
+        const to = last.number + 1;
+        const target = idRange(last.author, to - this.#readSize(head), to);
+        return deleteEdit(author, number, stamp, target, kind === Head.DELETE_BACKWARD);
+      }
+      default: {
+        let parent: Id | undefined;
+        if (kind === Head.CONTINUE) parent = id(author, number - 1);
+        else if (kind !== Head.AT_ROOT) parent = this.#readTarget(head, number);
+        const side = kind === Head.LEFT_OF ? "left" : "right";
+        return insertEdit(author, number, stamp, parent, side, text.readUtf8(this.#readSize(head)));
+      }
+    }
+  }
+
+  #readStamp(): Stamp {
+    const { times, sawAuthors, sawSteps } = this.#in;
+    this.#lastSeconds += times.readSigned();
+    const shape = sawAuthors.readByte();
+    const saw = new Array<Id>(shape >> 1);
+    for (let i = 0; i < saw.length; i++) {
+      const owner = i === 0 && shape & 1 ? this.#lastStamper : this.#readAuthor(sawAuthors);
+      checkArgument(owner >= 0, "the first stamp follows another");
+      saw[i] = this.#readStep(sawSteps, owner);
+    }
+    this.#lastStamper = this.#author;
+    return { epochSeconds: this.#lastSeconds, saw };
+  }
+
+  #readTarget(head: number, number: number): Id {
+    const { targetAuthors, targetSteps } = this.#in;
+    return head & Head.OWN_TARGET
+      ? id(this.#table.get(this.#author), number - 1 - targetSteps.readInt())
+      : this.#readStep(targetSteps, this.#readAuthor(targetAuthors));
+  }
+
+  #readAuthor(column: ByteReader): number {
+    const number = column.readInt();
+    checkArgument(number <= this.#table.size, "an author is not in the table");
+    if (number === this.#table.size) this.#table.add(this.#in.newAuthors.readAuthor());
+    return number;
+  }
+
+  #readStep(column: ByteReader, owner: number): Id {
+    return id(this.#table.get(owner), folded(column.readInt(), this.#next[owner] ?? 0));
+  }
+
+  #readSize(head: number): number {
+    return head & Head.SIZE_ONE ? 1 : this.#in.sizes.readInt();
+  }
+}

@@ -1,0 +1,26 @@
+/**
+ * The first byte of an encoded edit: its kind in the low three bits, and flags for what is left
+ * out because the reader can guess it.
+ */
+export const Head = {
+  KIND: 0x07,
+  CONTINUE: 0,
+  AT_ROOT: 1,
+  RIGHT_OF: 2,
+  LEFT_OF: 3,
+  DELETE_FORWARD: 4,
+  DELETE_BACKWARD: 5,
+  FIELD: 6,
+  SIGN_OFF: 7,
+
+  STAMPED: 0x08,
+  SAME_AUTHOR: 0x10,
+  NEXT_NUMBER: 0x20,
+  OWN_TARGET: 0x40,
+  SIZE_ONE: 0x80,
+} as const;
+
+/** Steps before their author's `next` count down from it. Folding twice gives the step back. */
+export function folded(step: number, next: number): number {
+  return step < next ? next - 1 - step : step;
+}

@@ -1,0 +1,14 @@
+/** The CRDT: the twin of the Java module `text`, with the same rules and the same bytes. */
+export { Author } from "./author";
+export { AuthorTable } from "./author-table";
+export { decodeBatch, encodeBatch, packBatch } from "./batch";
+export { ByteReader } from "./byte-reader";
+export { ByteWriter } from "./byte-writer";
+export { MalformedError } from "./checks";
+export { type Edit, totalWeight } from "./edit";
+export type { History } from "./history";
+export type { Id } from "./id";
+export { type Caret, Replica } from "./replica";
+export type { Deed, Stretch } from "./stretch";
+export type { Change } from "./text-order";
+export { covers, raise, type Version, writeVersion } from "./version";

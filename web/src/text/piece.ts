@@ -1,0 +1,83 @@
+import type { AuthorLog } from "./author-log";
+
+/** One delete that hit a piece, and the others that did. */
+export interface Deletion {
+  readonly log: AuthorLog;
+  /** The first of its span, which is the same whether the keys came one by one or all at once. */
+  readonly step: number;
+  readonly burst: number;
+  readonly earlier: Deletion | undefined;
+}
+
+/**
+ * A piece of a run: consecutive characters of one burst that stand together in the text, each the
+ * right child of the one before, and all hit by the same deletes or by none.
+ *
+ * They also all take the same number of UTF-16 units, so that a position within a piece is a
+ * multiplication, and an editor's positions need no index of their own.
+ */
+export interface Piece extends TreeNode<Piece> {
+  readonly log: AuthorLog;
+  readonly from: number;
+  to: number;
+  readonly burst: number;
+  /** UTF-16 units for each character: 1 or 2. */
+  readonly units: number;
+  deletion: Deletion | undefined;
+  /** For `PieceIndex`: the piece that is numbered before this one in its block. */
+  lower: Piece | undefined;
+}
+
+/** Some neighbouring pieces, or some neighbouring branches. */
+export interface Branch extends TreeNode<Branch> {
+  first: AnyNode;
+  last: AnyNode;
+  size: number;
+}
+
+/** Each level of the tree is one list from end to end, so a branch needs no array of children. */
+interface TreeNode<Neighbour> {
+  parent: Branch | undefined;
+  previous: Neighbour | undefined;
+  next: Neighbour | undefined;
+  /** The UTF-16 units that are visible. */
+  width: number;
+  /** Right edges between the root of the Fugue tree and the first character; in a branch, the least. */
+  rightDepth: number;
+  /** The same for left edges. */
+  leftDepth: number;
+}
+
+export type AnyNode = TreeNode<AnyNode>;
+
+export function newPiece(
+  log: AuthorLog,
+  from: number,
+  to: number,
+  burst: number,
+  rightDepth: number,
+  leftDepth: number,
+  deletion: Deletion | undefined,
+): Piece {
+  const units = log.characters.unitsAt(from);
+  return {
+    parent: undefined,
+    previous: undefined,
+    next: undefined,
+    width: deletion ? 0 : units * (to - from),
+    rightDepth,
+    leftDepth,
+    log,
+    from,
+    to,
+    burst,
+    units,
+    deletion,
+    lower: undefined,
+  };
+}
+
+/** The right depth of the character `step` of `piece`. It rises by one along a run. */
+export function rightDepthAt(piece: Piece, step: number): number {
+  return piece.rightDepth + step - piece.from;
+}

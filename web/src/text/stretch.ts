@@ -1,0 +1,48 @@
+import type { Author } from "./author";
+import type { AuthorLog } from "./author-log";
+import type { Bursts } from "./bursts";
+import type { Piece } from "./piece";
+
+/** Who did something to the text, and about when: the time is that of the step's burst. */
+export interface Deed {
+  readonly author: Author;
+  readonly step: number;
+  readonly timeMillis: number;
+  /** The burst's number, which means something only in the replica that gave it. */
+  readonly burst: number;
+}
+
+const NONE: readonly Deed[] = [];
+
+/** Text that was typed in one burst and hit by the same deletes, as it stood when it was asked for. */
+export class Stretch {
+  /** In UTF-16 units; 0 for markers. */
+  readonly length: number;
+  readonly typed: Deed;
+  readonly deleted = NONE;
+  readonly #log: AuthorLog;
+  readonly #to: number;
+
+  constructor(
+    readonly at: number,
+    piece: Piece,
+    bursts: Bursts,
+  ) {
+    this.length = piece.width;
+    this.typed = deed(piece.log, piece.from, piece.burst, bursts);
+    for (let by = piece.deletion; by; by = by.earlier) {
+      this.deleted = [deed(by.log, by.step, by.burst, bursts), ...this.deleted];
+    }
+    this.#log = piece.log;
+    this.#to = piece.to;
+  }
+
+  /** Of markers too. */
+  get text(): string {
+    return this.#log.characters.text(this.typed.step, this.#to);
+  }
+}
+
+function deed({ author }: AuthorLog, step: number, burst: number, bursts: Bursts): Deed {
+  return { author, step, timeMillis: 1000 * bursts.epochSeconds(burst), burst };
+}

@@ -1,0 +1,196 @@
+import { type Author, compareAuthors } from "./author";
+import type { AuthorLog } from "./author-log";
+import type { AuthorLogs } from "./author-logs";
+import { checkArgument } from "./checks";
+import type { Delete, Insert, Side } from "./edit";
+import { type Id, id, MAX_STEPS } from "./id";
+import { type Piece, rightDepthAt } from "./piece";
+import { PieceTree } from "./piece-tree";
+
+/** Fewer siblings than this are found again by stepping from one to the next. */
+const LONG_TIE = 4;
+
+/** The `deleted` UTF-16 units from `at` on were replaced by `inserted`. */
+export interface Change {
+  at: number;
+  deleted: number;
+  inserted: string;
+}
+
+/** The children on one side of one parent that go by id. They all have these depths. */
+interface Tie {
+  readonly parent: AuthorLog;
+  readonly parentStep: number;
+  readonly side: Side;
+  readonly rightDepth: number;
+  readonly leftDepth: number;
+}
+
+/**
+ * Own-first Fugue: where each character stands in the text.
+ *
+ * Characters form a tree, and the text is its in-order walk. Rule R1 picks the parent of a new
+ * character (`parentAt`). Rule R2 orders siblings: right children by the parent's own author come
+ * first, newest first, and all others go by ascending id (`insert`).
+ *
+ * That tree is never built. Its walk is kept in a `PieceTree`, whose depths give the bounds of any
+ * subtree: it ends before the first later character that is no more right edges deep, and starts
+ * after the last earlier one that is no more left edges deep. So a run is placed in O(log n),
+ * however deep the tree. A long tie gets a sorted array of its siblings, so it is never scanned
+ * twice.
+ */
+export class TextOrder {
+  readonly tree = new PieceTree();
+  readonly #logs: AuthorLogs;
+  /** The piece that each sibling starts, by `nameOf` the tie. */
+  readonly #longTies = new Map<number, Piece[]>();
+
+  constructor(logs: AuthorLogs) {
+    this.#logs = logs;
+  }
+
+  /** The visible character that ends at `position`, or the root. */
+  leftOf(position: number): { piece: Piece; step: number } {
+    if (position === 0) return { piece: this.tree.root, step: 0 };
+    const { piece, start } = this.tree.pieceAt(position - 1);
+    return { piece, step: piece.from + Math.ceil((position - start) / piece.units) - 1 };
+  }
+
+  checkBetweenCharacters(position: number): void {
+    const { width } = this.tree;
+    if (!Number.isInteger(position) || position < 0 || position > width) {
+      throw new RangeError(`position ${position} is outside a text of length ${width}`);
+    }
+    if (position < width) {
+      const { piece, start } = this.tree.pieceAt(position);
+      checkArgument((position - start) % piece.units === 0, "the position splits a character");
+    }
+  }
+
+  /** Rule R1, for a character that `author` types at `position`. */
+  parentAt(author: Author, position: number): { parent: Id | undefined; side: Side } {
+    const { piece, step } = this.leftOf(position);
+    const left = position === 0 ? undefined : id(piece.log.author, step);
+    if (left?.author !== author) {
+      if (step + 1 < piece.to) return { parent: id(piece.log.author, step + 1), side: "left" };
+      const { next } = piece;
+      if (next && next.rightDepth > rightDepthAt(piece, step)) {
+        return { parent: id(next.log.author, next.from), side: "left" };
+      }
+    }
+    return { parent: left, side: "right" };
+  }
+
+  /** How many visible units there are up to and including a character. */
+  positionAfter({ author, number }: Id): number {
+    const piece = this.tree.find(this.#logs.of(author), number);
+    const within = piece.deletion ? 0 : (number - piece.from + 1) * piece.units;
+    return this.tree.positionOf(piece) + within;
+  }
+
+  /** Rule R2, for the edit that `log` has just been given. */
+  insert(log: AuthorLog, { number, parent, side, text }: Insert, changes?: Change[]): void {
+    const { tree } = this;
+    const piece = parent ? tree.find(this.#logs.of(parent.author), parent.number) : tree.root;
+    const parentStep = parent?.number ?? 0;
+    const rightDepth = rightDepthAt(piece, parentStep) + (side === "right" ? 1 : 0);
+    const leftDepth = piece.leftDepth + (side === "left" ? 1 : 0);
+    if (side === "right" && piece.log === log) {
+      // An author's steps apply in order, so this is the newest own child.
+      tree.cut(piece, parentStep + 1);
+      tree.insertAfter(piece, log, number, rightDepth, leftDepth);
+    } else {
+      const end =
+        side === "right"
+          ? tree.lastDeeperThan(piece, rightDepth - 1)
+          : (tree.startAt(piece, parentStep).previous as Piece);
+      this.#joinTie(
+        { parent: piece.log, parentStep, side, rightDepth, leftDepth },
+        end,
+        log,
+        number,
+      );
+    }
+    if (changes) {
+      const first = tree.find(log, number);
+      const at = tree.positionOf(first) + (number - first.from) * first.units;
+      changes.push({ at, deleted: 0, inserted: text });
+    }
+  }
+
+  /** Makes markers for the edit that `log` has just been given. */
+  delete(log: AuthorLog, { number, target }: Delete, changes?: Change[]): void {
+    const { tree } = this;
+    const owner = this.#logs.of(target.author);
+    const { start, burst } = log.spanOf(number);
+    let change: Change | undefined;
+    for (let step = target.from; step < target.to; ) {
+      const piece = tree.startAt(tree.find(owner, step), step);
+      tree.cut(piece, target.to);
+      step = piece.to;
+      if (changes && piece.width > 0) {
+        const at = tree.positionOf(piece);
+        // Neighbouring pieces are reported as one change.
+        if (change?.at !== at) {
+          change = { at, deleted: 0, inserted: "" };
+          changes.push(change);
+        }
+        change.deleted += piece.width;
+      }
+      tree.delete(piece, { log, step: start, burst, earlier: piece.deletion });
+    }
+  }
+
+  /** Places `log`'s run from `from` on among its siblings, whose subtrees stop at `end`. */
+  #joinTie(tie: Tie, end: Piece, log: AuthorLog, from: number): void {
+    const siblings = this.#siblings(tie, end);
+    const slot = siblings ? slotAmong(siblings, log) : 0;
+    const successor = siblings?.[slot];
+    const before = successor ? this.#beforeSubtree(successor) : end;
+    this.tree.insertAfter(before, log, from, tie.rightDepth, tie.leftDepth);
+    siblings?.splice(slot, 0, before.next as Piece);
+  }
+
+  #siblings(tie: Tie, end: Piece): Piece[] | undefined {
+    let sibling = this.#lastSibling(tie, end);
+    if (!sibling) return undefined;
+    let siblings = this.#longTies.get(nameOf(tie));
+    if (!siblings) {
+      siblings = [];
+      for (; sibling; sibling = this.#lastSibling(tie, this.#beforeSubtree(sibling))) {
+        siblings.unshift(sibling);
+      }
+      if (siblings.length >= LONG_TIE) this.#longTies.set(nameOf(tie), siblings);
+    }
+    return siblings;
+  }
+
+  /** The member of `tie` whose subtree ends with the piece `end`, if there is one. */
+  #lastSibling(tie: Tie, end: Piece): Piece | undefined {
+    if (tie.side === "left" && end.leftDepth < tie.leftDepth) return undefined;
+    const piece = this.tree.backTo(end, "rightDepth", tie.rightDepth);
+    const isParentOrOwnChild = tie.side === "right" && piece.log === tie.parent;
+    return isParentOrOwnChild ? undefined : piece;
+  }
+
+  /** The piece just before the subtree of the character that starts `piece`. */
+  #beforeSubtree(piece: Piece): Piece {
+    return this.tree.backTo(piece.previous as Piece, "leftDepth", piece.leftDepth);
+  }
+}
+
+function nameOf({ parent, parentStep, side }: Tie): number {
+  return 2 * (parent.index * MAX_STEPS + parentStep) + (side === "left" ? 1 : 0);
+}
+
+/** Where a new child by `log` goes. It is its author's newest, so it follows their others. */
+function slotAmong(siblings: readonly Piece[], log: AuthorLog): number {
+  let low = 0;
+  let high = siblings.length;
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (compareAuthors((siblings[middle] as Piece).log.author, log.author) <= 0) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
