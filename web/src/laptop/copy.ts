@@ -1,0 +1,132 @@
+import { type Author, type Change, Replica } from "../text";
+import { Company } from "./company";
+import { Inbox, type Slice } from "./inbox";
+import { Ledger } from "./ledger";
+import { Link } from "./link";
+import { Listeners } from "./listeners";
+import type { Premises } from "./premises";
+import type { Session } from "./session";
+import { StoredStory } from "./stored-story";
+
+/** What a copy needs from its laptop. */
+export interface CopyOwner {
+  /** The copy may now be ready to leave memory. */
+  onChange(copy: Copy): void;
+  /** It has something to send, and no link. */
+  onLinkWanted(): void;
+  onStorageFailure(copy: Copy, reason: string | undefined): void;
+}
+
+/**
+ * A story that is in a laptop's memory, because it is open or has edits to send. This is where the
+ * user's edits, the node's, other tabs' and the storage's answers meet. It outlives its links.
+ */
+export class Copy {
+  readonly replica = new Replica();
+  readonly ledger: Ledger;
+  readonly inbox: Inbox;
+  readonly stored: StoredStory;
+  readonly company: Company;
+  readonly changeListeners = new Listeners<readonly Change[]>();
+  readonly fieldListeners = new Listeners();
+  readonly statusListeners = new Listeners();
+  /** Resolves once what storage has of the story is in the replica. */
+  readonly loading: Promise<void>;
+  isLoaded = false;
+  link: Link | undefined;
+
+  readonly #premises: Premises;
+  readonly #owner: CopyOwner;
+  #status = "";
+
+  /** @param author drawn by this tab, and never read from storage (R8) */
+  constructor(
+    premises: Premises,
+    owner: CopyOwner,
+    readonly story: string,
+    readonly author: Author,
+  ) {
+    this.#premises = premises;
+    this.#owner = owner;
+    this.ledger = new Ledger(premises.user);
+    this.company = new Company(this.replica, author, premises.clock);
+    this.inbox = new Inbox(this.replica, premises.clock, {
+      isWatched: () => !this.changeListeners.isEmpty,
+      onSlice: (slice) => this.#onSlice(slice),
+    });
+    this.stored = new StoredStory(premises, story, this, {
+      onStored: () => this.#onStored(),
+      onStorageFailure: (reason) => owner.onStorageFailure(this, reason),
+    });
+    this.loading = this.stored.read().then(() => {
+      this.isLoaded = true;
+    });
+  }
+
+  get hasEditsToSend(): boolean {
+    return this.ledger.unsaved > 0 || (this.link?.offers.unacknowledgedBytes ?? 0) > 0;
+  }
+
+  /** Keeps and sends the steps that `make` takes on the replica. */
+  edit(make: (author: Author, epochSeconds: number) => void): void {
+    make(this.author, Math.max(0, Math.floor(this.#premises.clock.epochMillis() / 1000)));
+    this.ledger.onMade(this.author, this.replica.history.count(this.author));
+    this.stored.onTyped();
+    if (this.link) this.link.offers.offerSoon();
+    else this.#owner.onLinkWanted();
+    // Not at once: an editor that makes an edit has yet to show it.
+    queueMicrotask(() => this.review());
+  }
+
+  /** @param tellNode false if the node knows that the last link has ended */
+  relink(session: Session | undefined, tellNode: boolean): void {
+    this.link?.end(tellNode);
+    const link = session && new Link(this.#premises, session, this);
+    this.link = link;
+    this.company.onLink(link && ((whereabouts) => link.announce(whereabouts)));
+    this.review();
+  }
+
+  onAcknowledged(author: Author, count: number): void {
+    if (this.ledger.onAcknowledged(author, count)) this.stored.onAcknowledged();
+  }
+
+  /** Tells whoever needs to know, if the state of saving or of catching up has changed. */
+  review(): void {
+    const { ledger, link } = this;
+    const facts = [
+      ledger.unsaved,
+      ledger.unstored,
+      link?.offers.refusal,
+      link?.isLive,
+      link?.progress,
+    ];
+    const status = JSON.stringify(facts);
+    if (status !== this.#status) {
+      this.#status = status;
+      this.statusListeners.tell();
+    }
+    this.#owner.onChange(this);
+  }
+
+  close(): Promise<void> {
+    this.link?.offers.offerNow();
+    this.relink(undefined, true);
+    this.inbox.close();
+    return this.stored.close();
+  }
+
+  #onSlice({ changes, live, changedFields }: Slice): void {
+    if (changes && changes.length > 0) this.changeListeners.tell(changes);
+    if (changedFields) this.fieldListeners.tell();
+    if (live.length > 0) this.stored.onReceived();
+    this.company.onTyping(live);
+    this.review();
+  }
+
+  #onStored(): void {
+    // Another tab's edits are offered here too, since that tab may be gone by now.
+    this.link?.offers.offerSoon();
+    this.review();
+  }
+}

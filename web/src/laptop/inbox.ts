@@ -1,0 +1,124 @@
+import { type Change, type Edit, MalformedError, type Replica } from "../text";
+import { Alarm } from "./alarm";
+import type { Clock } from "./clock";
+
+/** With an editor to update, a slice must leave it most of a frame. */
+const WATCHED_SLICE_MILLIS = 5;
+const UNWATCHED_SLICE_MILLIS = 12;
+const MAX_SLICE_CHANGES = 500;
+/** Others' typing is shown at once, but no more often than this. */
+const LIVE_GAP_MILLIS = 50;
+const EDITS_BETWEEN_LOOKS_AT_CLOCK = 32;
+
+/** Edits from a node or from storage, which apply in the order in which they come. */
+export interface Delivery {
+  readonly sender: object;
+  /** Whether they are being typed now, and are not part of a catch-up. */
+  readonly isLive: boolean;
+  /** Called when all earlier deliveries are applied. It may throw `MalformedError`. */
+  open(): readonly Edit[];
+  /** They could not be read, or one did not apply. The rest of them are dropped. */
+  onBad(reason: string): void;
+}
+
+/** What one slice did. */
+export interface Slice {
+  /** Undefined if nobody was watching the text. */
+  readonly changes: Change[] | undefined;
+  /** The edits that were new, of the live deliveries. */
+  readonly live: Edit[];
+  changedFields: boolean;
+}
+
+export interface InboxOwner {
+  isWatched(): boolean;
+  /** Called in the same turn as the slice, so that an editor never differs from the replica. */
+  onSlice(slice: Slice): void;
+}
+
+/**
+ * Applies what comes from elsewhere to a replica, in slices of a few milliseconds, so that typing
+ * goes on through a merge of any size. Its senders bound what waits here.
+ */
+export class Inbox {
+  readonly #replica: Replica;
+  readonly #clock: Clock;
+  readonly #owner: InboxOwner;
+  readonly #working: Alarm;
+  #waiting: Delivery[] = [];
+  #current: Delivery | undefined;
+  #edits: readonly Edit[] = [];
+  #done = 0;
+  #slicedAtMillis = -Infinity;
+
+  constructor(replica: Replica, clock: Clock, owner: InboxOwner) {
+    this.#replica = replica;
+    this.#clock = clock;
+    this.#owner = owner;
+    this.#working = new Alarm(clock, () => this.#work());
+  }
+
+  add(delivery: Delivery): void {
+    this.#waiting.push(delivery);
+    // A time that has passed replaces the timer, which in a background tab may be a minute late.
+    const gapMillis = delivery.isLive ? LIVE_GAP_MILLIS : 0;
+    this.#working.ringBy(this.#slicedAtMillis + gapMillis);
+  }
+
+  /** Drops what `sender` has delivered and is not yet opened. */
+  dropAllFrom(sender: object): void {
+    this.#waiting = this.#waiting.filter((delivery) => delivery.sender !== sender);
+  }
+
+  close(): void {
+    this.#waiting = [];
+    this.#edits = [];
+    this.#working.cancel();
+  }
+
+  #work(): void {
+    const changes = this.#owner.isWatched() ? [] : undefined;
+    const slice: Slice = { changes, live: [], changedFields: false };
+    this.#slicedAtMillis = this.#clock.nowMillis();
+    const endMillis =
+      this.#slicedAtMillis + (changes ? WATCHED_SLICE_MILLIS : UNWATCHED_SLICE_MILLIS);
+    let failure: (() => void) | undefined;
+    try {
+      while (this.#hasWork && (changes?.length ?? 0) < MAX_SLICE_CHANGES) {
+        this.#step(slice);
+        if (this.#clock.nowMillis() >= endMillis) break;
+      }
+    } catch (cause) {
+      if (!(cause instanceof MalformedError)) throw cause;
+      const delivery = this.#current;
+      this.#edits = [];
+      failure = () => delivery?.onBad(cause.message);
+    }
+    this.#owner.onSlice(slice);
+    failure?.();
+    if (this.#hasWork) this.#working.ringWithin(0);
+  }
+
+  get #hasWork(): boolean {
+    return this.#done < this.#edits.length || this.#waiting.length > 0;
+  }
+
+  #step(slice: Slice): void {
+    if (this.#done >= this.#edits.length) {
+      this.#current = this.#waiting.shift() as Delivery;
+      this.#edits = this.#current.open();
+      this.#done = 0;
+      return;
+    }
+    const end = Math.min(this.#edits.length, this.#done + EDITS_BETWEEN_LOOKS_AT_CLOCK);
+    while (this.#done < end) {
+      const admission = this.#replica.apply(this.#edits[this.#done++] as Edit, slice.changes);
+      if (admission.kind === "applied") {
+        if (this.#current?.isLive) slice.live.push(admission.edit);
+        if (admission.edit.kind === "field") slice.changedFields = true;
+      } else if (admission.kind !== "duplicate") {
+        throw new MalformedError(`an edit does not apply: it is ${admission.kind}`);
+      }
+    }
+  }
+}

@@ -1,0 +1,195 @@
+import {
+  Author,
+  AuthorTable,
+  covers,
+  type Edit,
+  encodeBatch,
+  type History,
+  packBatch,
+  raise,
+  totalWeight,
+  type Version,
+} from "../text";
+import { Alarm } from "./alarm";
+import type { Ledger } from "./ledger";
+import type { Premises } from "./premises";
+import type { Session } from "./session";
+import type { Refusal } from "./wire/reply";
+import { Wire } from "./wire/wire";
+
+/** After this many refusals in a row, about five seconds' worth, another node gets a try. */
+const MAX_REFUSALS = 10;
+/** From this weight an offer is worth compressing, and says nothing about the round trip. */
+const BULK_WEIGHT = 512;
+const MAX_TABLE_AUTHORS = 1024;
+
+interface Offer {
+  ends: Version;
+  weight: number;
+  bytes: number;
+  sentAtMillis: number;
+  /** When it has surely arrived, behind all that went up before it. */
+  dueAtMillis: number;
+}
+
+/**
+ * The upward half of a link: what has been offered to this node, and what it has acknowledged.
+ *
+ * Offers are cut from the history when the window has room, so nothing queues here, and all of
+ * this may be thrown away with the connection. One is sent in a turn, so typing goes on between.
+ */
+export class Offers {
+  /** Why the node is not taking them, until it takes one. */
+  refusal: Refusal | undefined;
+  unacknowledgedBytes = 0;
+
+  readonly #premises: Premises;
+  readonly #session: Session;
+  readonly #link: number;
+  readonly #history: History;
+  readonly #ledger: Ledger;
+  readonly #table = new AuthorTable();
+  readonly #offering: Alarm;
+  readonly #retrying: Alarm;
+  /** The authors that this link sends, and from which step it does. */
+  readonly #starts = new Map<Author, number>();
+  readonly #offered = new Map<Author, number>();
+  readonly #acknowledged = new Map<Author, number>();
+  #inFlight: Offer[] = [];
+  #inFlightWeight = 0;
+  #progressAtMillis = -Infinity;
+  #refusals = 0;
+  #isHalted = false;
+  #isLive = false;
+
+  constructor(
+    premises: Premises,
+    session: Session,
+    link: number,
+    history: History,
+    ledger: Ledger,
+  ) {
+    this.#premises = premises;
+    this.#session = session;
+    this.#link = link;
+    this.#history = history;
+    this.#ledger = ledger;
+    this.#offering = new Alarm(premises.clock, () => this.offerNow());
+    this.#retrying = new Alarm(premises.clock, () => this.offerAgain());
+  }
+
+  /** Since when the node has owed an acknowledgement. */
+  get waitingSinceMillis(): number {
+    if (this.#refusals >= MAX_REFUSALS) return this.#session.welcomedAtMillis;
+    return Math.max(this.#inFlight[0]?.dueAtMillis ?? Infinity, this.#progressAtMillis);
+  }
+
+  /** Offers what is new, together with any more that is made in this turn. */
+  offerSoon(): void {
+    this.#offering.ringWithin(0);
+  }
+
+  offerNow(): void {
+    if (this.#isHalted || this.#inFlightWeight > Wire.WINDOW_WEIGHT - Wire.OFFER_WEIGHT) return;
+    for (const [author, from] of this.#ledger.unacknowledged()) {
+      if (!this.#starts.has(author)) this.#starts.set(author, from);
+    }
+    const edits = this.#history.lacking((author) => this.#nextStep(author), Wire.OFFER_WEIGHT);
+    if (edits.length > 0) {
+      this.#send(edits);
+      this.offerSoon();
+    }
+  }
+
+  /** Starts again from what the node has acknowledged. */
+  offerAgain(): void {
+    this.#isHalted = false;
+    this.#forgetOffers();
+    this.offerSoon();
+  }
+
+  /** Returns whether an offer has been acknowledged. */
+  onSaved(acks: readonly { nonce: string; count: number }[]): boolean {
+    for (const { nonce, count } of acks) {
+      const author = Author.of(this.#premises.user, nonce);
+      this.#acknowledged.set(author, Math.max(count, this.#acknowledged.get(author) ?? 0));
+    }
+    const now = this.#premises.clock.nowMillis();
+    const waiting = this.#inFlight.findIndex(({ ends }) => !covers(this.#acknowledged, ends));
+    const done = this.#inFlight.splice(0, waiting < 0 ? Infinity : waiting);
+    for (const { weight, bytes, sentAtMillis } of done) {
+      if (this.#isLive && this.#inFlightWeight < BULK_WEIGHT)
+        this.#session.sample(now - sentAtMillis);
+      this.#inFlightWeight -= weight;
+      this.unacknowledgedBytes -= bytes;
+      this.#progressAtMillis = now;
+      this.#refusals = 0;
+      this.refusal = undefined;
+    }
+    if (done.length > 0) this.offerSoon();
+    return done.length > 0;
+  }
+
+  /** R8: whatever of this user's the cluster lacks is sent, even if it was once acknowledged. */
+  onLive(): void {
+    this.#isLive = true;
+    const lacked = this.#history.authorsOf(this.#premises.user).filter((author) => {
+      const believed = this.#starts.get(author) ?? this.#history.count(author);
+      return believed > (this.#acknowledged.get(author) ?? 0);
+    });
+    for (const author of lacked) this.#starts.set(author, 0);
+    if (lacked.length > 0) this.offerAgain();
+  }
+
+  onRefused({ retryable, reason }: Refusal): void {
+    if (this.#isHalted) return;
+    this.#isHalted = true;
+    this.refusal = { retryable, reason };
+    this.#forgetOffers();
+    if (retryable) {
+      const mostMillis = Math.min(1_000, 25 * 2 ** ++this.#refusals);
+      this.#retrying.ringWithin(mostMillis * (1 - this.#premises.random() / 2));
+    }
+  }
+
+  end(): void {
+    this.#isHalted = true;
+    this.#offering.cancel();
+    this.#retrying.cancel();
+  }
+
+  #nextStep(author: Author): number {
+    const start = this.#starts.get(author);
+    if (start === undefined) return Infinity;
+    // The node may have got some from an earlier connection, or from another tab.
+    return Math.max(start, this.#offered.get(author) ?? 0, this.#acknowledged.get(author) ?? 0);
+  }
+
+  #send(edits: Edit[]): void {
+    const session = this.#session;
+    const weight = totalWeight(edits);
+    const standalone = weight >= BULK_WEIGHT || this.#table.size >= MAX_TABLE_AUTHORS;
+    const batch = standalone ? packBatch(edits) : encodeBatch(edits, this.#table);
+    const bytes = session.send({ kind: "offer", link: this.#link, standalone, batch });
+    raise(this.#offered, edits);
+    this.#inFlightWeight += weight;
+    this.unacknowledgedBytes += bytes;
+    const sentAtMillis = this.#premises.clock.nowMillis();
+    const dueAtMillis = sentAtMillis + session.uploadMillis;
+    this.#inFlight.push({
+      ends: raise(new Map(), edits),
+      weight,
+      bytes,
+      sentAtMillis,
+      dueAtMillis,
+    });
+    session.uplink.reviewBy(dueAtMillis + session.uplink.patienceMillis);
+  }
+
+  #forgetOffers(): void {
+    this.#offered.clear();
+    this.#inFlight = [];
+    this.#inFlightWeight = 0;
+    this.unacknowledgedBytes = 0;
+  }
+}

@@ -1,0 +1,13 @@
+import type { Clock } from "./clock";
+import type { Network } from "./network";
+import type { Storage } from "./storage";
+
+/** What all the parts of one laptop are handed. */
+export interface Premises {
+  readonly user: string;
+  readonly clock: Clock;
+  readonly network: Network;
+  readonly storage: Storage;
+  /** From 0 up to 1. For spreading a crowd, never for an author's nonce. */
+  readonly random: () => number;
+}

@@ -1,0 +1,158 @@
+import { MalformedError } from "../text";
+import type { Clock } from "./clock";
+import type { Link } from "./link";
+import type { Connection, Receiver } from "./network";
+import type { Premises } from "./premises";
+import type { Uplink } from "./uplink";
+import { decodeReply, type Reply } from "./wire/reply";
+import { encodeRequest, type Request } from "./wire/request";
+import { Wire } from "./wire/wire";
+
+const SILENCE_MILLIS = 3 * Wire.HEARTBEAT_MILLIS;
+const PING_EVERY_MILLIS = 10_000;
+/** The thinnest line that an upload is given time for: 1 Mbit/s. */
+const THIN_BYTES_PER_MILLI = 125;
+
+/**
+ * One connection to one node: the links that it carries, and the evidence of whether the node is
+ * answering in time. `Uplink` acts on that evidence.
+ */
+export class Session implements Receiver {
+  readonly dialledAtMillis: number;
+  /** The node's name, once it has said welcome. */
+  node: string | undefined;
+  welcomedAtMillis = 0;
+
+  readonly #clock: Clock;
+  readonly #connection: Connection;
+  readonly #links = new Map<number, Link>();
+  #lastLinkNumber = 0;
+  #heardAtMillis = 0;
+  #downloadingAtMillis = -Infinity;
+  #sampledAtMillis = 0;
+  #pingId = 0;
+  #pingedAtMillis = -Infinity;
+
+  constructor(
+    readonly url: string,
+    { clock, network }: Premises,
+    readonly uplink: Uplink,
+  ) {
+    this.#clock = clock;
+    this.dialledAtMillis = clock.nowMillis();
+    this.#connection = network(url, this);
+  }
+
+  /** Returns the size of the message. */
+  send(request: Request): number {
+    const message = encodeRequest(request);
+    this.#connection.send(message);
+    return message.length;
+  }
+
+  close(): void {
+    this.#connection.close();
+  }
+
+  /** Hangs up on a node that is of no more use, as if it had hung up itself. */
+  abandon(): void {
+    this.close();
+    this.onClosed();
+  }
+
+  /** Returns the link's number. */
+  add(link: Link): number {
+    this.#links.set(++this.#lastLinkNumber, link);
+    return this.#lastLinkNumber;
+  }
+
+  remove(number: number): void {
+    this.#links.delete(number);
+  }
+
+  /** How long all that awaits an acknowledgement could take to go up a thin line. */
+  get uploadMillis(): number {
+    let bytes = 0;
+    for (const link of this.#links.values()) bytes += link.offers.unacknowledgedBytes;
+    return bytes / THIN_BYTES_PER_MILLI;
+  }
+
+  sample(roundTripMillis: number): void {
+    this.uplink.roundTrip.add(roundTripMillis);
+    this.#sampledAtMillis = this.#clock.nowMillis();
+  }
+
+  get silentAtMillis(): number {
+    return this.#heardAtMillis + SILENCE_MILLIS + 2 * this.uplink.roundTrip.usualMillis;
+  }
+
+  /** When the node will have been silent, or have kept a story waiting, for too long. */
+  troubleAtMillis(patienceMillis: number): number {
+    const waitingSince = this.#longestWait()?.waitingSinceMillis ?? Infinity;
+    // An answer cannot overtake a download that is ahead of it.
+    const since = Math.max(waitingSince, this.#downloadingAtMillis);
+    return Math.min(this.silentAtMillis, since + patienceMillis);
+  }
+
+  get awaitsAnswer(): boolean {
+    return this.#longestWait() !== undefined;
+  }
+
+  /** The homes of the story that most needs another node. Watchers have none, and so spread out. */
+  get homesOfLongestWait(): readonly string[] {
+    const link = this.#longestWait();
+    return link && link.offers.unacknowledgedBytes > 0 ? link.homes : [];
+  }
+
+  onMessage(message: Uint8Array): void {
+    this.#heardAtMillis = this.#clock.nowMillis();
+    try {
+      this.#onReply(decodeReply(message));
+    } catch (failure) {
+      if (!(failure instanceof MalformedError)) throw failure;
+      this.abandon();
+    }
+  }
+
+  onClosed(): void {
+    this.uplink.onClosed(this);
+  }
+
+  #onReply(reply: Reply): void {
+    const now = this.#heardAtMillis;
+    if (reply.kind === "rejected") {
+      this.uplink.onRejected(this, reply);
+      return;
+    }
+    // Pings follow the node's messages and not a timer, which in a background tab may sleep.
+    if (now - this.#pingedAtMillis >= PING_EVERY_MILLIS) {
+      this.#pingedAtMillis = now;
+      this.send({ kind: "ping", id: ++this.#pingId });
+    }
+    if (reply.kind === "welcome") {
+      if (this.node === undefined) {
+        this.node = reply.node;
+        this.welcomedAtMillis = now;
+        this.#sampledAtMillis = now;
+      }
+      this.uplink.onWelcome(this, reply);
+    } else if (reply.kind === "pong") {
+      // Acknowledgements say more than pings, since they include the disks.
+      const wanted =
+        now - this.#sampledAtMillis >= PING_EVERY_MILLIS || !this.uplink.roundTrip.isKnown;
+      if (reply.id === this.#pingId && wanted)
+        this.uplink.roundTrip.add(now - this.#pingedAtMillis);
+    } else {
+      if (reply.kind === "chunk") this.#downloadingAtMillis = now;
+      this.#links.get(reply.link)?.onReply(reply);
+    }
+  }
+
+  #longestWait(): Link | undefined {
+    let longest: Link | undefined;
+    for (const link of this.#links.values()) {
+      if (link.waitingSinceMillis < (longest?.waitingSinceMillis ?? Infinity)) longest = link;
+    }
+    return longest;
+  }
+}

@@ -1,0 +1,304 @@
+import {
+  type Author,
+  decodeBatch,
+  type Edit,
+  encodeBatch,
+  type Replica,
+  raise,
+  totalWeight,
+} from "../text";
+import { Alarm } from "./alarm";
+import { Compaction } from "./compaction";
+import type { Inbox } from "./inbox";
+import { type Ledger, mergeTallies, type Tallies, unsavedIn } from "./ledger";
+import type { Premises } from "./premises";
+import type { Cover, Revision } from "./storage";
+
+/** Others' edits can be fetched again, so they wait for a bigger write. */
+const LAZY_MILLIS = 2_000;
+/** Losing a note of what is acknowledged costs only one more offer. */
+const SOON_MILLIS = 250;
+const RETRY_MILLIS = 1_000;
+const BATCH_WEIGHT = 32 << 10;
+const OPENING_LENGTH = 200;
+/** A log is compacted once it has this many entries, or this much more than twice its story. */
+const MAX_LOOSE_ENTRIES = 2_000;
+const SLACK_WEIGHT = 64 << 10;
+
+export interface StoredStoryOwner {
+  /** The ledger may have changed. */
+  onStored(): void;
+  /** Why storage is failing, or undefined now that a write has worked. */
+  onStorageFailure(reason: string | undefined): void;
+}
+
+/**
+ * Keeps a replica and its log in storage up to date with each other, as other tabs do theirs.
+ *
+ * Replaying the log in order always works, whichever tabs wrote it: each appends everything that it
+ * has applied and does not know to be there, so what an edit refers to is never behind it. Two tabs
+ * may both append one edit, which is harmless. So there is no leader, and no tab waits on another.
+ *
+ * One read and one write are under way at a time. Keys typed during a write share the next.
+ */
+export class StoredStory {
+  readonly #premises: Premises;
+  readonly #story: string;
+  readonly #replica: Replica;
+  readonly #ledger: Ledger;
+  readonly #inbox: Inbox;
+  readonly #owner: StoredStoryOwner;
+  readonly #writing: Alarm;
+
+  /** The steps that are in the log, or in `#unwritten`. */
+  #recorded = new Map<Author, number>();
+  /** At most the whole story and the chunks that brought it, which is when storage stays broken. */
+  #unwritten: Uint8Array[] = [];
+  #edition: number | undefined;
+  /** The replica has all of the entries before this one. */
+  #cursor = 0;
+  /** Of the log, as far as this tab has read and written it. */
+  #logWeight = 0;
+  #compaction: Compaction | undefined;
+  #lastRead = Promise.resolve();
+  #lastWrite = Promise.resolve();
+  #isReadWaiting = false;
+  #isWriteWaiting = false;
+  #isDirty = false;
+  #isClosed = false;
+
+  constructor(
+    premises: Premises,
+    story: string,
+    parts: { replica: Replica; ledger: Ledger; inbox: Inbox },
+    owner: StoredStoryOwner,
+  ) {
+    this.#premises = premises;
+    this.#story = story;
+    this.#replica = parts.replica;
+    this.#ledger = parts.ledger;
+    this.#inbox = parts.inbox;
+    this.#owner = owner;
+    this.#writing = new Alarm(premises.clock, () => this.#writeInTurn());
+  }
+
+  /** Resolves once what is new in the log has been applied, or could not be read. */
+  read(): Promise<void> {
+    if (!this.#isReadWaiting) {
+      this.#isReadWaiting = true;
+      this.#lastRead = this.#lastRead.then(() => this.#read().catch((cause) => this.#fail(cause)));
+    }
+    return this.#lastRead;
+  }
+
+  onTyped(): void {
+    this.#isDirty = true;
+    this.#writeInTurn();
+  }
+
+  onAcknowledged(): void {
+    this.#writeWithin(SOON_MILLIS);
+  }
+
+  onReceived(): void {
+    this.#writeWithin(LAZY_MILLIS);
+  }
+
+  /** Keeps a chunk as it came, which saves packing it again. It is about to be applied. */
+  recordPage(batch: Uint8Array, edits: readonly Edit[], weight: number): void {
+    this.#recordLooseEdits();
+    this.#unwritten.push(batch.slice());
+    this.#logWeight += weight;
+    raise(this.#recorded, edits);
+    this.#writeWithin(SOON_MILLIS);
+  }
+
+  /** Resolves once all that is applied is durable, or one more try has failed. */
+  close(): Promise<void> {
+    this.#isClosed = true;
+    this.#writing.cancel();
+    this.#compaction?.cancel();
+    this.#writeInTurn();
+    return this.#lastWrite;
+  }
+
+  async #read(): Promise<void> {
+    this.#isReadWaiting = false;
+    const { cover, batches } = await this.#premises.storage.read(this.#story, this.#cursor);
+    if (!cover || this.#isClosed) return;
+    if (this.#isAnotherEdition(cover)) {
+      this.#startOver();
+      return this.#read();
+    }
+    this.#edition = cover.edition;
+    // Before the edits, so that nothing typed on top of them is offered without them.
+    this.#ledger.onStored(cover.tallies);
+    let isWhole = true;
+    const onBad = (reason: string) => {
+      isWhole = false;
+      this.#fail(`part of its copy cannot be read: ${reason}`);
+    };
+    const deliver = (open: () => Edit[]) =>
+      this.#inbox.add({ sender: this, isLive: false, open, onBad });
+    for (const batch of batches) deliver(() => this.#replay(batch));
+    await new Promise<void>((resolve) =>
+      deliver(() => {
+        resolve();
+        return [];
+      }),
+    );
+    // What did not apply must be recorded again when a node sends it.
+    if (!isWhole) this.#recorded = new Map();
+    else if (this.#edition === cover.edition) this.#cursor = Math.max(this.#cursor, cover.next);
+    this.#owner.onStored();
+  }
+
+  #replay(batch: Uint8Array): Edit[] {
+    const edits = decodeBatch(batch, Infinity);
+    this.#logWeight += totalWeight(edits);
+    raise(this.#recorded, edits);
+    return edits;
+  }
+
+  #writeWithin(delayMillis: number): void {
+    if (this.#isClosed) return;
+    this.#isDirty = true;
+    this.#writing.ringIfDue();
+    this.#writing.ringWithin(delayMillis);
+  }
+
+  #writeInTurn(): void {
+    if (this.#isWriteWaiting) return;
+    this.#isWriteWaiting = true;
+    this.#lastWrite = this.#lastWrite.then(async () => {
+      this.#isWriteWaiting = false;
+      if (!this.#isDirty) return;
+      this.#isDirty = false;
+      try {
+        await this.#write();
+      } catch (cause) {
+        this.#fail(cause);
+        this.#writeWithin(RETRY_MILLIS);
+      }
+    });
+  }
+
+  async #write(): Promise<void> {
+    this.#recordLooseEdits();
+    // A story that nobody has written leaves no trace.
+    if (this.#recorded.size === 0) return;
+    const unwritten = this.#unwritten;
+    const batches = [...unwritten];
+    const tallies = this.#ledger.tallies();
+    const compaction = this.#compaction?.isDone ? this.#compaction : undefined;
+    let written: Cover | undefined;
+    await this.#premises.storage.write(this.#story, (cover) => {
+      if (unwritten !== this.#unwritten || this.#isAnotherEdition(cover)) return undefined;
+      const revision = this.#revise(cover, batches, tallies, compaction);
+      written = revision.cover;
+      return revision;
+    });
+    if (!written) {
+      this.#startOver();
+      return this.#write();
+    }
+    unwritten.splice(0, batches.length);
+    this.#edition = written.edition;
+    this.#ledger.onStored(written.tallies);
+    if (compaction) {
+      this.#compaction = undefined;
+      this.#logWeight = this.#replica.history.weight;
+    }
+    if (batches.length > 0 && written.next === this.#cursor + 1) this.#cursor++;
+    else if (written.next !== this.#cursor && !this.#isClosed) void this.read();
+    this.#compactIfDue(written);
+    this.#owner.onStorageFailure(undefined);
+    this.#owner.onStored();
+  }
+
+  #revise(
+    cover: Cover | undefined,
+    batches: Uint8Array[],
+    ownTallies: Tallies,
+    compaction: Compaction | undefined,
+  ): Revision {
+    const { clock, random } = this.#premises;
+    const { history } = this.#replica;
+    const number = cover?.next ?? 0;
+    const tallies = mergeTallies(cover?.tallies ?? {}, ownTallies);
+    const entries = batches.length > 0 ? [{ number, batches }] : [];
+    const next = number + entries.length;
+    // Pages take the place of the last entry that they hold, so a tab that is past it skips them.
+    if (compaction) entries.push({ number: compaction.below - 1, batches: compaction.pages });
+    const removeBelow = compaction?.below ?? 0;
+    return {
+      removeBelow,
+      entries,
+      cover: {
+        id: this.#story,
+        slug: history.field("slug")?.value ?? "",
+        headline: history.field("headline")?.value ?? "",
+        opening: openingOf(this.#replica),
+        changedAtMillis: cover && next === number ? cover.changedAtMillis : clock.epochMillis(),
+        unsaved: unsavedIn(tallies),
+        edition: cover?.edition ?? random(),
+        next,
+        compactedBelow: Math.max(removeBelow, cover?.compactedBelow ?? 0),
+        tallies,
+      },
+    };
+  }
+
+  #recordLooseEdits(): void {
+    const recorded = (author: Author) => this.#recorded.get(author) ?? 0;
+    for (;;) {
+      const edits = this.#replica.history.lacking(recorded, BATCH_WEIGHT);
+      if (edits.length === 0) return;
+      this.#unwritten.push(encodeBatch(edits));
+      this.#logWeight += totalWeight(edits);
+      raise(this.#recorded, edits);
+    }
+  }
+
+  #compactIfDue(cover: Cover): void {
+    const { history } = this.#replica;
+    const isDue =
+      cover.next - cover.compactedBelow > MAX_LOOSE_ENTRIES ||
+      this.#logWeight > 2 * history.weight + SLACK_WEIGHT;
+    if (isDue && !this.#compaction && !this.#isClosed && this.#cursor > cover.compactedBelow) {
+      const onDone = () => this.#writeWithin(0);
+      this.#compaction = new Compaction(this.#cursor, history, this.#premises.clock, onDone);
+    }
+  }
+
+  #isAnotherEdition(cover: Cover | undefined): boolean {
+    return this.#edition !== undefined && this.#edition !== cover?.edition;
+  }
+
+  /** Storage was emptied under this tab, which now has the only copy. */
+  #startOver(): void {
+    this.#recorded = new Map();
+    this.#unwritten = [];
+    this.#edition = undefined;
+    this.#cursor = 0;
+    this.#logWeight = 0;
+    this.#compaction?.cancel();
+    this.#compaction = undefined;
+    this.#ledger.onStorageLost((author) => this.#replica.history.count(author));
+    this.#writeWithin(0);
+  }
+
+  #fail(cause: unknown): void {
+    this.#owner.onStorageFailure(describeFailure(cause));
+  }
+}
+
+export function describeFailure(cause: unknown): string {
+  if (!(cause instanceof Error)) return String(cause);
+  return cause.name === "QuotaExceededError" ? "its storage is full" : cause.message || cause.name;
+}
+
+function openingOf(replica: Replica): string {
+  const end = replica.caretAt(Math.min(OPENING_LENGTH, replica.length));
+  return replica.text(0, replica.positionOf(end));
+}

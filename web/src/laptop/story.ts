@@ -1,0 +1,153 @@
+import type { Caret, Change, Deed, Stretch } from "../text";
+import type { Person } from "./company";
+import type { Copy } from "./copy";
+import type { Refusal } from "./wire/reply";
+
+/** The most UTF-16 units that one edit may insert. */
+const MAX_INSERT_LENGTH = 4_000_000;
+
+export type FieldName =
+  "slug" | "headline" | "byline" | "dateline" | "urgency" | "embargo" | "note";
+
+/**
+ * A story that a laptop has open. Positions count UTF-16 units.
+ *
+ * An edit changes the text at once, and never waits for storage or the network. A bad argument
+ * gets a `RangeError`, and then nothing has changed. Each `on...` returns what unsubscribes.
+ */
+export class Story {
+  readonly #copy: Copy;
+  readonly #onClose: () => void;
+  #isClosed = false;
+
+  constructor(copy: Copy, onClose: () => void) {
+    this.#copy = copy;
+    this.#onClose = onClose;
+  }
+
+  get id(): string {
+    return this.#copy.story;
+  }
+
+  get length(): number {
+    return this.#copy.replica.length;
+  }
+
+  text(): string {
+    return this.#copy.replica.text();
+  }
+
+  insert(at: number, text: string): void {
+    if (text.length > MAX_INSERT_LENGTH)
+      throw new RangeError("one edit is at most 4,000,000 characters");
+    this.#open.edit((author, seconds) => this.#copy.replica.insert(author, at, text, seconds));
+  }
+
+  delete(from: number, to: number): void {
+    this.#open.edit((author, seconds) => this.#copy.replica.delete(author, from, to, seconds));
+  }
+
+  /**
+   * Hears of changes from elsewhere, other tabs included, in the turn in which they are made. Each
+   * speaks of the text as the one before left it. A story loads faster with no such listener.
+   */
+  onChange(listener: (changes: readonly Change[]) => void): () => void {
+    return this.#copy.changeListeners.add(listener);
+  }
+
+  /** Empty if it was never set. */
+  field(name: FieldName): string {
+    return this.#copy.replica.history.field(name)?.value ?? "";
+  }
+
+  setField(name: FieldName, value: string): void {
+    this.#open.edit((author, seconds) => this.#copy.replica.setField(author, name, value, seconds));
+  }
+
+  /** Hears that a field was set elsewhere. */
+  onFields(listener: () => void): () => void {
+    return this.#copy.fieldListeners.add(listener);
+  }
+
+  /** Steps taken on this laptop, in any tab, that are not yet both acknowledged and stored (R8). */
+  get unsaved(): number {
+    return this.#copy.ledger.unsaved;
+  }
+
+  /** Those of them that would be lost with this tab, unless a node has them. */
+  get unstored(): number {
+    return this.#copy.ledger.unstored;
+  }
+
+  /** Why the node is not taking the unsaved edits. */
+  get refusal(): Refusal | undefined {
+    return this.unsaved > 0 ? this.#copy.link?.offers.refusal : undefined;
+  }
+
+  /** Whether it has caught up with a node, and is getting each edit as it is saved. */
+  get live(): boolean {
+    return this.#copy.link?.isLive ?? false;
+  }
+
+  /** From 0 to 1 during a catch-up. */
+  get progress(): number | undefined {
+    return this.#copy.link?.progress;
+  }
+
+  /** Hears that `unsaved`, `unstored`, `refusal`, `live` or `progress` has changed. */
+  onStatus(listener: () => void): () => void {
+    return this.#copy.statusListeners.add(listener);
+  }
+
+  /** Sticks to the character left of `position`. */
+  anchorAt(position: number): Caret {
+    return this.#copy.replica.caretAt(position);
+  }
+
+  /** Just after the anchor's character, even if that is deleted; undefined if it has not arrived. */
+  positionOf(anchor: Caret): number | undefined {
+    return this.#copy.replica.positionOf(anchor);
+  }
+
+  /** Says where the user's selection is, and asks to hear of the others. Cheap to call often. */
+  here(anchor: number, head: number): void {
+    this.#open.company.here(anchor, head);
+  }
+
+  company(): readonly Person[] {
+    return this.#copy.company.people();
+  }
+
+  /** Hears that somebody came, left, moved or typed. */
+  onCompany(listener: () => void): () => void {
+    return this.#copy.company.listeners.add(listener);
+  }
+
+  /** Who typed and who deleted all that touches `from` to `to` inclusive. O(log n + the answer). */
+  pieces(from: number, to: number): readonly Stretch[] {
+    return this.#copy.replica.stretches(from, to);
+  }
+
+  /** Whether two authors did these, neither having seen the other's. */
+  concurrent(a: Deed, b: Deed): boolean {
+    return this.#copy.replica.areConcurrent(a, b);
+  }
+
+  /** What this copy has now. Later edits do not change the answer. */
+  version(): { has(deed: Deed): boolean } {
+    const version = this.#copy.replica.history.version();
+    return { has: ({ author, step }) => step < (version.get(author) ?? 0) };
+  }
+
+  /** Unsaved edits are still sent. */
+  close(): void {
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    this.#onClose();
+  }
+
+  get #open(): Copy {
+    if (this.#isClosed) throw new Error("the story is closed");
+    return this.#copy;
+  }
+}

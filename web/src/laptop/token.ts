@@ -1,0 +1,16 @@
+import { ROLES, type Role } from "./wire/reply";
+
+/** Whom a token names. Only a node can check that, but a laptop must work without one. */
+export function claimsOf(token: string): { user: string; role: Role } {
+  let claims: { sub?: unknown; role?: unknown } | undefined;
+  try {
+    const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
+    const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
+    claims = JSON.parse(new TextDecoder().decode(bytes));
+  } catch (cause) {
+    throw new RangeError("the token cannot be read", { cause });
+  }
+  if (typeof claims?.sub !== "string" || !claims.sub)
+    throw new RangeError("the token names no user");
+  return { user: claims.sub, role: ROLES.find((role) => role === claims.role) ?? "reporter" };
+}

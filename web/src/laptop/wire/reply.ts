@@ -1,0 +1,129 @@
+import { type Author, ByteReader, MalformedError } from "../../text";
+
+export const ROLES = ["reader", "reporter", "editor", "admin"] as const;
+export type Role = (typeof ROLES)[number];
+
+export interface Member {
+  name: string;
+  rack: string;
+  url: string;
+}
+
+/** One open window on a story. `whereabouts` are empty once it has gone. */
+export interface Presence {
+  key: string;
+  revision: number;
+  user: string;
+  whereabouts: Uint8Array;
+}
+
+/** What a node says to a laptop. `docs/protocol.md` gives the meaning of each. */
+export type Reply =
+  | Welcome
+  | ({ kind: "rejected" } & Refusal)
+  | { kind: "pong"; id: number }
+  | ({ link: number } & LinkReply);
+
+export interface Welcome {
+  kind: "welcome";
+  node: string;
+  user: string;
+  role: Role;
+  members: Member[];
+}
+
+export interface Refusal {
+  retryable: boolean;
+  reason: string;
+}
+
+export type LinkReply =
+  | { kind: "homes"; names: string[] }
+  | { kind: "chunk"; remainingWeight: number; page: boolean; batch: Uint8Array }
+  | { kind: "live"; authors: Author[] }
+  | { kind: "edits"; batch: Uint8Array }
+  | { kind: "saved"; acks: { nonce: string; count: number }[] }
+  | ({ kind: "refused" } & Refusal)
+  | { kind: "reopen" }
+  | { kind: "elsewhere" }
+  | { kind: "company"; presences: Presence[] };
+
+/** @throws MalformedError if `bytes` are not exactly one reply that is meant for a laptop */
+export function decodeReply(bytes: Uint8Array): Reply {
+  const input = new ByteReader(bytes);
+  const reply = readReply(input.readByte(), input);
+  input.expectEnd();
+  return reply;
+}
+
+function readReply(kind: number, input: ByteReader): Reply {
+  switch (kind) {
+    case 1:
+      return readWelcome(input);
+    case 2:
+      return { kind: "rejected", ...readRefusal(input) };
+    case 3:
+      return { kind: "pong", id: input.readVarint() };
+    default:
+      return { link: input.readInt(), ...readLinkReply(kind, input) };
+  }
+}
+
+function readLinkReply(kind: number, input: ByteReader): LinkReply {
+  switch (kind) {
+    case 4:
+      return { kind: "homes", names: input.readList(() => input.readString()) };
+    case 5:
+      return {
+        kind: "chunk",
+        remainingWeight: input.readVarint(),
+        page: input.readBoolean(),
+        batch: input.readBytes(),
+      };
+    case 6:
+      return { kind: "live", authors: input.readList(() => input.readAuthor()) };
+    case 7:
+      return { kind: "edits", batch: input.readBytes() };
+    case 8:
+      return {
+        kind: "saved",
+        acks: input.readList(() => ({ nonce: input.readLong(), count: input.readInt() })),
+      };
+    case 9:
+      return { kind: "refused", ...readRefusal(input) };
+    case 10:
+      return { kind: "reopen" };
+    case 11:
+      return { kind: "elsewhere" };
+    case 12:
+      return { kind: "company", presences: input.readList(() => readPresence(input)) };
+    default:
+      throw new MalformedError(`unknown kind of reply: ${kind}`);
+  }
+}
+
+function readWelcome(input: ByteReader): Welcome {
+  const node = input.readString();
+  const user = input.readString();
+  const role = ROLES[input.readInt()];
+  if (!role) throw new MalformedError("a role is unknown");
+  const members = input.readList(() => ({
+    name: input.readString(),
+    rack: input.readString(),
+    url: input.readString(),
+  }));
+  return { kind: "welcome", node, user, role, members };
+}
+
+function readRefusal(input: ByteReader): Refusal {
+  return { retryable: input.readBoolean(), reason: input.readString() };
+}
+
+function readPresence(input: ByteReader): Presence {
+  return {
+    key: input.readLong(),
+    revision: input.readInt(),
+    user: input.readString(),
+    whereabouts: input.readBytes(),
+  };
+}

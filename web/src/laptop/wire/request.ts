@@ -1,0 +1,38 @@
+import { ByteWriter, type Version, writeVersion } from "../../text";
+
+/** What a laptop says to a node. `docs/protocol.md` gives the meaning of each. */
+export type Request =
+  | { kind: "hello"; protocol: number; token: string }
+  | { kind: "ping"; id: number }
+  | { kind: "open"; link: number; story: string; version: Version }
+  | { kind: "close"; link: number }
+  | { kind: "more"; link: number }
+  | { kind: "offer"; link: number; standalone: boolean; batch: Uint8Array }
+  | { kind: "here"; link: number; whereabouts: Uint8Array };
+
+export function encodeRequest(request: Request): Uint8Array<ArrayBuffer> {
+  return written(request).toBytes();
+}
+
+function written(request: Request): ByteWriter {
+  switch (request.kind) {
+    case "hello":
+      return begin(1, request.protocol).writeString(request.token);
+    case "ping":
+      return begin(2, request.id);
+    case "open":
+      return writeVersion(begin(3, request.link).writeString(request.story), request.version);
+    case "close":
+      return begin(4, request.link);
+    case "more":
+      return begin(5, request.link);
+    case "offer":
+      return begin(request.standalone ? 7 : 6, request.link).writeBytes(request.batch);
+    case "here":
+      return begin(8, request.link).writeBytes(request.whereabouts);
+  }
+}
+
+function begin(kind: number, firstField: number): ByteWriter {
+  return new ByteWriter().writeByte(kind).writeVarint(firstField);
+}

@@ -1,0 +1,14 @@
+/** The protocol's fixed numbers, which laptops and nodes must agree on. See `docs/protocol.md`. */
+export const Wire = {
+  PROTOCOL: 1,
+  SOCKET_PATH: "/sync",
+  /** The most for one offer, so that no offer holds up other people's keys. */
+  OFFER_WEIGHT: 16 << 10,
+  /** How much a laptop may have offered on one link and not yet seen acknowledged. */
+  WINDOW_WEIGHT: 256 << 10,
+  /** No batch may decode to more than this. */
+  MAX_BATCH_WEIGHT: 1 << 20,
+  MAX_LINKS_PER_LAPTOP: 1024,
+  /** A node is never silent to a laptop for much longer than this. */
+  HEARTBEAT_MILLIS: 500,
+} as const;
