@@ -32,6 +32,9 @@ final class Edit {
   /// Whether it was on a laptop that then had the time and the network to save it.
   boolean hadItsChance;
 
+  /// Whether its laptop was told to go offline before it was saved.
+  boolean wentOffline;
+
   Edit(Sitting sitting, boolean inserts, String text, long sentMicros) {
     this.sitting = sitting;
     this.inserts = inserts;

@@ -53,7 +53,11 @@ final class LaptopHistory {
         sitting = new Sitting(name, disk, request.path("only").asBoolean(false));
         offline = request.path("offline").asBoolean(false);
       }
-      case "offline", "online" -> offline = action.equals("offline");
+      case "offline" -> {
+        offline = true;
+        ledgers.values().forEach(Ledger::wentOffline);
+      }
+      case "online" -> offline = false;
       case "open" -> opened(story, request.path("watch").asBoolean(false), exchange.sentMicros());
       case "close" -> {
         watched.remove(story);

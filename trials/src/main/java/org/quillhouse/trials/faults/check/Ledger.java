@@ -65,6 +65,10 @@ final class Ledger {
     saved.clear();
   }
 
+  void wentOffline() {
+    unsaved.values().forEach(edit -> edit.wentOffline = true);
+  }
+
   /// The cluster has been whole and quiet for as long as the run would wait.
   void settled() {
     Edit overdue = null;

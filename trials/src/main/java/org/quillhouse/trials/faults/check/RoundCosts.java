@@ -73,7 +73,7 @@ final class RoundCosts {
     for (Round round : rounds.values()) {
       long[] waits =
           round.edits.stream()
-              .filter(edit -> edit.savedMicros < edit.sitting.killedMicros)
+              .filter(edit -> !edit.wentOffline && edit.savedMicros < edit.sitting.killedMicros)
               .mapToLong(edit -> edit.savedMicros - edit.sentMicros)
               .sorted()
               .toArray();
