@@ -145,8 +145,11 @@ final class Machines {
   }
 
   private String names(List<Node> nodes) {
-    return nodes.size() == all().size()
-        ? "all nodes"
+    if (nodes.size() == all().size()) {
+      return "all nodes";
+    }
+    return nodes.size() > 3 * all().size() / 4
+        ? "all but " + names(allBut(nodes))
         : nodes.stream().map(Node::name).collect(Collectors.joining(" "));
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,21 +24,23 @@ import tools.jackson.databind.json.JsonMapper;
 /// match.
 ///
 /// It asks each home for its own copy and each laptop for its digest, neither of which starts any
-/// repair. Only when these agree does it read the saved text, as one more copy.
+/// repair. The stories edited last go first, and one that differs is looked at again on time, ahead
+/// of those not yet seen. Only after all that does it read the saved texts, as one more copy each.
 final class RollCall {
   /// When a story that does not match yet is looked at again, from the start of the quiet.
-  private static final double[] LOOK_SECONDS = {0.5, 1, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 45, 60};
+  private static final double[] AGAIN_SECONDS = {1, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 45, 60};
 
-  private static final int STORIES_AT_ONCE = 48;
-  private static final int DIGEST_TIMEOUT_SECONDS = 20;
+  private static final double FIRST_SECONDS = 0.5;
+  private static final int STORIES_AT_ONCE = 64;
+  private static final int PATIENCE_SECONDS = 20;
 
   private final ClusterDirectory cluster;
   private final Recorder recorder;
   private final Map<Story, List<Journalist>> openOn = new HashMap<>();
   private final Set<Story> stories = new LinkedHashSet<>();
-  private final Semaphore looking = new Semaphore(STORIES_AT_ONCE, true);
+  private final Map<Story, Entry.Look> matched = new ConcurrentHashMap<>();
+  private final Semaphore lookingAgain = new Semaphore(STORIES_AT_ONCE, true);
   private final AtomicInteger turn = new AtomicInteger();
-  private final Set<Story> late = ConcurrentHashMap.newKeySet();
   private final long startMicros;
 
   /// Covers the stories that are open, and those edited since the given time.
@@ -58,37 +61,50 @@ final class RollCall {
 
   void run() {
     recorder.add(new Entry.Quiet(startMicros));
-    Together.forEach(stories, stories.size(), this::follow);
+    recorder.sleepUntil(at(FIRST_SECONDS));
+    var following = new ConcurrentLinkedQueue<CompletableFuture<Void>>();
+    Together.forEach(
+        stories,
+        STORIES_AT_ONCE,
+        story -> {
+          long lookedMicros = recorder.nowMicros();
+          if (!look(story)) {
+            following.add(
+                CompletableFuture.runAsync(
+                    () -> follow(story, lookedMicros), Thread::startVirtualThread));
+          }
+        });
+    following.forEach(CompletableFuture::join);
+    Together.forEach(stories, STORIES_AT_ONCE, this::confirm);
     recorder.add(new Entry.Settled(recorder.nowMicros()));
     recorder.note(
-        "looked at %,d stories in %.1f s; %d were not matched and saved 5 s into the quiet"
-            .formatted(stories.size(), (recorder.nowMicros() - startMicros) / 1e6, late.size()));
+        "looked at %,d stories in %.1f s"
+            .formatted(stories.size(), (recorder.nowMicros() - startMicros) / 1e6));
   }
 
-  private void follow(Story story) {
-    long lookedMicros = 0;
-    for (double seconds : LOOK_SECONDS) {
-      long dueMicros = startMicros + (long) (seconds * 1e6);
-      if (dueMicros < lookedMicros) {
-        continue;
-      }
-      recorder.sleepUntil(dueMicros);
-      looking.acquireUninterruptibly();
-      try {
-        lookedMicros = recorder.nowMicros();
-        if (look(story)) {
-          return;
+  private long at(double seconds) {
+    return startMicros + (long) (seconds * 1e6);
+  }
+
+  private void follow(Story story, long firstLookedMicros) {
+    long lookedMicros = firstLookedMicros;
+    for (double seconds : AGAIN_SECONDS) {
+      if (at(seconds) > lookedMicros) {
+        recorder.sleepUntil(at(seconds));
+        lookingAgain.acquireUninterruptibly();
+        try {
+          lookedMicros = recorder.nowMicros();
+          if (look(story)) {
+            return;
+          }
+        } finally {
+          lookingAgain.release();
         }
-      } finally {
-        looking.release();
-      }
-      if (lookedMicros - startMicros >= 5_000_000) {
-        late.add(story);
       }
     }
   }
 
-  /// Whether the story is saved and all its copies match.
+  /// Whether the story is saved and its copies match. Such a look goes on record in [#confirm].
   private boolean look(Story story) {
     long sentMicros = recorder.nowMicros();
     boolean saved = story.isSaved();
@@ -96,9 +112,9 @@ final class RollCall {
     for (Journalist journalist : openOn.getOrDefault(story, List.of())) {
       asked.put(journalist.seat().laptop(), digest(journalist, story));
     }
-    Node anyNode = cluster.nodes().get(turn.getAndIncrement() % cluster.nodes().size());
+    Node node = nextNode();
     String path = "/api/stories/" + story.id();
-    Answer homes = cluster.get(anyNode, path + "/homes").join();
+    Answer homes = cluster.get(node, path + "/homes").join();
     if (homes.status() == 200) {
       for (var home : JsonMapper.shared().readTree(homes.body()).path("homes")) {
         asked.put(
@@ -108,17 +124,38 @@ final class RollCall {
                 .thenApply(answer -> digest(answer.status(), answer.body())));
       }
     } else {
-      asked.put(anyNode.name(), CompletableFuture.completedFuture("no homes: " + homes.status()));
+      asked.put(node.name(), CompletableFuture.completedFuture("no homes: " + homes.status()));
     }
     Map<String, String> copies = new TreeMap<>();
     asked.forEach((holder, copy) -> copies.put(holder, copy.join()));
-    long answeredMicros = recorder.nowMicros();
+    var look = new Entry.Look(story.id(), sentMicros, recorder.nowMicros(), copies);
     if (saved && agree(copies)) {
-      Entry.Read read = FeedRobots.read(cluster, anyNode, story.id(), recorder);
-      copies.put("read from " + anyNode.name(), digest(read.status(), read.body()));
+      matched.put(story, look);
+      return true;
     }
-    recorder.add(new Entry.Look(story.id(), sentMicros, answeredMicros, copies));
-    return saved && agree(copies);
+    recorder.add(look);
+    return false;
+  }
+
+  /// Copies that match each other could all be behind, so they are held against the saved text.
+  private void confirm(Story story) {
+    for (Entry.Look look = matched.remove(story); look != null; look = matched.remove(story)) {
+      long deadlineMicros = recorder.after(PATIENCE_SECONDS);
+      Entry.Read read = FeedRobots.read(cluster, nextNode(), story.id(), recorder);
+      while (read.status() == 503 && recorder.nowMicros() < deadlineMicros) {
+        recorder.sleep(0.2);
+        read = FeedRobots.read(cluster, cluster.node(read.node()), story.id(), recorder);
+      }
+      look.copies().put("read from " + read.node(), digest(read.status(), read.body()));
+      recorder.add(look);
+      if (!agree(look.copies())) {
+        follow(story, recorder.nowMicros());
+      }
+    }
+  }
+
+  private Node nextNode() {
+    return cluster.nodes().get(turn.getAndIncrement() % cluster.nodes().size());
   }
 
   private static boolean agree(Map<String, String> copies) {
@@ -128,7 +165,7 @@ final class RollCall {
   private static CompletableFuture<String> digest(Journalist journalist, Story story) {
     return journalist
         .send("digest", "story", story.id())
-        .orTimeout(DIGEST_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
         .handle((reply, _) -> reply == null ? "no reply" : reply.path("sha256").asString("error"));
   }
 

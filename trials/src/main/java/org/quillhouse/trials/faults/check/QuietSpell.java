@@ -19,7 +19,9 @@ final class QuietSpell {
   private final Map<String, List<Entry.Look>> looks = new LinkedHashMap<>();
 
   /// Between which two times after the start the last copy came to match.
-  record Outcome(long lastDifferedMicros, long allMatchedMicros) {}
+  ///
+  /// @param provenShare the share of the stories that were seen to match within the limit
+  record Outcome(long lastDifferedMicros, long allMatchedMicros, double provenShare) {}
 
   QuietSpell(String fault, long startMicros) {
     this.fault = fault;
@@ -33,6 +35,7 @@ final class QuietSpell {
   Outcome check(Findings findings) {
     long differedMicros = 0;
     long matchedMicros = 0;
+    int proven = 0;
     for (List<Entry.Look> ofStory : looks.values()) {
       Entry.Look last = ofStory.getLast();
       findings.checked(Promise.SAME_TEXT, last.copies().size());
@@ -52,6 +55,9 @@ final class QuietSpell {
       matchedMicros =
           Math.max(
               matchedMicros, right == null ? Edit.NEVER : right.answeredMicros() - startMicros);
+      if (right != null && right.answeredMicros() - startMicros <= LIMIT_MICROS) {
+        proven++;
+      }
       if (wrong != null) {
         differedMicros = Math.max(differedMicros, wrong.sentMicros() - startMicros);
         if (right == null) {
@@ -61,7 +67,7 @@ final class QuietSpell {
         }
       }
     }
-    return new Outcome(differedMicros, matchedMicros);
+    return new Outcome(differedMicros, matchedMicros, (double) proven / looks.size());
   }
 
   private String describe(Entry.Look look) {

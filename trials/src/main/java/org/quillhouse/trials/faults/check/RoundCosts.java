@@ -92,10 +92,15 @@ final class RoundCosts {
   }
 
   private static String matched(QuietSpell.Outcome quiet) {
-    return quiet.allMatchedMicros() == Edit.NEVER
-        ? "never"
-        : "between %.1f and %.1f s"
+    if (quiet.allMatchedMicros() == Edit.NEVER) {
+      return "never";
+    }
+    String times =
+        "between %.1f and %.1f s"
             .formatted(quiet.lastDifferedMicros() / 1e6, quiet.allMatchedMicros() / 1e6);
+    return quiet.provenShare() == 1
+        ? times
+        : times + " (%d%% seen to by 5 s)".formatted((int) (100 * quiet.provenShare()));
   }
 
   private static String millis(long[] sortedMicros, double share) {
