@@ -2,7 +2,7 @@ package org.quillhouse.sync;
 
 /// Time, as a state machine is allowed to know it. Called only on the machine's own thread.
 public interface Clock {
-  /// Never goes back, and means nothing outside this process.
+  /// Is never negative, never goes back, and means nothing outside this process.
   long nowMillis();
 
   /// The time of day, which may jump. Nothing that keeps a promise depends on it.
