@@ -4,3 +4,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 
 | What went wrong | Why | Found by |
 | --- | --- | --- |
+| A former home kept its shard for ever. | It looked at its three confirmations only when one came. If a home was briefly not answering just then, it never asked or looked again. | The simulator's first version, seed 507 |
+| A former home could never rejoin a shard whose newcomer had died. | Asking to join and offering a handover shared one timer, and the handover always took the turn. | The simulator's first version, seed 720 |

@@ -29,7 +29,8 @@ final class Moves {
 
   private final Set<String> handingOver = new HashSet<>();
   private boolean hasRival;
-  private long repeatAtMillis;
+  private long proposeAtMillis;
+  private long handOverAtMillis;
 
   Moves(Shard shard, Node node) {
     this.shard = shard;
@@ -41,7 +42,8 @@ final class Moves {
     heldOnConnection.clear();
     handingOver.clear();
     hasRival = false;
-    repeatAtMillis = 0;
+    proposeAtMillis = 0;
+    handOverAtMillis = 0;
   }
 
   void onSummary(String peer, Reply.Summary summary) {
@@ -61,7 +63,8 @@ final class Moves {
     List<String> staying = present.names().stream().filter(name -> !name.equals(leaving)).toList();
     if (!staying.stream().allMatch(this::isFit)) {
       staying.forEach(home -> node.peers.get(home).repair.inquire(shard));
-    } else if (isDue()) {
+    } else if (node.clock.nowMillis() >= proposeAtMillis) {
+      proposeAtMillis = node.clock.nowMillis() + REPEAT_MILLIS;
       node.register.compareAndSet(present, present.replace(leaving, node.name), node::learn);
     }
   }
@@ -90,10 +93,6 @@ final class Moves {
       return;
     }
     heldOnConnection.put(home.name, home.connectionNumber());
-    // This disk has not changed since it stopped being a home's, so old confirmations still hold.
-    if (shard.otherHomes().stream().allMatch(this::holds)) {
-      shard.delete();
-    }
   }
 
   void tick() {
@@ -101,7 +100,11 @@ final class Moves {
       // Two fit homes share this placement, so two homes of the last one took it, and not the
       // rival.
       overruleRival();
-    } else if (isFormerHome() && isDue()) {
+    } else if (isFormerHome() && shard.otherHomes().stream().allMatch(this::holds)) {
+      // This disk has not changed since it stopped being a home's, so old confirmations still hold.
+      shard.delete();
+    } else if (isFormerHome() && node.clock.nowMillis() >= handOverAtMillis) {
+      handOverAtMillis = node.clock.nowMillis() + REPEAT_MILLIS;
       shard.otherHomes().stream()
           .filter(home -> !holds(home))
           .forEach(home ->
@@ -121,14 +124,5 @@ final class Moves {
   private boolean holds(String home) {
     Peer peer = node.peers.get(home);
     return peer.isAnswering() && heldOnConnection.getOrDefault(home, -1) == peer.connectionNumber();
-  }
-
-  private boolean isDue() {
-    long now = node.clock.nowMillis();
-    if (repeatAtMillis != 0 && now < repeatAtMillis) {
-      return false;
-    }
-    repeatAtMillis = now + REPEAT_MILLIS;
-    return true;
   }
 }
