@@ -2,6 +2,7 @@ package org.quillhouse.sync.node;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import org.quillhouse.text.Author;
@@ -34,6 +35,12 @@ final class Disputes {
   int firstBarred(Edit edit) {
     Integer from = barredFrom.get(edit.author());
     return from == null || edit.end() <= from ? -1 : from;
+  }
+
+  /// The steps from which other homes have other content. What comes before may be common ground.
+  List<Integer> partings(Author author) {
+    var homes = contradicted.get(author);
+    return homes == null ? List.of() : homes.values().stream().distinct().sorted().toList();
   }
 
   /// Whether the user's unsaved edits may never be saved, so that nobody should wait for them.

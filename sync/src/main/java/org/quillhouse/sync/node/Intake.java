@@ -93,8 +93,12 @@ final class Intake {
       return;
     }
     disputes.note(author, home, number).ifPresent(from -> copy.setAside(author, from));
-    story.voice.onDispute(author, number);
+    story.voice.onDispute();
     story.settle();
+  }
+
+  List<Integer> partings(Author author) {
+    return disputes.partings(author);
   }
 
   boolean isDisputed(Author author) {

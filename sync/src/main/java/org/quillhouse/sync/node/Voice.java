@@ -50,11 +50,12 @@ final class Voice {
     speakUp();
   }
 
-  /// Casts `votes`, which are all for what is on this node's disk.
-  void vote(List<Vote> votes) {
-    if (!vouches || votes.isEmpty()) {
+  /// Votes for how far this node's disk has these authors.
+  void vote(List<Vote> reached) {
+    if (!vouches || reached.isEmpty()) {
       return;
     }
+    List<Vote> votes = withCommonGround(reached);
     for (Link link : story.audience.nodes()) {
       tell(link, votes);
     }
@@ -64,16 +65,13 @@ final class Voice {
   /// A home that has just linked has missed the votes for what is still unsaved.
   void repeatVotes(Link link) {
     if (vouches) {
-      tell(link, openVotes());
+      tell(link, withCommonGround(openVotes()));
     }
   }
 
-  /// The steps before `number` may be common ground, and those from it on must not hold up reads.
-  void onDispute(Author author, int number) {
-    Track track = story.copy.find(author);
-    if (track != null && track.saved() < number && number <= track.durable()) {
-      vote(List.of(new Vote(author, number, track.sumAt(number))));
-    }
+  /// The steps before a disputed one may be common ground, and the rest must not hold up reads.
+  void onDispute() {
+    vote(openVotes());
     reportToAll();
   }
 
@@ -114,6 +112,20 @@ final class Voice {
     for (Track track : story.copy.unsettled()) {
       if (track.durable() > track.saved()) {
         votes.add(new Vote(track.author, track.durable(), track.sumAt(track.durable())));
+      }
+    }
+    return votes;
+  }
+
+  /// A vote is no use to a home with other content, but one for the steps before they part is.
+  private List<Vote> withCommonGround(List<Vote> reached) {
+    var votes = new ArrayList<>(reached);
+    for (Vote vote : reached) {
+      for (int parting : story.intake.partings(vote.author())) {
+        Track track = story.copy.find(vote.author());
+        if (track != null && track.saved() < parting && parting < vote.count()) {
+          votes.add(new Vote(vote.author(), parting, track.sumAt(parting)));
+        }
       }
     }
     return votes;
