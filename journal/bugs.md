@@ -7,3 +7,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A former home kept its shard for ever. | It looked at its three confirmations only when one came. If a home was briefly not answering just then, it never asked or looked again. | The simulator's first version, seed 507 |
 | A former home could never rejoin a shard whose newcomer had died. | Asking to join and offering a handover shared one timer, and the handover always took the turn. | The simulator's first version, seed 720 |
 | After a forgery and a restart, honest edits in that story were never saved while one home was down. | The vote for the steps that both contents share was cast once, when the dispute was found, and was dropped if the home did not vouch yet. Honest edits that built on those steps waited for it. | The simulator's first version, seed 122 |
+| A laptop with a good token stayed off the cluster. | The rejection of its old token crossed the new one on the wire, and was taken as the answer to it. | The simulator's first version, seed 132 |

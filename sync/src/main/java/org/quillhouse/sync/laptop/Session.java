@@ -34,6 +34,8 @@ final class Session implements Receiver {
   private @Nullable Link lastHeardLink;
   private String node = "";
   private int lastLinkNumber;
+  private int hellos;
+  private int welcomes;
   private long welcomedAtMillis;
   private long heardAtMillis;
   private long downloadingAtMillis = Long.MIN_VALUE;
@@ -75,6 +77,16 @@ final class Session implements Receiver {
     byte[] message = Requests.encode(request);
     connection.send(message);
     return message.length;
+  }
+
+  void greet(String token) {
+    hellos++;
+    send(new Request.Hello(Wire.PROTOCOL, token));
+  }
+
+  /// Whether a token has been sent after another, and not yet answered.
+  boolean isRenewing() {
+    return hellos > 1 && welcomes < hellos;
   }
 
   void close() {
@@ -187,6 +199,7 @@ final class Session implements Receiver {
   }
 
   private void onWelcome(Reply.Welcome welcome) {
+    welcomes++;
     if (node.isEmpty()) {
       node = welcome.node();
       welcomedAtMillis = heardAtMillis;

@@ -8,8 +8,6 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.wire.Reply.Rejected;
 import org.quillhouse.sync.wire.Reply.Welcome;
-import org.quillhouse.sync.wire.Request.Hello;
-import org.quillhouse.sync.wire.Wire;
 
 /// Keeps a laptop connected to a node that answers in time.
 ///
@@ -102,8 +100,9 @@ final class Uplink {
   void renew(String newToken) {
     token = newToken;
     if (current != null) {
-      current.send(new Hello(Wire.PROTOCOL, token));
-    } else if (wanted) {
+      current.greet(token);
+    }
+    if (wanted) {
       // Their answer would be about the old token.
       hangUpDials();
       dialAtMillis = clock.nowMillis();
@@ -169,7 +168,8 @@ final class Uplink {
   }
 
   void onRejected(Session session, Rejected rejected) {
-    if (rejected.retryable()) {
+    // A rejection that crosses a new token may be about the old one. A new connection will tell.
+    if (rejected.retryable() || session.isRenewing()) {
       session.close();
       onClosed(session);
     } else {
@@ -273,7 +273,7 @@ final class Uplink {
     routes.doubt(url, clock.nowMillis());
     var session = new Session(url, clock, network, this);
     dials.add(session);
-    session.send(new Hello(Wire.PROTOCOL, token));
+    session.greet(token);
   }
 
   private long backoffMillis() {
