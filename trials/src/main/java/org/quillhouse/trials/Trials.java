@@ -1,6 +1,7 @@
 package org.quillhouse.trials;
 
 import org.quillhouse.trials.faults.FaultsCommand;
+import org.quillhouse.trials.simulator.SimulateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -10,11 +11,12 @@ import picocli.CommandLine.ScopeType;
 /// subcommands here, so that the product's own command does not depend on them.
 @Command(
     name = "quillhouse",
-    description = "Benchmarks and fault runs.",
+    description = "The simulator, fault runs and benchmarks.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       Bench.class,
       FaultsCommand.class,
+      SimulateCommand.class,
     })
 public final class Trials {
   @Option(

@@ -1,0 +1,84 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/// Runs a range of seeds on several threads, and adds up what they came across.
+final class Campaign {
+  private final Map<Long, Simulation.Outcome> failures = new TreeMap<>();
+  private final Map<String, Long> seedsWith = new TreeMap<>();
+  private final int maxFailures;
+  private final Consumer<Simulation.Outcome> listener;
+  private long seeds;
+  private long steps;
+  private long micros;
+
+  /// @param listener hears of each run, on any thread, but of one at a time
+  Campaign(int maxFailures, Consumer<Simulation.Outcome> listener) {
+    this.maxFailures = maxFailures;
+    this.listener = listener;
+  }
+
+  /// Seeds start in order and all that start finish, so the lowest that fails is always found.
+  void run(long first, long count, int threads) throws InterruptedException {
+    var taken = new AtomicLong();
+    Runnable work =
+        () -> {
+          for (long next; !hasFailedEnough() && (next = taken.getAndIncrement()) < count; ) {
+            add(Simulation.run(first + next, null));
+          }
+        };
+    List<Thread> workers =
+        Stream.generate(() -> Thread.ofPlatform().start(work)).limit(threads).toList();
+    for (Thread worker : workers) {
+      worker.join();
+    }
+    if (!hasFailedEnough() && seeds() != count) {
+      throw new IllegalStateException("a thread died, and not every seed was run");
+    }
+  }
+
+  synchronized long seeds() {
+    return seeds;
+  }
+
+  /// In the order of their seeds.
+  synchronized List<Simulation.Outcome> failures() {
+    return List.copyOf(failures.values());
+  }
+
+  /// For each thing that was sighted, in how many seeds.
+  synchronized Map<String, Long> seedsWith() {
+    return new TreeMap<>(seedsWith);
+  }
+
+  synchronized String summary() {
+    return String.format(
+        Locale.ROOT,
+        "%,d seeds, %,d failed; %,d steps in %.1f simulated hours",
+        seeds,
+        failures.size(),
+        steps,
+        micros / 3.6e9);
+  }
+
+  private synchronized boolean hasFailedEnough() {
+    return failures.size() >= maxFailures;
+  }
+
+  private synchronized void add(Simulation.Outcome outcome) {
+    seeds++;
+    steps += outcome.steps();
+    micros += outcome.micros();
+    outcome.sightings().keySet().forEach(what -> seedsWith.merge(what, 1L, Long::sum));
+    if (outcome.failure() != null) {
+      failures.put(outcome.seed(), outcome);
+    }
+    listener.accept(outcome);
+  }
+}

@@ -1,0 +1,193 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Role;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Charter;
+import org.quillhouse.sync.node.Doorman;
+import org.quillhouse.sync.node.Layout;
+import org.quillhouse.sync.node.ShardStatus;
+
+/// The servers, and what Helix and the operator would know of them: who is a member, and where each
+/// shard should be.
+final class Cluster {
+  static final List<String> RACKS = List.of("a", "b", "c");
+
+  final Registry registry;
+
+  /// Users whose tokens are turned down for the time being.
+  final Set<String> revoked = new HashSet<>();
+
+  private final World world;
+  private final long checksumKey;
+  private final List<Member> founders;
+  private final Map<String, Server> servers = new LinkedHashMap<>();
+
+  /// The members that are given shards. One that is retiring or known to be dead is not.
+  private final List<Member> serving = new ArrayList<>();
+
+  private final Map<Integer, List<Member>> assignments = new HashMap<>();
+  private List<Member> members;
+  private boolean changed;
+
+  Cluster(World world) {
+    this.world = world;
+    registry = new Registry(world.time, world.dice.fork());
+    checksumKey = world.dice.nextLong();
+    founders =
+        IntStream.range(0, world.mix.nodes()).mapToObj(i -> member(i, RACKS.get(i % 3))).toList();
+    members = founders;
+    serving.addAll(founders);
+  }
+
+  /// @param marked whether `init` has put the first marks on the disks
+  void found(boolean marked) {
+    for (Member founder : founders) {
+      Server server = build(founder);
+      if (marked) {
+        server.platter().apply(Layout.firstMarks(founder.name(), founders));
+      }
+    }
+    servers().forEach(Server::start);
+  }
+
+  Server server(String name) {
+    return Objects.requireNonNull(servers.get(name), name);
+  }
+
+  /// Those that have not left for good.
+  List<Server> servers() {
+    return servers.values().stream().filter(server -> !server.isGone()).toList();
+  }
+
+  List<Member> members() {
+    return members;
+  }
+
+  boolean isServing(Server server) {
+    return serving.contains(server.member);
+  }
+
+  List<Member> servingIn(String rack) {
+    return serving.stream().filter(member -> member.rack().equals(rack)).toList();
+  }
+
+  /// Whether any shard has ever been wanted anywhere but where it began.
+  boolean hasChanged() {
+    return changed;
+  }
+
+  List<Member> assignment(int shard) {
+    return assignments.computeIfAbsent(shard, _ -> Placement.preferred(shard, serving));
+  }
+
+  /// The newest placement that any running node knows, or else the first.
+  Placement placementOf(String story) {
+    return servers().stream()
+        .flatMap(server -> server.node().stream())
+        .map(node -> node.placementOf(story))
+        .max(Comparator.comparingInt(Placement::number))
+        .orElseGet(() -> Placement.first(founders).get(Shards.of(story)));
+  }
+
+  Server add(String rack) {
+    Member member = member(servers.size(), rack);
+    members = Stream.concat(members.stream(), Stream.of(member)).toList();
+    serving.add(member);
+    reassign();
+    Server server = build(member);
+    server.start();
+    return server;
+  }
+
+  /// Moves its shards to others in its rack, of which there must be one.
+  void evacuate(Server server) {
+    serving.remove(server.member);
+    reassign();
+  }
+
+  void assign(int shard, Member member) {
+    changed = true;
+    assignments.put(
+        shard,
+        assignment(shard).stream().map(m -> m.rack().equals(member.rack()) ? member : m).toList());
+  }
+
+  /// What keeps the shards from being where they should be, with three homes that agree and vouch.
+  Optional<String> unrest() {
+    var views = new LinkedHashMap<String, List<ShardStatus>>();
+    servers()
+        .forEach(
+            server -> server.node().ifPresent(node -> views.put(server.name(), node.shards())));
+    if (views.size() < servers().size()) {
+      return Optional.of("a node is not running");
+    }
+    List<ShardStatus> first = views.values().iterator().next();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      Placement placement = first.get(shard).placement();
+      if (changed
+          && !assignment(shard).stream().allMatch(member -> placement.hasHome(member.name()))) {
+        return Optional.of(placement + " should be on " + assignment(shard));
+      }
+      for (var view : views.entrySet()) {
+        ShardStatus status = view.getValue().get(shard);
+        boolean home = placement.hasHome(view.getKey());
+        if (!status.placement().equals(placement)
+            || status.vouches() != home
+            || status.stored() != home) {
+          return Optional.of(view.getKey() + " has " + status + ", and another " + placement);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// Whether every node that is left hears every other.
+  boolean isConnected() {
+    List<Server> all = servers();
+    return all.stream().allMatch(server -> hearsAll(server, all));
+  }
+
+  static boolean hearsAll(Server server, List<Server> others) {
+    return server
+        .node()
+        .filter(node -> others.stream().allMatch(other -> node.isReachable(other.name())))
+        .isPresent();
+  }
+
+  /// A token is its user's name.
+  Doorman.Verdict checkToken(String token) {
+    return revoked.contains(token)
+        ? new Doorman.TurnedDown("revoked")
+        : new Doorman.Pass(token, Role.EDITOR, Long.MAX_VALUE);
+  }
+
+  private void reassign() {
+    changed = true;
+    assignments.clear();
+  }
+
+  private Server build(Member member) {
+    var server = new Server(world, new Charter(member, founders, members, checksumKey));
+    servers.put(member.name(), server);
+    return server;
+  }
+
+  private static Member member(int index, String rack) {
+    String name = "n" + index + rack;
+    return new Member(name, rack, "http://" + name);
+  }
+}

@@ -1,0 +1,77 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.function.BooleanSupplier;
+
+/// Loses disks, within the design's limit: one at a time, and the next only when the cluster itself
+/// says that the last has been made good. At that moment the [Oracle] holds it to its word.
+final class DiskLosses {
+  private static final long LOOK_MICROS = 100 * Timeline.MILLI;
+
+  private final World world;
+  private final Dice dice;
+  private boolean claimed;
+
+  DiskLosses(World world) {
+    this.world = world;
+    this.dice = world.dice.fork();
+  }
+
+  /// Returns whether the caller may lose this server's disk, which it then must.
+  boolean claim(Server server) {
+    boolean free = !claimed && !world.oracle.mayDecideADispute(server.platter());
+    claimed |= free;
+    return free;
+  }
+
+  void wipe(Server server) {
+    world.sightings.count("disk: wiped");
+    server.crash(dice.nextBoolean());
+    server.replaceDisk(new Platter());
+    awaitRecovery(() -> true);
+  }
+
+  void destroy(Server server) {
+    world.sightings.count("disk: gone with its node");
+    server.leaveForGood(dice.nextBoolean());
+    world.oracle.onDiskLost(server.platter());
+    awaitRecovery(() -> !world.cluster.isServing(server));
+  }
+
+  void rollBack(Server server, Platter backup) {
+    world.time.note(() -> server + " is rolled back to " + world.oracle.describe(backup));
+    world.sightings.count("disk: rolled back");
+    server.crash(dice.nextBoolean());
+    server.replaceDisk(backup);
+    watchForSilence(server, 0);
+    // A home that nobody has found out vouches before it has caught up with both others.
+    awaitRecovery(world.oracle::isAllOnTwoDisksThatExist);
+  }
+
+  /// Reads may be old only if the node goes for most of a second without hearing some other.
+  private void watchForSilence(Server server, int looksInARow) {
+    if (looksInARow >= 4) {
+      world.oracle.excuseOldReads();
+    } else if (claimed) {
+      boolean silence =
+          server.node().isPresent() && !Cluster.hearsAll(server, world.cluster.servers());
+      int looks = silence ? looksInARow + 1 : server.node().isPresent() ? 0 : looksInARow;
+      world.time.after(LOOK_MICROS, () -> watchForSilence(server, looks));
+    }
+  }
+
+  private void awaitRecovery(BooleanSupplier isReady) {
+    world.time.after(
+        3 * LOOK_MICROS,
+        () -> {
+          if (world.cluster.isConnected()
+              && isReady.getAsBoolean()
+              && world.cluster.unrest().isEmpty()) {
+            world.time.note(() -> "the lost disk has been made good");
+            claimed = false;
+            world.oracle.onDiskMadeGood();
+          } else {
+            awaitRecovery(isReady);
+          }
+        });
+  }
+}

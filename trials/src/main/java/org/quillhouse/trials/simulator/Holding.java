@@ -1,0 +1,59 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Version;
+
+/// The edits of one story that are on one disk, worked out from the bytes that are there.
+final class Holding {
+  private final Map<Author, List<Edit>> edits = new LinkedHashMap<>();
+
+  /// A disk has each author's steps in order and without a gap (R4). A page may repeat some.
+  void add(List<Edit> batch) {
+    for (Edit edit : batch) {
+      Violation.unless(
+          edit.number() <= count(edit.author()),
+          () ->
+              "a disk has " + Transcript.of(List.of(edit)) + " after step " + count(edit.author()));
+      int had = count(edit.author());
+      if (edit.end() > had) {
+        edits
+            .computeIfAbsent(edit.author(), _ -> new ArrayList<>())
+            .add(edit.slice(had, edit.end()));
+      }
+    }
+  }
+
+  int count(Author author) {
+    List<Edit> own = edits.get(author);
+    return own == null ? 0 : own.getLast().end();
+  }
+
+  Set<Author> authors() {
+    return edits.keySet();
+  }
+
+  /// The author's first `count` steps, or as many as there are, one by one.
+  List<Edit> steps(Author author, int count) {
+    return editsOf(author).stream()
+        .flatMap(edit -> Script.stepsOf(edit).stream())
+        .limit(count)
+        .toList();
+  }
+
+  List<Edit> editsOf(Author author) {
+    return edits.getOrDefault(author, List.of());
+  }
+
+  Version version() {
+    var counts = new HashMap<Author, Integer>();
+    edits.keySet().forEach(author -> counts.put(author, count(author)));
+    return Version.of(counts);
+  }
+}

@@ -1,0 +1,271 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.node.Meter;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.Reading;
+import org.quillhouse.sync.node.ShardStatus;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.Version;
+
+/// What must be true once all is healed and nobody types.
+final class Inquest {
+  private static final long CONVERGE_MICROS = 5 * Timeline.SECOND;
+  private static final long MOVE_MICROS = 60 * Timeline.SECOND;
+
+  /// A laptop that vanished is hung up on after two minutes, and its stories then linger a little.
+  private static final long IDLE_MICROS = 150 * Timeline.SECOND;
+
+  private static final List<Meter> IDLE_METERS =
+      List.of(
+          Meter.LAPTOPS,
+          Meter.STORIES_LOADED,
+          Meter.HELD_BYTES,
+          Meter.UNSAVED_BYTES,
+          Meter.UNWRITTEN_BYTES,
+          Meter.READS_WAITING,
+          Meter.REPAIRS_WAITING);
+
+  private final World world;
+  private final Timeline time;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final List<Journalist> desk;
+
+  Inquest(World world, List<Journalist> desk) {
+    this.world = world;
+    this.desk = desk;
+    time = world.time;
+    cluster = world.cluster;
+    dice = world.dice.fork();
+  }
+
+  /// Five seconds from now, with nobody reading or typing, every copy is the same and complete.
+  void allCopiesMatch() {
+    var numbers = new HashMap<String, Integer>();
+    world.mix.stories().forEach(story -> numbers.put(story, cluster.placementOf(story).number()));
+    time.runFor(CONVERGE_MICROS);
+    time.note(() -> "FIVE SECONDS HAVE PASSED");
+    for (Journalist person : present()) {
+      Violation.unless(
+          !person.awaitsSaving(), () -> person.host + " has unsaved edits after five seconds");
+    }
+    var copies = new LinkedHashMap<String, Map<String, Version>>();
+    world
+        .mix
+        .stories()
+        .forEach(story -> copies.put(story, copiesOf(story, numbers.getOrDefault(story, 0))));
+    copies.forEach((story, versions) -> {
+      Violation.unless(
+          Set.copyOf(versions.values()).size() == 1,
+          () -> "after five seconds the copies of " + story + " differ: " + differences(versions));
+      Version published = Version.of(world.oracle.script(story).published);
+      Violation.unless(
+          versions.values().iterator().next().covers(published),
+          () -> "saved edits of " + story + " are lost: " + versions + " of " + published);
+    });
+  }
+
+  /// Each shard gets to where it is assigned, with three homes that vouch, and is deleted
+  /// elsewhere.
+  void shardsSettle() {
+    time.runUntil(() -> cluster.unrest().isEmpty(), MOVE_MICROS);
+    cluster
+        .unrest()
+        .ifPresent(unrest -> {
+          throw new Violation("the shards do not settle: " + unrest);
+        });
+    world.oracle.onDiskMadeGood();
+  }
+
+  /// Stories that were closed have had their edits sent too, and everything opens and reads.
+  void everythingOpens() {
+    var before = new HashMap<String, Version>();
+    world
+        .mix
+        .stories()
+        .forEach(story -> before.put(story, ask(dice.pick(cluster.servers()), story)));
+    present().forEach(Journalist::openAll);
+    boolean opened =
+        time.runUntil(() -> present().stream().allMatch(Journalist::hasAllLive), CONVERGE_MICROS);
+    Violation.unless(opened, () -> "a laptop cannot catch up with a healthy cluster");
+    for (Journalist person : present()) {
+      for (OpenStory story : person.openStories()) {
+        person.check(story);
+        Version version = story.replica().history().version();
+        Violation.unless(
+            story.unsaved() == 0 && Objects.equals(version, before.get(story.id())),
+            () ->
+                person.host
+                    + " has "
+                    + version
+                    + " of "
+                    + story.id()
+                    + " with "
+                    + story.unsaved()
+                    + " unsaved, and the cluster had "
+                    + before.get(story.id()));
+      }
+    }
+  }
+
+  /// With everyone gone, nothing stays in memory, and only homes have a story on disk.
+  void nodesFallIdle() {
+    world.sightings.count("checked: nodes fall idle");
+    time.runUntil(() -> busyness().isEmpty(), IDLE_MICROS);
+    Violation.unless(busyness().isEmpty(), () -> "idle nodes still have " + busyness());
+    for (String story : world.mix.stories()) {
+      for (Server server : cluster.servers()) {
+        Violation.unless(
+            cluster.placementOf(story).hasHome(server.name()) || onDisk(server, story).isEmpty(),
+            () -> server + " keeps " + story + " without being its home");
+      }
+    }
+  }
+
+  /// With two of a story's disks wiped, it is "not now" until the operator's word, and then whole.
+  void twoLostDisksNeedTheOperator() {
+    world.sightings.count("checked: two lost disks");
+    String story = dice.pick(world.mix.stories());
+    var homes = new ArrayList<>(cluster.placementOf(story).names());
+    Collections.shuffle(homes, dice);
+    Version whole = onDisk(cluster.server(homes.getFirst()), story);
+    if (whole.isEmpty()) {
+      return;
+    }
+    world.oracle.onTwoDisksLost();
+    homes.forEach(home -> cluster.server(home).crash(false));
+    for (String home : homes.subList(1, homes.size())) {
+      cluster.server(home).replaceDisk(new Platter());
+      cluster.server(home).start();
+    }
+    time.after(dice.scaled(1, 4_000) * Timeline.MILLI, cluster.server(homes.getFirst())::start);
+    for (int i = 0; i < 8; i++) {
+      time.runFor(500 * Timeline.MILLI);
+      dice.pick(cluster.servers())
+          .read(
+              story,
+              reading ->
+                  Violation.unless(
+                      reading instanceof Reading.NotNow,
+                      () -> "with two disks lost, a read gives " + reading));
+    }
+    time.runFor(3 * Timeline.SECOND);
+    for (Server server : cluster.servers()) {
+      server.node().ifPresent(node -> IntStream.range(0, Shards.COUNT).forEach(node::recover));
+    }
+    shardsSettle();
+    Violation.unless(
+        ask(dice.pick(cluster.servers()), story).covers(whole),
+        () -> story + " is not whole after recovery");
+  }
+
+  /// A home that joined after the healing may still be copying, and a former one is left to go
+  /// stale.
+  private Map<String, Version> copiesOf(String story, int placementWhenHealed) {
+    var versions = new LinkedHashMap<String, Version>();
+    Placement placement = cluster.placementOf(story);
+    for (Server server : cluster.servers()) {
+      Node node = server.node().orElseThrow(() -> new Violation(server + " is not running"));
+      ShardStatus shard = node.shards().get(placement.shard());
+      int since = placement.since(server.name());
+      if (since > 0 && (since <= placementWhenHealed || shard.fit())) {
+        versions.put(server + "'s disk", onDisk(server, story));
+      }
+      boolean changing = placement.number() > placementWhenHealed && !shard.fit();
+      if (!changing && (since > 0 || !shard.stored())) {
+        // Only a copy in memory is given at once.
+        node.readLocal(
+            story,
+            reading -> {
+              if (reading instanceof Reading.Found(var batches)) {
+                versions.put(server + "'s memory", Replica.load(batches).history().version());
+              }
+            });
+      }
+    }
+    for (Journalist person : present()) {
+      for (OpenStory open : person.openStories()) {
+        if (open.id().equals(story)) {
+          person.check(open);
+          versions.put(person.host.name, open.replica().history().version());
+        }
+      }
+    }
+    var copies = new LinkedHashMap<>(versions);
+    if (placement.number() > placementWhenHealed
+        || placement.names().stream().map(cluster::server).anyMatch(Server::isGone)) {
+      // It takes three homes to decide between two contents.
+      copies.replaceAll((_, version) -> withoutUnsavedForgeries(story, version));
+    }
+    return copies;
+  }
+
+  private Version withoutUnsavedForgeries(String story, Version version) {
+    Map<Author, Integer> published = world.oracle.script(story).published;
+    var counts = new HashMap<>(version.counts());
+    counts.replaceAll((author, count) ->
+        Intruder.isForger(author) ? Math.min(count, published.getOrDefault(author, 0)) : count);
+    return Version.of(counts);
+  }
+
+  /// For each author on whom the copies disagree, who has how much.
+  private static List<String> differences(Map<String, Version> versions) {
+    var differences = new ArrayList<String>();
+    for (Author author :
+        versions.values().stream().reduce(Version.EMPTY, Version::union).counts().keySet()) {
+      var byCount = new TreeMap<Integer, List<String>>();
+      versions.forEach((copy, version) ->
+          byCount.computeIfAbsent(version.count(author), _ -> new ArrayList<>()).add(copy));
+      if (byCount.size() > 1) {
+        differences.add(author + " " + byCount);
+      }
+    }
+    return differences;
+  }
+
+  private Version ask(Server server, String story) {
+    var answers = new ArrayList<Reading>();
+    server.read(story, answers::add);
+    time.runUntil(() -> !answers.isEmpty(), CONVERGE_MICROS);
+    Violation.unless(
+        answers.size() == 1 && !(answers.getFirst() instanceof Reading.NotNow),
+        () -> server + " of a healthy cluster answers a read of " + story + " with " + answers);
+    return answers.getFirst() instanceof Reading.Found(var batches)
+        ? Replica.load(batches).history().version()
+        : Version.EMPTY;
+  }
+
+  private Version onDisk(Server server, String story) {
+    return server.platter().holding(world.oracle.script(story).prefix).version();
+  }
+
+  private List<String> busyness() {
+    var busy = new ArrayList<String>();
+    for (Server server : cluster.servers()) {
+      Node node = server.node().orElseThrow();
+      IDLE_METERS.stream()
+          .filter(meter -> node.meter(meter) != 0)
+          .findFirst()
+          .ifPresent(meter -> busy.add(server + " " + meter + " " + node.meter(meter)));
+    }
+    return busy;
+  }
+
+  private List<Journalist> present() {
+    return desk.stream().filter(person -> !person.isGone()).toList();
+  }
+}

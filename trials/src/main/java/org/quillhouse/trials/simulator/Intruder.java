@@ -1,0 +1,128 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Requests;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.IdRange;
+import org.quillhouse.text.Side;
+import org.quillhouse.text.Stamp;
+import org.quillhouse.text.Version;
+
+/// Someone with a good token and bad intentions, who speaks the protocol by hand.
+final class Intruder {
+  private static final String FORGER = "forger";
+  private static final int LINK = 1;
+
+  private final World world;
+  private final Dice dice;
+  private final List<Life> lives = new ArrayList<>();
+
+  Intruder(World world) {
+    this.world = world;
+    this.dice = world.dice.fork();
+  }
+
+  static boolean isForger(Author author) {
+    return author.user().startsWith(FORGER);
+  }
+
+  /// Gives the same ids other contents at each of `servers`, after a beginning that they share.
+  void forge(String story, List<Server> servers) {
+    var author = new Author(FORGER + dice.nextInt(2), dice.nextLong());
+    int shared = dice.nextInt(3);
+    int spreadMicros = dice.scaled(10, 300_000);
+    for (Server server : servers) {
+      String text =
+          "=".repeat(shared)
+              + String.valueOf((char) ('A' + dice.nextInt(6))).repeat(dice.nextInt(1, 4));
+      var edit = new Edit.Insert(author, 0, new Stamp(0, List.of()), null, Side.RIGHT, text);
+      int cut = dice.nextInt(edit.end());
+      Connection connection = open(newLife(), server, author.user(), story);
+      long atMicros = 100 * Timeline.MILLI + dice.nextInt(spreadMicros);
+      if (cut > 0) {
+        world.time.after(atMicros, () -> offer(connection, List.of(edit.slice(0, cut))));
+      }
+      world.time.after(
+          atMicros + dice.nextInt(spreadMicros),
+          () -> offer(connection, List.of(edit.slice(cut, edit.end()))));
+    }
+  }
+
+  /// Sends far more than may be held of edits whose references never come.
+  void flood(String story, Server server) {
+    var nobody = new IdRange(new Author("nobody", 0), 0, 15_000);
+    for (int connections = dice.scaled(1, 12); connections > 0; connections--) {
+      var author = new Author("flooder" + dice.nextInt(1000), dice.nextLong());
+      Connection connection = open(newLife(), server, author.user(), story);
+      server.floods++;
+      for (int sent = 0, offers = dice.scaled(1, 30); sent < offers; sent++) {
+        int first = sent * 50;
+        offer(
+            connection,
+            IntStream.range(first, first + 50)
+                .<Edit>mapToObj(
+                    i -> new Edit.Delete(author, i * nobody.length(), null, nobody, false))
+                .toList());
+      }
+    }
+  }
+
+  /// Asks for a story many times over, and for more of each, and never reads a byte.
+  void neverRead(String story, Server server) {
+    Life life = newLife();
+    Connection connection = open(life, server, "deaf", story);
+    for (int link = LINK + dice.scaled(1, 12); link > LINK; link--) {
+      connection.send(Requests.encode(new Request.Open(link, story, Version.EMPTY)));
+      for (int more = 0; more < 8; more++) {
+        byte[] message = Requests.encode(new Request.More(link));
+        world.time.after(more * 100L * Timeline.MILLI, () -> connection.send(message));
+      }
+    }
+    life.pause();
+  }
+
+  void leave() {
+    for (Life life : lives) {
+      life.end();
+      life.host.onDeath(false);
+    }
+    lives.clear();
+  }
+
+  private Life newLife() {
+    var life = new Life(world.newLaptop("intruder" + lives.size()), world.time, dice);
+    lives.add(life);
+    return life;
+  }
+
+  private Connection open(Life life, Server server, String user, String story) {
+    Connection connection =
+        world
+            .wires
+            .networkOf(life)
+            .dial(
+                server.member.url(),
+                new Receiver() {
+                  @Override
+                  public void onMessage(byte[] message) {}
+
+                  @Override
+                  public void onClosed() {}
+                });
+    connection.send(Requests.encode(new Request.Hello(Wire.PROTOCOL, user)));
+    connection.send(Requests.encode(new Request.Open(LINK, story, Version.EMPTY)));
+    return connection;
+  }
+
+  private static void offer(Connection connection, List<Edit> edits) {
+    connection.send(Requests.encode(new Request.Offer(LINK, true, Batch.encode(edits))));
+  }
+}

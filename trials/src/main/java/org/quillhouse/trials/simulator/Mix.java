@@ -1,0 +1,69 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.quillhouse.sync.Shards;
+
+/// The shape of one run. Most are small and quick, so that many can be tried; a few are large.
+///
+/// @param keyGapMillis the mean time from one act of a journalist to the next
+/// @param pasteCharacters the longest paste
+/// @param troubleGapMillis the mean time from one trouble to the next
+/// @param nodeMicros the longest that a packet takes from a node to the switch
+/// @param diskMicros the longest that a healthy disk takes for half of a write
+record Mix(
+    int nodes,
+    int laptops,
+    List<String> stories,
+    int stormMillis,
+    int keyGapMillis,
+    int pasteCharacters,
+    List<Trouble> troubles,
+    int troubleGapMillis,
+    int longestTroubleMillis,
+    int nodeMicros,
+    int laptopMicros,
+    int diskMicros) {
+
+  static Mix draw(Dice dice) {
+    boolean large = dice.oneIn(300);
+    boolean lasting = !large && dice.oneIn(25);
+    int nodes = large ? dice.nextInt(12, 31) : dice.pick(List.of(3, 3, 3, 4, 4, 4, 5, 6, 6, 9));
+    int laptops = large ? dice.scaled(50, 300) : dice.scaled(2, 8);
+    int stormMillis =
+        lasting ? dice.nextInt(25_000, 70_000) : dice.scaled(1_500, large ? 6_000 : 10_000);
+    int acts = large ? dice.scaled(500, 3_000) : dice.scaled(20, dice.oneIn(50) ? 5_000 : 400);
+    var troubles = new ArrayList<>(List.of(Trouble.values()));
+    Collections.shuffle(troubles, dice);
+    int kinds = dice.oneIn(10) ? troubles.size() : dice.nextInt(2, 12);
+    return new Mix(
+        nodes,
+        laptops,
+        stories(dice, large ? dice.scaled(1, 40) : dice.scaled(1, 4)),
+        stormMillis,
+        Math.max(1, stormMillis * laptops / acts),
+        !large && dice.oneIn(16) ? dice.scaled(20_000, 300_000) : dice.scaled(5, 600),
+        troubles.subList(0, kinds).stream().sorted().toList(),
+        stormMillis / dice.scaled(3, 40),
+        lasting ? stormMillis : dice.scaled(300, 6_000),
+        dice.scaled(50, 5_000),
+        dice.scaled(200, 30_000),
+        dice.scaled(100, 15_000));
+  }
+
+  boolean allows(Trouble trouble) {
+    return troubles.contains(trouble);
+  }
+
+  /// In some runs all the stories share one shard.
+  private static List<String> stories(Dice dice, int count) {
+    int shard = dice.oneIn(3) ? dice.nextInt(Shards.COUNT) : -1;
+    return IntStream.iterate(dice.nextInt(10_000), number -> number + 1)
+        .mapToObj(number -> "s" + number)
+        .filter(story -> shard < 0 || Shards.of(story) == shard)
+        .limit(count)
+        .toList();
+  }
+}

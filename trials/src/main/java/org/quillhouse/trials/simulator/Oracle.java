@@ -1,0 +1,196 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Version;
+
+/// Knows what was typed and what is on every disk, and holds each word of a node against that.
+///
+/// A step is *published* once any node has acknowledged it, streamed it to a laptop or given it in
+/// a read. From that very moment it must be on two disks, and in every later open and read.
+final class Oracle {
+  private final Map<String, Script> scripts = new LinkedHashMap<>();
+  private final Sightings sightings;
+  private final List<Platter> disks = new ArrayList<>();
+
+  /// The disk that was lost, as it last was. It counts as one of the two until it is made good.
+  private @Nullable Platter lost;
+
+  private boolean readsMayBeOld;
+  private boolean twoDisksAreLost;
+
+  Oracle(List<String> stories, Sightings sightings) {
+    this.sightings = sightings;
+    stories.forEach(story -> scripts.put(story, new Script(story)));
+  }
+
+  Script script(String story) {
+    return Objects.requireNonNull(scripts.get(story), story);
+  }
+
+  void addDisk(Platter disk) {
+    disks.add(disk);
+  }
+
+  void onDiskLost(Platter disk) {
+    disks.remove(disk);
+    lost = disk;
+  }
+
+  /// Until they are made good, one copy must do.
+  void onTwoDisksLost() {
+    twoDisksAreLost = true;
+  }
+
+  /// The one case that the design leaves outside its promises: a home was rolled back, and has not
+  /// heard from all who might have told it so.
+  void excuseOldReads() {
+    sightings.add("excused: a rollback that nobody could notice", readsMayBeOld ? 0 : 1);
+    readsMayBeOld = true;
+  }
+
+  /// From here on, two disks that still exist must have everything.
+  void onDiskMadeGood() {
+    lost = null;
+    twoDisksAreLost = false;
+    readsMayBeOld = false;
+    checkDisks();
+  }
+
+  boolean isAllOnTwoDisksThatExist() {
+    return scripts.values().stream()
+        .allMatch(script ->
+            script.published.entrySet().stream()
+                .allMatch(each -> copies(script, each.getKey(), each.getValue()) >= 2));
+  }
+
+  /// Whether the disk has forged steps that have not reached two others. If it were lost then, two
+  /// homes could be left with two contents, and no way to tell which had been saved.
+  boolean mayDecideADispute(Platter disk) {
+    for (Script script : scripts.values()) {
+      Holding holding = disk.holding(script.prefix);
+      for (Author author : holding.authors().stream().filter(Intruder::isForger).toList()) {
+        List<Edit> steps = holding.steps(author, holding.count(author));
+        if (disks.stream()
+                .filter(
+                    each -> each.holding(script.prefix).steps(author, steps.size()).equals(steps))
+                .count()
+            < 3) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  void checkDisks() {
+    for (Script script : scripts.values()) {
+      script.published.forEach((author, count) -> checkSaved(script, author, count, "now"));
+    }
+  }
+
+  /// `node` says that `author` is saved this far.
+  void onAcknowledged(String story, Author author, int count, String node) {
+    Script script = script(story);
+    if (count > script.published.getOrDefault(author, 0)) {
+      if (Intruder.isForger(author)) {
+        learnForgery(script, author, count);
+      }
+      checkSaved(script, author, count, "when " + node + " calls it saved");
+      script.published.put(author, count);
+    }
+  }
+
+  /// `node` gives these edits out as saved.
+  void onPublished(String story, List<Edit> edits, String node) {
+    for (Edit edit : edits) {
+      onAcknowledged(story, edit.author(), edit.end(), node);
+      Violation.unless(
+          script(story).agrees(edit, edit.end()),
+          () ->
+              node + " gives out other content than was saved for " + Transcript.of(List.of(edit)));
+    }
+  }
+
+  /// What an open or a read that is asked for now must hold. A forger's edits may be in dispute.
+  Version due(String story) {
+    var counts = new HashMap<>(script(story).published);
+    counts.keySet().removeIf(Intruder::isForger);
+    return Version.of(counts);
+  }
+
+  void checkCurrent(Version answer, Version due, String what) {
+    sightings.count("checked: an open or a read is current");
+    Violation.unless(
+        readsMayBeOld || answer.covers(due),
+        () -> what + " lacks what was saved before: it has " + answer + " of " + due);
+  }
+
+  String describe(Platter disk) {
+    return scripts.values().stream()
+        .map(s -> s.story + disk.holding(s.prefix).version())
+        .toList()
+        .toString();
+  }
+
+  /// Which of a forger's contents is the story's is decided by the first two disks that agree.
+  private void learnForgery(Script script, Author author, int count) {
+    var candidates = new ArrayList<>(disks);
+    if (lost != null) {
+      candidates.add(lost);
+    }
+    var seen = new HashSet<List<Edit>>();
+    for (Platter disk : candidates) {
+      Holding holding = disk.holding(script.prefix);
+      if (holding.count(author) >= count) {
+        var content = holding.steps(author, count);
+        if (!seen.add(content)) {
+          content.forEach(step -> script.add(step, null, null));
+          return;
+        }
+      }
+    }
+  }
+
+  private void checkSaved(Script script, Author author, int count, String when) {
+    int copies = copies(script, author, count);
+    int lostCopies = lost != null && holds(lost, script, author, count) ? 1 : 0;
+    Violation.unless(
+        copies + lostCopies >= 2 || (twoDisksAreLost && copies > 0),
+        () ->
+            "step "
+                + (count - 1)
+                + " of "
+                + author
+                + " in "
+                + script.story
+                + " is on "
+                + copies
+                + " disks "
+                + when);
+  }
+
+  private int copies(Script script, Author author, int count) {
+    int copies = 0;
+    for (Platter disk : disks) {
+      copies += holds(disk, script, author, count) ? 1 : 0;
+    }
+    return copies;
+  }
+
+  /// An honest author's content is checked whenever it is given out, which is cheaper.
+  private static boolean holds(Platter disk, Script script, Author author, int count) {
+    Holding holding = disk.holding(script.prefix);
+    return holding.count(author) >= count
+        && (!Intruder.isForger(author)
+            || holding.editsOf(author).stream().allMatch(edit -> script.agrees(edit, count)));
+  }
+}

@@ -1,0 +1,316 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.laptop.LaptopMachine;
+import org.quillhouse.sync.node.Node;
+
+/// Causes the troubles that the [Mix] allows, any number at once, and in the end undoes them all.
+/// It aims mostly at the homes of the stories that people are working on.
+final class Saboteur {
+  private static final int MAX_NODES = 30;
+  private static final int MAX_ADDED_NODES = 3;
+
+  private final World world;
+  private final Timeline time;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final List<Journalist> desk;
+  private final Intruder intruder;
+  private final DiskLosses losses;
+  private final Set<Runnable> repairs = new LinkedHashSet<>();
+  private int addedNodes;
+  private boolean over;
+
+  Saboteur(World world, List<Journalist> desk, Intruder intruder) {
+    this.world = world;
+    this.desk = desk;
+    this.intruder = intruder;
+    time = world.time;
+    cluster = world.cluster;
+    dice = world.dice.fork();
+    losses = new DiskLosses(world);
+  }
+
+  void start() {
+    // Troubles come in clusters, since the second is most telling while the first is being handled.
+    int mostMicros = dice.oneIn(3) ? 50_000 : world.mix.troubleGapMillis() * 3_000;
+    time.after(
+        dice.nextInt(mostMicros),
+        () -> {
+          if (!over) {
+            cause(dice.pick(world.mix.troubles()));
+            start();
+          }
+        });
+  }
+
+  /// Causes no more, and leaves those that are under way as they are until [#heal].
+  void linger() {
+    over = true;
+  }
+
+  void heal() {
+    time.note(() -> "ALL IS HEALED");
+    over = true;
+    List.copyOf(repairs).forEach(this::repair);
+  }
+
+  private void cause(Trouble trouble) {
+    String story = dice.pick(world.mix.stories());
+    Server server = aimAt(story);
+    Journalist person = dice.pick(desk);
+    Host laptop = person.host;
+    String rack = server.member.rack();
+    time.note(() -> "TROUBLE " + trouble + ", with " + story + ", " + server + " or " + laptop);
+    world.sightings.count("trouble: " + trouble.name().toLowerCase(Locale.ROOT));
+    switch (trouble) {
+      case PACKET_LOSS -> {
+        world.wires.lose(dice.scaled(3, 200));
+        later(() -> world.wires.lose(0));
+      }
+      case RESET ->
+          List.copyOf(server.host.sockets).stream()
+              .filter(_ -> dice.nextBoolean())
+              .forEach(Socket::reset);
+      case ISOLATED_NODE ->
+          separate(List.of(server.host), dice.nextBoolean() ? nodes() : everyone());
+      case ISOLATED_RACK -> {
+        var inside =
+            cluster.servers().stream()
+                .filter(s -> s.member.rack().equals(rack))
+                .map(s -> s.host)
+                .toList();
+        separate(inside, nodes().stream().filter(host -> !inside.contains(host)).toList());
+      }
+      case PARTIAL_CUT -> separate(List.of(server.host), List.of(aimAt(story).host));
+      case ONE_WAY_CUT -> {
+        List<Host> one = List.of(server.host);
+        List<Host> others = dice.nextBoolean() ? everyone() : List.of(aimAt(story).host);
+        cut(dice.nextBoolean() ? new Wires.Cut(one, others) : new Wires.Cut(others, one));
+      }
+      case FLAPPING_CUT -> flap(new Wires.Cut(List.of(server.host), nodes()), dice.nextInt(2, 10));
+      case CLOGGED_LINE -> {
+        Host host = dice.nextBoolean() ? laptop : server.host;
+        host.clogBytes = dice.scaled(1 << 20, host.isLaptop ? 6 << 20 : 80 << 20);
+        later(() -> host.clogBytes = 0);
+      }
+      case NODE_CRASH -> crash(server);
+      case CRASH_AFTER_WRITE -> server.afterNextWrite(() -> crash(server));
+      case BLACKOUT -> cluster.servers().stream().filter(_ -> !dice.oneIn(5)).forEach(this::crash);
+      case NODE_PAUSE -> server.life().ifPresent(this::pause);
+      case CLOCK_JUMP ->
+          (dice.oneIn(4) ? laptop : server.host).clockErrorMillis +=
+              (dice.nextBoolean() ? 1L : -1L) * dice.scaled(100, 1_000_000_000);
+      case SLOW_DISK -> {
+        server.slowDiskMicros = dice.scaled(20_000, 700_000);
+        later(() -> server.slowDiskMicros = 0);
+      }
+      case STUCK_DISK -> {
+        server.diskIsStuck = true;
+        later(() -> {
+          server.diskIsStuck = false;
+          server.start();
+        });
+      }
+      case FULL_DISK -> {
+        server.diskIsFull = true;
+        later(() -> {
+          server.diskIsFull = false;
+          server.start();
+        });
+      }
+      case CORRUPT_DISK -> {
+        // The loss comes later, by when the disk might hold the deciding vote on a forgery.
+        if (!world.mix.allows(Trouble.FORGERY) && losses.claim(server)) {
+          server.diskIsCorrupt = true;
+          later(() -> {
+            losses.wipe(server);
+            server.start();
+          });
+        }
+      }
+      case WIPED_DISK -> {
+        if (losses.claim(server)) {
+          losses.wipe(server);
+          later(server::start);
+        }
+      }
+      case OLD_DISK -> {
+        Platter backup = server.platter().copy();
+        later(() -> {
+          if (!over && !server.isGone() && losses.claim(server)) {
+            losses.rollBack(server, backup);
+            later(server::start);
+          }
+        });
+      }
+      case DEAD_NODE -> {
+        if (losses.claim(server)) {
+          losses.destroy(server);
+          later(() -> evacuate(server));
+        }
+      }
+      case NEW_NODE -> {
+        if (addedNodes < MAX_ADDED_NODES && cluster.servers().size() < MAX_NODES) {
+          add(rack);
+        }
+      }
+      case RETIRED_NODE -> {
+        if (addedNodes < MAX_ADDED_NODES) {
+          evacuate(server);
+        }
+      }
+      case MOVED_SHARD -> {
+        if (cluster.servingIn(rack).size() < 2 && addedNodes < MAX_ADDED_NODES) {
+          add(rack);
+        }
+        cluster.assign(Shards.of(story), dice.pick(cluster.servingIn(rack)));
+      }
+      case REGISTER_DOWN -> {
+        cluster.registry.setDown(true);
+        later(() -> cluster.registry.setDown(false));
+      }
+      case REGISTER_WIPED -> cluster.registry.restore(Map.of());
+      case REGISTER_OLD -> {
+        var backup = new TreeMap<>(cluster.registry.entries());
+        later(() -> cluster.registry.restore(backup));
+      }
+      case LAPTOP_CRASH -> {
+        person.crash(dice.nextBoolean());
+        later(person::start);
+      }
+      case LAPTOP_RESTART -> person.restart();
+      case LAPTOP_PAUSE -> person.life().ifPresent(this::pause);
+      case LAPTOP_CUT -> separate(List.of(laptop), nodes());
+      case LAPTOP_OFFLINE -> {
+        person.tell(LaptopMachine::offline);
+        later(() -> person.tell(LaptopMachine::online));
+      }
+      case LAPTOP_LOST -> {
+        if (desk.stream().filter(each -> !each.isGone()).count() > 1) {
+          person.leaveForGood();
+        }
+      }
+      case LAPTOP_RESTORED -> {
+        Journalist.Backup backup = person.backUp();
+        later(() -> {
+          person.restore(backup);
+          person.start();
+        });
+      }
+      case TOKEN_REVOKED -> revoke(person.user);
+      case FORGERY -> intruder.forge(story, forgeryTargets(story));
+      case FLOOD -> intruder.flood(story, server);
+      case DEAF_READER -> intruder.neverRead(story, server);
+    }
+  }
+
+  private Server aimAt(String story) {
+    Server home = cluster.server(dice.pick(cluster.placementOf(story).names()));
+    return home.isGone() || dice.oneIn(4) ? dice.pick(cluster.servers()) : home;
+  }
+
+  private List<Server> forgeryTargets(String story) {
+    return dice.nextBoolean()
+        ? cluster.placementOf(story).names().stream().map(cluster::server).toList()
+        : Stream.generate(() -> aimAt(story)).limit(dice.nextInt(2, 5)).toList();
+  }
+
+  private void crash(Server server) {
+    if (!over) {
+      server.crash(dice.nextBoolean());
+      later(server::start);
+    }
+  }
+
+  private void pause(Life life) {
+    life.pause();
+    later(life::resume);
+  }
+
+  private void add(String rack) {
+    addedNodes++;
+    cluster.add(rack);
+  }
+
+  private void evacuate(Server server) {
+    if (cluster.servingIn(server.member.rack()).equals(List.of(server.member))) {
+      add(server.member.rack());
+    }
+    cluster.evacuate(server);
+  }
+
+  private void revoke(String user) {
+    cluster.revoked.add(user);
+    cluster.servers().forEach(server -> server.node().ifPresent(Node::recheckTokens));
+    later(() -> {
+      cluster.revoked.remove(user);
+      desk.stream().filter(each -> each.user.equals(user)).forEach(Journalist::renewToken);
+    });
+  }
+
+  private void separate(List<Host> one, List<Host> other) {
+    var there = new Wires.Cut(one, other);
+    var back = new Wires.Cut(other, one);
+    world.wires.cut(there);
+    world.wires.cut(back);
+    later(() -> {
+      world.wires.mend(there);
+      world.wires.mend(back);
+    });
+  }
+
+  private void cut(Wires.Cut cut) {
+    world.wires.cut(cut);
+    later(() -> world.wires.mend(cut));
+  }
+
+  private void flap(Wires.Cut cut, int times) {
+    if (times > 0 && !over) {
+      world.wires.cut(cut);
+      after(
+          dice.scaled(50, 1_500),
+          () -> {
+            world.wires.mend(cut);
+            time.after(dice.scaled(20, 1_000) * Timeline.MILLI, () -> flap(cut, times - 1));
+          });
+    }
+  }
+
+  private List<Host> nodes() {
+    return cluster.servers().stream().map(server -> server.host).toList();
+  }
+
+  private List<Host> everyone() {
+    return Stream.concat(nodes().stream(), desk.stream().map(person -> person.host)).toList();
+  }
+
+  private void later(Runnable repair) {
+    int longest = world.mix.longestTroubleMillis();
+    after(dice.oneIn(3) ? dice.scaled(1, longest) : dice.nextInt(longest), repair);
+  }
+
+  private void after(int millis, Runnable repair) {
+    repairs.add(repair);
+    time.after(
+        millis * Timeline.MILLI,
+        () -> {
+          if (!over) {
+            repair(repair);
+          }
+        });
+  }
+
+  private void repair(Runnable repair) {
+    if (repairs.remove(repair)) {
+      repair.run();
+    }
+  }
+}

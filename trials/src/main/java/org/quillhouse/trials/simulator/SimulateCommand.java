@@ -1,0 +1,86 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/// `quillhouse simulate`: runs seeds, or replays one.
+@Command(
+    name = "simulate",
+    description = "Runs nodes and laptops through simulated faults, and checks every promise.")
+public final class SimulateCommand implements Callable<Integer> {
+  private static final int SEEDS_PER_LINE = 5_000;
+
+  @Option(names = "--seed", description = "Runs this one seed.")
+  private @Nullable Long seed;
+
+  @Option(names = "--trace", description = "With --seed, prints all that happens.")
+  private boolean trace;
+
+  @Option(names = "--from", description = "The first seed. Default: 0, or with --endless any.")
+  private @Nullable Long from;
+
+  @Option(names = "--seeds", description = "How many to run. Default: ${DEFAULT-VALUE}.")
+  private long seeds = 2_000;
+
+  @Option(names = "--endless", description = "Goes on until a seed fails.")
+  private boolean endless;
+
+  @Option(names = "--failures", description = "Stops after this many. Default: ${DEFAULT-VALUE}.")
+  private int maxFailures = 1;
+
+  @Option(names = "--threads", description = "Default: one for each core.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--sightings", description = "Lists how many seeds took each rare path.")
+  private boolean sightings;
+
+  private long finished;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Simulation.silenceLogs();
+    return (seed != null ? replay(seed) : runMany()) ? 0 : 1;
+  }
+
+  private boolean replay(long one) {
+    Simulation.Outcome outcome = Simulation.run(one, trace ? System.out::println : null);
+    System.out.printf(
+        "Seed %d: %d steps, fingerprint %016x%n", one, outcome.steps(), outcome.fingerprint());
+    Throwable failure = outcome.failure();
+    if (failure != null) {
+      failure.printStackTrace(System.out);
+      System.out.println(outcome.report());
+    }
+    return failure == null;
+  }
+
+  private boolean runMany() throws InterruptedException {
+    long first = from != null ? from : endless ? new SplittableRandom().nextLong(1L << 48) : 0;
+    System.out.println("Starting at seed " + first);
+    long startNanos = System.nanoTime();
+    var campaign = new Campaign(maxFailures, this::onOutcome);
+    campaign.run(first, endless ? Long.MAX_VALUE : seeds, threads);
+    if (sightings) {
+      campaign.seedsWith().forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
+    }
+    System.out.printf(
+        "%s; %.0f s on %d threads%n",
+        campaign.summary(), (System.nanoTime() - startNanos) / 1e9, threads);
+    if (!campaign.failures().isEmpty()) {
+      System.out.println("The first to fail: " + campaign.failures().getFirst().report());
+    }
+    return campaign.failures().isEmpty();
+  }
+
+  private void onOutcome(Simulation.Outcome outcome) {
+    if (outcome.failure() != null) {
+      System.out.println(outcome.report());
+    }
+    if (++finished % SEEDS_PER_LINE == 0) {
+      System.out.printf("%,d seeds%n", finished);
+    }
+  }
+}

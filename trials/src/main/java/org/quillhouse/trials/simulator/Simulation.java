@@ -1,0 +1,144 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// One run, which follows from its seed alone: a storm of typing and troubles, the healing, and the
+/// [Inquest]. All the while the [Oracle] checks each word of a node and each change to a disk.
+final class Simulation {
+  /// @param fingerprint differs if any step came at another time or any message had other bytes
+  /// @param failure a [Violation], or whatever the shipped code threw
+  record Outcome(
+      long seed,
+      long fingerprint,
+      long steps,
+      long micros,
+      Map<String, Long> sightings,
+      @Nullable Throwable failure) {
+    String report() {
+      return "Seed "
+          + seed
+          + " fails at "
+          + micros / 1e6
+          + " s: "
+          + failure
+          + "\n  Replay it with: ./quillhouse simulate --seed "
+          + seed
+          + " --trace";
+    }
+  }
+
+  private final World world;
+  private final Dice dice;
+  private final List<Journalist> desk = new ArrayList<>();
+  private boolean storming = true;
+
+  private Simulation(World world) {
+    this.world = world;
+    this.dice = world.dice.fork();
+  }
+
+  static Outcome run(long seed, @Nullable Consumer<String> trace) {
+    var dice = new Dice(seed);
+    var time = new Timeline(trace);
+    var world = new World(Mix.draw(dice.fork()), dice, time);
+    time.note(world.mix::toString);
+    Throwable failure = null;
+    try {
+      new Simulation(world).play();
+    } catch (RuntimeException | StackOverflowError e) {
+      failure = e;
+    }
+    return new Outcome(
+        seed,
+        time.fingerprint(),
+        time.steps(),
+        time.nowMicros(),
+        world.sightings.counts(),
+        failure);
+  }
+
+  /// Thousands of nodes that lose their peers on purpose would drown the verdict.
+  static void silenceLogs() {
+    ((ch.qos.logback.classic.Logger)
+            org.slf4j.LoggerFactory.getLogger(org.slf4j.Logger.ROOT_LOGGER_NAME))
+        .setLevel(ch.qos.logback.classic.Level.OFF);
+  }
+
+  private void play() {
+    watchBounds();
+    Mix mix = world.mix;
+    // With no marks, a cluster that loses a disk before it has ever met is outside the promises.
+    boolean marked = !dice.oneIn(10);
+    world.cluster.found(marked);
+    var inquest = new Inquest(world, desk);
+    if (!marked) {
+      inquest.shardsSettle();
+    }
+    world.time.note(() ->
+        mix.stories().stream()
+            .map(s -> s + " " + world.cluster.placementOf(s))
+            .toList()
+            .toString());
+    for (int i = 0; i < mix.laptops(); i++) {
+      // Some people have two laptops.
+      desk.add(
+          new Journalist(
+              world, "laptop" + i, i > 0 && dice.oneIn(5) ? desk.getLast().user : "u" + i));
+    }
+    desk.forEach(Journalist::start);
+    var intruder = new Intruder(world);
+    var saboteur = new Saboteur(world, desk, intruder);
+    saboteur.start();
+    readNowAndThen(
+        mix.stormMillis() * 2_000 / dice.scaled(1, mix.pasteCharacters() > 1_000 ? 5 : 60));
+    world.time.runFor(mix.stormMillis() * Timeline.MILLI);
+
+    storming = false;
+    desk.forEach(Journalist::stopWorking);
+    if (dice.oneIn(4)) {
+      // Laptops send again what the cluster has lost, and so could hide a loss.
+      desk.forEach(Journalist::leaveForGood);
+    }
+    if (dice.oneIn(30)) {
+      // Long enough for stories to leave memory, so that only repair is left to mend them.
+      saboteur.linger();
+      world.time.runFor(25 * Timeline.SECOND);
+    }
+    saboteur.heal();
+    inquest.allCopiesMatch();
+    inquest.shardsSettle();
+    inquest.everythingOpens();
+
+    intruder.leave();
+    desk.forEach(person -> person.crash(false));
+    if (dice.oneIn(20)) {
+      inquest.nodesFallIdle();
+    }
+    if (dice.oneIn(20)) {
+      inquest.twoLostDisksNeedTheOperator();
+    }
+    world.cluster.servers().forEach(Server::countMeters);
+  }
+
+  private void watchBounds() {
+    world.cluster.servers().forEach(Server::checkBounds);
+    if (storming) {
+      world.time.after(250 * Timeline.MILLI, this::watchBounds);
+    }
+  }
+
+  private void readNowAndThen(int longestGapMicros) {
+    world.time.after(
+        dice.nextInt(longestGapMicros),
+        () -> {
+          if (storming) {
+            dice.pick(world.cluster.servers()).read(dice.pick(world.mix.stories()), _ -> {});
+            readNowAndThen(longestGapMicros);
+          }
+        });
+  }
+}

@@ -1,0 +1,243 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Receiver;
+
+/// One end of a connection, which behaves as TCP does when things go wrong.
+///
+/// What cannot get through is tried again at ever longer intervals, so a connection stays silent
+/// long after a cut has healed. An end whose machine lost power leaves the other half open, until
+/// that sends something and is reset.
+final class Socket implements Connection {
+  private static final long FIRST_RETRY_MICROS = 200 * Timeline.MILLI;
+  private static final long LONGEST_RETRY_MICROS = 30 * Timeline.SECOND;
+  private static final long BRIEF_TRY_MICROS = Timeline.SECOND;
+  private static final long UNHURRIED_MICROS = 20 * Timeline.MILLI;
+  private static final int PART_BYTES = 16 << 10;
+
+  private sealed interface Packet {}
+
+  private record Dial() implements Packet {}
+
+  private record Part() implements Packet {}
+
+  private record Message(byte[] bytes) implements Packet {}
+
+  private record Finish() implements Packet {}
+
+  private record Flight(Packet packet, int bytes, long sentMicros, long dueMicros) {}
+
+  private final Wires wires;
+  private final Timeline time;
+  private final Life life;
+  private final Host remote;
+  private final Deque<Flight> outgoing = new ArrayDeque<>();
+  private @Nullable Socket other;
+  private @Nullable Receiver receiver;
+  private @Nullable Tap tap;
+  private long outgoingBytes;
+  private long lineFreeMicros;
+  private long retryMicros = FIRST_RETRY_MICROS;
+  private long giveUpMicros = Long.MAX_VALUE;
+  private boolean accepted;
+  private boolean sending;
+  private boolean closed;
+
+  private Socket(Wires wires, Life life, Host remote) {
+    this.wires = wires;
+    this.time = wires.time;
+    this.life = life;
+    this.remote = remote;
+    life.host.sockets.add(this);
+  }
+
+  static Socket dial(Wires wires, Life life, Host remote, Receiver receiver) {
+    var socket = new Socket(wires, life, remote);
+    socket.receiver = receiver;
+    socket.queue(new Dial(), 0, 0);
+    socket.lineFreeMicros += 2 * wires.delayMicros(life.host, remote);
+    return socket;
+  }
+
+  Host remote() {
+    return remote;
+  }
+
+  void listenIn(Tap listener) {
+    tap = listener;
+  }
+
+  @Override
+  public void send(byte[] message) {
+    send(message, 0);
+  }
+
+  @Override
+  public void sendUnhurried(byte[] message) {
+    send(message, UNHURRIED_MICROS);
+  }
+
+  @Override
+  public long queuedBytes() {
+    return Math.max(0, outgoingBytes - wires.bufferBytes) + remote.clogBytes;
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      queue(new Finish(), 0, 0);
+      giveUpMicros = time.nowMicros() + BRIEF_TRY_MICROS;
+      shut();
+    }
+  }
+
+  /// The process has died, and the last things that it sent may never have left.
+  void abandon(boolean powerCut) {
+    for (int lost = wires.dice.nextInt(outgoing.size() + 1); lost > 0; lost--) {
+      outgoingBytes -= outgoing.removeLast().bytes();
+    }
+    if (powerCut) {
+      giveUpMicros = time.nowMicros() + BRIEF_TRY_MICROS;
+      shut();
+    } else {
+      close();
+    }
+  }
+
+  /// Something on the way has ended the connection. Only this end is told.
+  void reset() {
+    outgoing.clear();
+    if (!closed) {
+      time.note(() -> life.host + " is hung up on by " + remote);
+      life.host.sockets.remove(this);
+      life.run(() -> {
+        if (!closed) {
+          shut();
+          Objects.requireNonNull(receiver).onClosed();
+        }
+      });
+    }
+  }
+
+  private void shut() {
+    closed = true;
+    life.host.sockets.remove(this);
+  }
+
+  private void send(byte[] message, long mayWaitMicros) {
+    if (closed) {
+      return;
+    }
+    time.witness(Arrays.hashCode(message));
+    if (tap != null) {
+      tap.onReply(message);
+    }
+    int rest = message.length;
+    for (; rest > PART_BYTES; rest -= PART_BYTES) {
+      queue(new Part(), PART_BYTES, 0);
+    }
+    queue(new Message(message), rest, mayWaitMicros == 0 ? 0 : wires.dice.nextLong(mayWaitMicros));
+  }
+
+  private void queue(Packet packet, int bytes, long waitMicros) {
+    long now = time.nowMicros();
+    int bytesPerMilli = Math.min(life.host.bytesPerMilli, remote.bytesPerMilli);
+    lineFreeMicros = Math.max(lineFreeMicros, now) + bytes * Timeline.MILLI / bytesPerMilli;
+    // What is sent in one turn mostly travels together.
+    Flight last = outgoing.peekLast();
+    boolean together =
+        last != null
+            && last.sentMicros() == now
+            && last.dueMicros() > lineFreeMicros
+            && !wires.dice.oneIn(4);
+    long dueMicros =
+        last != null && together
+            ? last.dueMicros()
+            : lineFreeMicros + waitMicros + wires.delayMicros(life.host, remote);
+    outgoing.add(new Flight(packet, bytes, now, dueMicros));
+    outgoingBytes += bytes;
+    if (!sending) {
+      sending = true;
+      time.after(dueMicros - now, this::deliver);
+    }
+  }
+
+  private void deliver() {
+    while (!outgoing.isEmpty()) {
+      Flight next = outgoing.getFirst();
+      if (next.dueMicros() > time.nowMicros()) {
+        time.after(next.dueMicros() - time.nowMicros(), this::deliver);
+        return;
+      }
+      if (!wires.carries(life.host, remote)
+          || (other == null && !wires.carries(remote, life.host))) {
+        retryLater();
+        return;
+      }
+      Life reader =
+          other != null ? other.life : remote.listener != null ? remote.listener.life() : null;
+      if (reader != null && !reader.isRunning() && !reader.isDead()) {
+        reader.run(this::deliver);
+        return;
+      }
+      retryMicros = FIRST_RETRY_MICROS;
+      outgoingBytes -= outgoing.removeFirst().bytes();
+      arrive(next.packet());
+    }
+    sending = false;
+  }
+
+  private void retryLater() {
+    if (time.nowMicros() < giveUpMicros) {
+      time.after(retryMicros, this::deliver);
+      retryMicros = Math.min(2 * retryMicros, LONGEST_RETRY_MICROS);
+    }
+  }
+
+  private void arrive(Packet packet) {
+    Socket end = other;
+    if (end == null && remote.listener != null && packet instanceof Dial) {
+      other = new Socket(wires, remote.listener.life(), life.host);
+      other.other = this;
+      other.accepted = true;
+      other.receiver = remote.listener.accept(other);
+    } else if (end == null || end.closed) {
+      bounce();
+    } else if (packet instanceof Message(byte[] bytes)) {
+      end.receive(bytes);
+    } else if (packet instanceof Part) {
+      Objects.requireNonNull(end.receiver).onPartOfMessage();
+    } else {
+      end.reset();
+    }
+  }
+
+  /// Nobody is there. The reset that says so follows whatever that end still has to send.
+  private void bounce() {
+    if (!closed && wires.carries(remote, life.host)) {
+      if (other != null
+          && other.sending
+          && !other.outgoing.isEmpty()
+          && other.retryMicros == FIRST_RETRY_MICROS) {
+        other.queue(new Finish(), 0, 0);
+      } else {
+        time.after(wires.delayMicros(remote, life.host), this::reset);
+      }
+    }
+  }
+
+  private void receive(byte[] message) {
+    if (time.isTraced()) {
+      Transcript.note(time, remote, life.host, message, accepted);
+    }
+    if (tap != null) {
+      tap.onRequest(message);
+    }
+    Objects.requireNonNull(receiver).onMessage(message);
+  }
+}

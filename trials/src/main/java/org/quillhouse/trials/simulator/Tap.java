@@ -1,0 +1,93 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.quillhouse.sync.wire.Replies;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Requests;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.AuthorTable;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Version;
+
+/// Listens in at the node's end of a laptop's connection, and shows the [Oracle] each word at the
+/// moment at which the node says it.
+final class Tap {
+  private static final class Link {
+    final String story;
+    final Version due;
+    Version has;
+    AuthorTable authors = new AuthorTable();
+
+    Link(Request.Open open, Version due) {
+      this.story = open.story();
+      this.due = due;
+      this.has = open.version();
+    }
+  }
+
+  private final World world;
+  private final Oracle oracle;
+  private final String node;
+  private final Map<Integer, Link> links = new HashMap<>();
+  private String user = "";
+
+  Tap(World world, String node) {
+    this.world = world;
+    this.oracle = world.oracle;
+    this.node = node;
+  }
+
+  void onRequest(byte[] message) {
+    if (Requests.decode(message) instanceof Request.Open open) {
+      links.put(open.link(), new Link(open, oracle.due(open.story())));
+    }
+  }
+
+  void onReply(byte[] message) {
+    Reply reply = Replies.decode(message);
+    if (reply instanceof Reply.Welcome welcome) {
+      user = welcome.user();
+    } else if (reply instanceof Reply.OnLink onLink) {
+      onReply(Objects.requireNonNull(links.get(onLink.link())), onLink);
+    }
+  }
+
+  private void onReply(Link link, Reply.OnLink reply) {
+    switch (reply) {
+      case Reply.Saved saved ->
+          saved
+              .acks()
+              .forEach(ack ->
+                  oracle.onAcknowledged(
+                      link.story, new Author(user, ack.nonce()), ack.count(), node));
+      case Reply.Chunk chunk -> {
+        List<Edit> edits = Batch.decode(chunk.batch(), Wire.MAX_BATCH_WEIGHT);
+        oracle.onPublished(link.story, edits, node);
+        link.has = link.has.with(edits);
+        world.sightings.count(chunk.page() ? "sent: a page" : "sent: a chunk");
+      }
+      case Reply.Live live -> {
+        oracle.checkCurrent(link.has, link.due, "an open of " + link.story + " on " + node);
+        link.authors = new AuthorTable(live.authors());
+      }
+      case Reply.Edits edits ->
+          oracle.onPublished(
+              link.story, Batch.decode(edits.batch(), link.authors, Wire.MAX_BATCH_WEIGHT), node);
+      case Reply.Refused refused ->
+          world.sightings.count(
+              refused.retryable() ? "sent: try again" : "sent: a refusal for good");
+      case Reply.Reopen _ -> world.sightings.count("sent: reopen");
+      case Reply.Elsewhere _ -> world.sightings.count("sent: go elsewhere");
+      case Reply.Company _ -> world.sightings.count("sent: company");
+      case Reply.Homes _ -> {}
+      case Reply.Report _, Reply.Durable _, Reply.Differs _ ->
+          throw new Violation(node + " tells a laptop " + reply);
+    }
+  }
+}
