@@ -277,7 +277,7 @@ final class Uplink {
   }
 
   private long backoffMillis() {
-    long most = Math.min(LONGEST_GAP_MILLIS, 4L << Math.min(failures, 8));
+    long most = Math.min(LONGEST_GAP_MILLIS, 2L << Math.min(failures, 9));
     return most - random.nextLong(most / 2);
   }
 
