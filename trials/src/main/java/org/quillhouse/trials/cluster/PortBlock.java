@@ -5,6 +5,9 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /// Ten free TCP ports, below the range from which the kernel picks, kept until closed.
@@ -23,20 +26,26 @@ public final class PortBlock implements AutoCloseable {
   }
 
   public static PortBlock claim() {
+    return claimAdjacent(1).getFirst();
+  }
+
+  /// Blocks that follow each other without a gap, as `up` wants them.
+  public static List<PortBlock> claimAdjacent(int count) {
     int start = ThreadLocalRandom.current().nextInt(BLOCKS);
+    var blocks = new ArrayList<PortBlock>();
     for (int i = 0; i < BLOCKS; i++) {
       int first = LOWEST + (start + i) % BLOCKS * SIZE;
-      DatagramSocket claim;
-      try {
-        claim = new DatagramSocket(first, InetAddress.getLoopbackAddress());
-      } catch (SocketException claimedByAnother) {
-        continue;
+      Optional<PortBlock> block = tryClaim(first);
+      if (block.isEmpty() || first == LOWEST) {
+        blocks.forEach(PortBlock::close);
+        blocks.clear();
       }
-      if (allFree(first)) {
-        return new PortBlock(claim);
+      block.ifPresent(blocks::add);
+      if (blocks.size() == count) {
+        return blocks;
       }
-      claim.close();
     }
+    blocks.forEach(PortBlock::close);
     throw new IllegalStateException("no free block of ports from " + LOWEST + " up");
   }
 
@@ -47,6 +56,20 @@ public final class PortBlock implements AutoCloseable {
   @Override
   public void close() {
     claim.close();
+  }
+
+  private static Optional<PortBlock> tryClaim(int first) {
+    DatagramSocket claim;
+    try {
+      claim = new DatagramSocket(first, InetAddress.getLoopbackAddress());
+    } catch (SocketException claimedByAnother) {
+      return Optional.empty();
+    }
+    if (!allFree(first)) {
+      claim.close();
+      return Optional.empty();
+    }
+    return Optional.of(new PortBlock(claim));
   }
 
   private static boolean allFree(int first) {

@@ -1,0 +1,178 @@
+package org.quillhouse.trials.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.newsroom.Eventually.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+final class CrashTest {
+  private static final String STORY = "verdict";
+
+  @TempDir Path dir;
+
+  enum Mishap {
+    MISSING,
+    OLD,
+    SCRAMBLED
+  }
+
+  @Test
+  void everyAcknowledgedEditIsOnTwoDisksAfterEverythingIsKilledInMidWord() throws Exception {
+    int keys = 5000;
+    try (var cluster = LocalCluster.of(3).start();
+        var desk = new Desk(cluster, dir.resolve("laptops"))) {
+      List<String> typists = desk.seatTypists(6, STORY);
+      Thread typing =
+          Thread.ofPlatform()
+              .start(() -> {
+                for (int key = 0; key < keys && desk.laptops.process().isAlive(); key++) {
+                  for (int i = 0; i < typists.size(); i++) {
+                    desk.laptops
+                        .send(
+                            typists.get(i),
+                            "type",
+                            "story",
+                            STORY,
+                            "text",
+                            Desk.key(i * keys + key))
+                        .exceptionally(_ -> null)
+                        .join();
+                  }
+                }
+              });
+      for (String typist : typists) {
+        desk.laptops.awaitSaved(typist, STORY, 100);
+      }
+
+      cluster.kill(cluster.nodes());
+      desk.laptops.kill();
+      typing.join();
+
+      List<String> disks =
+          cluster.nodes().stream().map(node -> cluster.inspect(node, STORY).orElse("")).toList();
+      for (int i = 0; i < typists.size(); i++) {
+        int saved = (int) desk.laptops.savedEdit(typists.get(i), STORY);
+        String run =
+            IntStream.range(i * keys, i * keys + saved)
+                .mapToObj(Desk::key)
+                .collect(Collectors.joining());
+        assertThat(disks.stream().filter(text -> text.contains(run)).count())
+            .as("disks with the %d saved keys of %s", saved, typists.get(i))
+            .isGreaterThanOrEqualTo(2);
+      }
+    }
+  }
+
+  @Test
+  void aNodeThatReachesNoOtherAcknowledgesNothing() throws Exception {
+    try (var cluster = LocalCluster.of(3).start();
+        var desk = new Desk(cluster, dir.resolve("laptops"))) {
+      Node alone = cluster.node("n1");
+      desk.seat("ana", alone, STORY);
+      desk.appendAndSave("ana", STORY, "The jury is out.");
+      cluster.kill(cluster.node("n2"));
+      cluster.pause(cluster.node("n3"));
+
+      long edit = desk.append("ana", STORY, " Guilty.");
+
+      // Each of these waits as long as the node will, which is ample time for a wrong answer.
+      assertThat(cluster.text(alone, STORY).status()).isEqualTo(503);
+      assertThat(cluster.text(alone, "never-written").status()).isEqualTo(503);
+      eventually(() -> assertThat(cluster.metric(alone, "quillhouse_peers_reachable")).isZero());
+      assertThat(desk.laptops.savedEdit("ana", STORY)).isLessThan(edit);
+
+      cluster.resume(cluster.node("n3"));
+      desk.laptops.awaitSaved("ana", STORY, edit);
+      assertThat(Desk.savedText(cluster, alone, STORY)).isEqualTo("The jury is out. Guilty.");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNodeWithABadDiskRefillsByItselfAndNeverAnswersWithOldText(Mishap disk) throws Exception {
+    try (var cluster = LocalCluster.of(3).start()) {
+      Node victim = cluster.node("n3");
+      try (var desk = new Desk(cluster, dir.resolve("laptops"))) {
+        desk.seat("ana", cluster.node("n1"), STORY, "unread");
+        desk.appendAndSave("ana", STORY, "Not");
+        desk.agreedText(STORY, List.of("ana"));
+        cluster.kill(victim);
+        cluster.copyData(victim, dir.resolve("backup"));
+        cluster.start(victim);
+        cluster.awaitReady(victim);
+        desk.appendAndSave("ana", STORY, " guilty");
+        desk.appendAndSave("ana", "unread", "Nobody asks for this one.");
+        desk.agreedText(STORY, List.of("ana"));
+      }
+      cluster.kill(victim);
+      switch (disk) {
+        case MISSING -> cluster.wipe(victim);
+        case OLD -> cluster.restoreData(victim, dir.resolve("backup"));
+        case SCRAMBLED -> scramble(victim.data());
+      }
+
+      // With the others frozen, nothing can tell it what it has missed.
+      List<Node> others = cluster.nodes().subList(0, 2);
+      others.forEach(cluster::pause);
+      cluster.start(victim);
+      cluster.awaitReady(victim);
+      assertThat(cluster.text(victim, STORY).status()).isEqualTo(503);
+      others.forEach(cluster::resume);
+
+      assertThat(Desk.savedText(cluster, victim, STORY)).isEqualTo("Not guilty");
+      eventually(() ->
+          assertThat(cluster.localText(victim, "unread").body())
+              .isEqualTo("Nobody asks for this one."));
+    }
+  }
+
+  @Test
+  void storiesOpenAndSaveAndANodeRestartsWithZooKeeperDown() throws Exception {
+    try (var cluster = LocalCluster.of(6).start();
+        var desk = new Desk(cluster, dir.resolve("laptops"))) {
+      // The first node of each rack runs ZooKeeper.
+      List<Node> keepers = cluster.nodes().subList(0, 3);
+      String story =
+          IntStream.range(0, 1000)
+              .mapToObj(i -> "story" + i)
+              .filter(id -> cluster.homes(id).stream().noneMatch(keepers::contains))
+              .findFirst()
+              .orElseThrow();
+      cluster.kill(keepers);
+
+      desk.seat("ana", cluster.node("n4"), story);
+      desk.appendAndSave("ana", story, "Polls close");
+      cluster.restart(cluster.node("n5"));
+      desk.seat("ben", cluster.node("n5"), story);
+      cluster.kill(cluster.node("n4"));
+      desk.appendAndSave("ben", story, " at ten");
+
+      assertThat(Desk.savedText(cluster, cluster.node("n6"), story))
+          .isEqualTo("Polls close at ten");
+    }
+  }
+
+  private static void scramble(Path folder) throws IOException {
+    try (var paths = Files.walk(folder)) {
+      for (Path file :
+          paths.filter(Files::isRegularFile).filter(f -> !f.endsWith("stamp.json")).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        for (int i = 7; i < Math.min(bytes.length, 1 << 20); i += 13) {
+          bytes[i] ^= 0x55;
+        }
+        Files.write(file, bytes);
+      }
+    }
+  }
+}

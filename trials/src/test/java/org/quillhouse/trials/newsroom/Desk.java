@@ -1,0 +1,123 @@
+package org.quillhouse.trials.newsroom;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.newsroom.Eventually.eventually;
+
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Laptops;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// People at laptops, all in one `quillhouse laptops` process, in front of a real cluster.
+final class Desk implements AutoCloseable {
+  final Laptops laptops;
+  private final LocalCluster cluster;
+
+  Desk(LocalCluster cluster, Path dir) {
+    this.cluster = cluster;
+    this.laptops = new Laptops(cluster, dir);
+  }
+
+  /// Starts a laptop that will use no other node, and opens stories on it.
+  void seat(String name, Node node, String... stories) {
+    start(name, cluster.token(name, "editor"), node);
+    for (String story : stories) {
+      laptops.call(name, "open", "story", story);
+    }
+  }
+
+  /// Seats `count` typists, each at the next node, and returns their names.
+  List<String> seatTypists(int count, String story) {
+    List<String> names = IntStream.range(0, count).mapToObj(i -> "typist" + i).toList();
+    List<String> tokens = cluster.tokens(names, "reporter");
+    for (int i = 0; i < count; i++) {
+      start(names.get(i), tokens.get(i), cluster.nodes().get(i % cluster.nodes().size()));
+    }
+    names.forEach(name -> laptops.call(name, "open", "story", story));
+    return names;
+  }
+
+  /// Types at the end of the story, and returns the number of the edit.
+  long append(String name, String story, String text) {
+    return laptops.call(name, "type", "story", story, "at", -1, "text", text).get("edit").asLong();
+  }
+
+  void appendAndSave(String name, String story, String text) throws InterruptedException {
+    laptops.awaitSaved(name, story, append(name, story, text));
+  }
+
+  String text(String name, String story) {
+    return laptops.call(name, "text", "story", story).get("text").asString();
+  }
+
+  /// Waits until these laptops have nothing unsaved and show what every home holds.
+  String agreedText(String story, List<String> names) {
+    for (String name : names) {
+      eventually(() ->
+          assertThat(laptops.call(name, "digest", "story", story).get("unsaved").asLong())
+              .as("%s's unsaved edits", name)
+              .isZero());
+    }
+    String text = savedText(cluster, cluster.nodes().getLast(), story);
+    String sha256 = sha256(text);
+    for (String name : names) {
+      eventually(() ->
+          assertThat(laptops.call(name, "digest", "story", story).get("sha256").asString())
+              .as("%s's copy", name)
+              .isEqualTo(sha256));
+    }
+    for (Node home : cluster.homes(story)) {
+      eventually(() ->
+          assertThat(sha256(cluster.localText(home, story).body()))
+              .as("%s's copy", home.name())
+              .isEqualTo(sha256));
+    }
+    return text;
+  }
+
+  /// The first answer that is not "not now". It must be the text.
+  static String savedText(LocalCluster cluster, Node node, String story) {
+    Answer answer = firstAnswer(cluster, node, story);
+    assertThat(answer.status()).as("%s says %s", node.name(), answer).isEqualTo(200);
+    return answer.body();
+  }
+
+  static Answer firstAnswer(LocalCluster cluster, Node node, String story) {
+    var answer = new AtomicReference<>(new Answer(0, ""));
+    eventually(() ->
+        assertThat(answer.updateAndGet(_ -> cluster.text(node, story)).status()).isNotIn(0, 503));
+    return Objects.requireNonNull(answer.get());
+  }
+
+  /// A character that nobody else types, and that takes two UTF-16 units.
+  static String key(int number) {
+    return Character.toString(0x20000 + number);
+  }
+
+  static String sha256(String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    laptops.close();
+  }
+
+  private void start(String name, String token, Node node) {
+    laptops.call(name, "start", "token", token, "servers", List.of(node.url()), "only", true);
+  }
+}

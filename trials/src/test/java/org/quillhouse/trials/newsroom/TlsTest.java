@@ -1,0 +1,104 @@
+package org.quillhouse.trials.newsroom;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.quillhouse.trials.newsroom.CommandsTest.assertFails;
+import static org.quillhouse.trials.newsroom.Eventually.eventually;
+
+import java.io.IOException;
+import java.net.SocketException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.config.Pem;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+final class TlsTest {
+  @TempDir Path dir;
+
+  @Test
+  void aStoryTravelsUnderTlsAndOnlyANodesCertificateOpensThePeerPort() throws Exception {
+    try (var cluster = hostsOfEachKind().start();
+        var desk = new Desk(cluster, dir.resolve("laptops"))) {
+      desk.seat("ana", cluster.node("n1"), "source");
+      desk.seat("ben", cluster.node("n3"), "source");
+      String text = "Name withheld. ".repeat(20_000);
+      desk.appendAndSave("ana", "source", text);
+      assertThat(desk.agreedText("source", List.of("ana", "ben"))).isEqualTo(text);
+      assertThat(Launcher.run("status", "--dir", cluster.dir().toString()).orThrow())
+          .contains("All 256 shards have three copies");
+
+      URI n1 = URI.create(cluster.node("n1").url());
+      try (var untrusting = HttpClient.newHttpClient()) {
+        for (String url : List.of(n1 + "/ready", "http://" + n1.getAuthority() + "/ready")) {
+          var request = HttpRequest.newBuilder(URI.create(url)).build();
+          assertThatIOException()
+              .isThrownBy(() -> untrusting.send(request, HttpResponse.BodyHandlers.discarding()));
+        }
+      }
+      var sockets = Pem.trusting(cluster.dir().resolve("ca.pem")).getSocketFactory();
+      try (var anonymous = sockets.createSocket(n1.getHost(), n1.getPort() + 1)) {
+        anonymous.setSoTimeout(60_000);
+        assertThatIOException()
+            .isThrownBy(() -> anonymous.getInputStream().read())
+            .isInstanceOfAny(SSLException.class, SocketException.class);
+      }
+      assertThat(
+              cluster.metric(cluster.node("n1"), "quillhouse_dismissals_total{reason=\"unproven\""))
+          .isPositive();
+    }
+  }
+
+  @Test
+  void anOperatorsOwnCertificatesWorkOnceEveryNodeTrustsThem() throws Exception {
+    try (var cluster = hostsOfEachKind().init();
+        var elsewhere = hostsOfEachKind().init()) {
+      Node n1 = cluster.node("n1");
+      Node n3 = cluster.node("n3");
+      copy(elsewhere.node("n1"), n1, "node.pem");
+      assertFails(Launcher.run("node", n1.config().toString()), "not the key of its certificate");
+      copy(elsewhere.node("n1"), n1, "node.pem", "node.key", "ca.pem");
+      copy(elsewhere.node("n2"), cluster.node("n2"), "node.pem", "node.key", "ca.pem");
+      Files.copy(
+          elsewhere.dir().resolve("ca.pem"), cluster.dir().resolve("ca.pem"), REPLACE_EXISTING);
+      cluster.nodes().forEach(cluster::start);
+
+      try (var outside = new ClusterDirectory(cluster.dir());
+          var desk = new Desk(cluster, dir.resolve("laptops"))) {
+        desk.seat("ana", n1, "source");
+        desk.appendAndSave("ana", "source", "Confirmed.");
+        eventually(() -> assertThat(cluster.log(n3)).content().contains("Hung up on"));
+        assertThat(outside.metric(n1, "quillhouse_peers_reachable")).isEqualTo(1);
+
+        cluster.kill(n3);
+        assertThat(cluster.inspect(n3, "source")).isEmpty();
+        copy(elsewhere.node("n3"), n3, "node.pem", "node.key", "ca.pem");
+        cluster.start(n3);
+        eventually(
+            () -> assertThat(outside.localText(n3, "source").body()).isEqualTo("Confirmed."));
+      }
+    }
+  }
+
+  private static LocalCluster.Options hostsOfEachKind() {
+    return LocalCluster.of(3).tls().hosts(List.of("127.0.0.1", "127.0.0.2", "localhost")::get);
+  }
+
+  private static void copy(Node from, Node to, String... files) throws IOException {
+    for (String file : files) {
+      Files.copy(
+          from.config().resolveSibling(file), to.config().resolveSibling(file), REPLACE_EXISTING);
+    }
+  }
+}
