@@ -1,8 +1,6 @@
 package org.quillhouse.node.net;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -49,7 +47,10 @@ final class Lane {
     this.plan = plan;
     this.limits = limits;
     this.toCore = new Handover(core, handover -> loop.execute(handover::flush));
-    this.fromCore = new Handover(loop, core::flushThisTurn);
+    // Half a batch would leave gaps in other laptops' streams, so here too a failure stops the
+    // node.
+    this.fromCore =
+        new Handover(batch -> loop.execute(() -> core.guard(batch)), core::flushThisTurn);
   }
 
   EventLoop eventLoop() {
@@ -140,12 +141,7 @@ final class Lane {
     }
     var visit = new Visit(this, socket);
     strangers.add(visit);
-    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
-    socket
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(64, 1024, MAX_READ_BYTES)
-                .maxMessagesPerRead(READS_IN_A_ROW));
+    Transport.tune(socket, MAX_READ_BYTES, READS_IN_A_ROW);
     if (plan.tls() != null) {
       socket.pipeline().addLast(plan.tls().forVisitor());
     }

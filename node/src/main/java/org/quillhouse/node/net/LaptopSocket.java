@@ -1,6 +1,5 @@
 package org.quillhouse.node.net;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -25,20 +24,24 @@ final class LaptopSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
   /// What even an empty message costs to hold and to handle, in bytes.
   private static final int MESSAGE_COST = 256;
 
-  private static final int FINAL_BINARY_FRAME = 0x82;
-  private static final int MAX_HEADER_BYTES = 10;
+  /// The core never sees these, so it cannot limit them. A proxy may send a few between messages.
+  private static final int MAX_CONTROL_FRAMES = 256;
+
   private static final int MASKED_HEADER_BYTES = 6;
 
   private final Visit visit;
   private final Lane lane;
   private final LaptopConnection connection;
+  private final FrameWriter writer;
   private int unhandledCost;
+  private int controlFrames;
   private boolean closing;
 
   LaptopSocket(Visit visit, Lane lane) {
     this.visit = visit;
     this.lane = lane;
     this.connection = lane.connectionFor(this);
+    this.writer = new FrameWriter(visit, connection::onTaken);
   }
 
   static int costOf(byte[] message) {
@@ -54,11 +57,8 @@ final class LaptopSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
       return;
     } else if (frame instanceof BinaryWebSocketFrame) {
       onMessage(ByteBufUtil.getBytes(frame.content()));
-    } else if (frame instanceof PingWebSocketFrame) {
-      visit.overlook(MASKED_HEADER_BYTES + frame.content().readableBytes());
-      visit.write(new PongWebSocketFrame(frame.content().copy()), MESSAGE_COST, () -> {});
-    } else if (frame instanceof PongWebSocketFrame) {
-      visit.overlook(MASKED_HEADER_BYTES + frame.content().readableBytes());
+    } else if (frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame) {
+      onControl(frame);
     } else {
       lane.count(Dismissal.MALFORMED);
       hangUp(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
@@ -67,6 +67,8 @@ final class LaptopSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    closing = true;
+    writer.flush();
     lane.toCore(connection::onSocketClosed);
   }
 
@@ -88,26 +90,11 @@ final class LaptopSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
   }
 
-  // Netty's encoder would make a buffer and a promise for each message. Fan-out is the node's main
-  // load, and a server's frame is only a length, so a turn's messages are framed in one buffer.
   void write(List<byte[]> messages, long bytes) {
-    ByteBuf frames =
-        closing ? null : visit.allocate(bytes + MAX_HEADER_BYTES * (long) messages.size());
-    if (frames == null) {
-      return;
+    if (!closing && !writer.write(messages, bytes)) {
+      closing = true;
+      visit.dismiss(Dismissal.CROWDED);
     }
-    for (byte[] message : messages) {
-      frames.writeByte(FINAL_BINARY_FRAME);
-      if (message.length < 126) {
-        frames.writeByte(message.length);
-      } else if (message.length <= 0xffff) {
-        frames.writeByte(126).writeShort(message.length);
-      } else {
-        frames.writeByte(127).writeLong(message.length);
-      }
-      frames.writeBytes(message);
-    }
-    visit.write(frames, frames.readableBytes(), () -> connection.onTaken(bytes));
   }
 
   void hangUp() {
@@ -116,10 +103,20 @@ final class LaptopSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private void onMessage(byte[] message) {
     visit.onMessage();
+    controlFrames = 0;
     lane.toCore(() -> connection.onMessage(message));
     unhandledCost += costOf(message);
     if (unhandledCost >= WINDOW_COST) {
       visit.setReading(false);
+    }
+  }
+
+  private void onControl(WebSocketFrame frame) {
+    visit.overlook(MASKED_HEADER_BYTES + frame.content().readableBytes());
+    if (++controlFrames > MAX_CONTROL_FRAMES) {
+      refuse(WebSocketCloseStatus.POLICY_VIOLATION);
+    } else if (frame instanceof PingWebSocketFrame && !visit.hasUnsent()) {
+      visit.write(new PongWebSocketFrame(frame.content().copy()), MESSAGE_COST, () -> {});
     }
   }
 
@@ -134,6 +131,7 @@ final class LaptopSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private void hangUp(WebSocketCloseStatus status) {
     if (!closing) {
       closing = true;
+      writer.flush();
       visit.write(new CloseWebSocketFrame(status), MESSAGE_COST, () -> {});
       visit.linger();
     }

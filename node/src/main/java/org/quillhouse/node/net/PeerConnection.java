@@ -110,6 +110,8 @@ final class PeerConnection extends Outlet {
   void dismiss(Dismissal reason) {
     if (channel.isOpen()) {
       dismissals.add(reason);
+      // A message may have been dropped, so no later one may be sent.
+      proven = false;
       channel.close();
     }
   }

@@ -1,10 +1,8 @@
 package org.quillhouse.node.net;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,6 +30,8 @@ public final class PeerNetwork implements Network {
 
   /// Few reads in a row, so that a shard being copied does not keep other nodes waiting.
   private static final int READS_IN_A_ROW = 2;
+
+  private static final int MAX_READ_BYTES = 64 << 10;
 
   private final CoreLoop core;
   private final NodeConfig config;
@@ -149,11 +149,7 @@ public final class PeerNetwork implements Network {
 
   private void register(PeerConnection peer, Introduction introduction, String who) {
     Channel socket = peer.channel();
-    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
-    socket
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_IN_A_ROW));
+    Transport.tune(socket, MAX_READ_BYTES, READS_IN_A_ROW);
     socket.pipeline().addLast(introduction, peer.newDecoder(cause -> onError(who, cause)));
     open.add(peer);
     socket

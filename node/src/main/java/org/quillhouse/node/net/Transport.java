@@ -1,7 +1,10 @@
 package org.quillhouse.node.net;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -9,6 +12,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -29,6 +33,9 @@ final class Transport {
 
   /// Room for a rack's laptops to come back at once.
   private static final int BACKLOG = 4096;
+
+  /// Left to itself the kernel queues megabytes, behind which a keystroke waits unseen by the core.
+  private static final long KERNEL_UNSENT_BYTES = 128 << 10;
 
   private Transport() {}
 
@@ -65,6 +72,20 @@ final class Transport {
           "cannot listen on port " + port + " of " + address.host() + ": " + reason);
     }
     return bound.channel();
+  }
+
+  static void tune(Channel socket, int maxReadBytes, int readsInARow) {
+    ChannelConfig config = socket.config();
+    config.setRecvByteBufAllocator(
+        new AdaptiveRecvByteBufAllocator(64, 1024, maxReadBytes).maxMessagesPerRead(readsInARow));
+    try {
+      config.setOption(ChannelOption.TCP_NODELAY, true);
+      if (EPOLL) {
+        config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES);
+      }
+    } catch (ChannelException _) {
+      // The socket is already broken, which its first read will show, or the kernel is an old one.
+    }
   }
 
   /// Ends a socket that was never given to a loop.

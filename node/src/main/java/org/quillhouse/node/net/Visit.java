@@ -1,6 +1,7 @@
 package org.quillhouse.node.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,7 +14,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.wire.Wire;
 
 /// One connection to a node's public port, from its first byte to its last, and the limits on it:
@@ -101,10 +101,6 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   public void write(Object message, long bytes, Runnable whenTaken) {
     if (unsentBytes == 0) {
       lastTakenMillis = now();
-    } else if (unsentBytes + bytes > (stranger ? SMALL_BYTES : MAX_UNSENT_BYTES)) {
-      ReferenceCountUtil.release(message);
-      dismiss(Dismissal.NOT_READING);
-      return;
     }
     addUnsent(bytes);
     channel
@@ -112,7 +108,7 @@ public final class Visit extends ChannelInboundHandlerAdapter {
         .addListener(written -> {
           addUnsent(-bytes);
           if (written.isSuccess()) {
-            lastTakenMillis = unsentBytes > 0 ? now() : 0;
+            lastTakenMillis = now();
             whenTaken.run();
           } else {
             channel.close();
@@ -140,7 +136,8 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   public void dismiss(Dismissal reason) {
     if (channel.isOpen()) {
       lane.count(reason);
-      channel.close();
+      // Past TLS, which would wait to say goodbye.
+      channel.pipeline().firstContext().close();
     }
   }
 
@@ -194,21 +191,25 @@ public final class Visit extends ChannelInboundHandlerAdapter {
     channel.config().setAutoRead(reading);
   }
 
-  /// Returns null, having hung up, if there is no memory for it.
-  @Nullable ByteBuf allocate(long bytes) {
-    try {
-      return channel.alloc().ioBuffer(Math.toIntExact(bytes));
-    } catch (OutOfMemoryError | ArithmeticException _) {
-      dismiss(Dismissal.CROWDED);
-      return null;
-    }
+  ByteBufAllocator allocator() {
+    return channel.alloc();
+  }
+
+  boolean hasUnsent() {
+    return unsentBytes > 0;
+  }
+
+  /// Counts bytes that wait for this visitor, wherever they wait.
+  void addUnsent(long bytes) {
+    unsentBytes += bytes;
+    lane.addUnsent(bytes);
   }
 
   /// Called about once a second.
   void checkTime() {
     long now = now();
     int patienceMillis = lane.isShortOfMemory() ? STALL_MILLIS : Wire.LAPTOP_SILENCE_MILLIS;
-    if (unsentBytes > 0 && now - lastTakenMillis > patienceMillis) {
+    if (unsentBytes > MAX_UNSENT_BYTES || (hasUnsent() && now - lastTakenMillis > patienceMillis)) {
       dismiss(Dismissal.NOT_READING);
     } else if (now > deadlineMillis && (lingering || (stranger && isIdle()))) {
       channel.close();
@@ -224,11 +225,6 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   private void setUnfinished(long bytes) {
     lane.addUnfinished(bytes - unfinishedBytes);
     unfinishedBytes = bytes;
-  }
-
-  private void addUnsent(long bytes) {
-    unsentBytes += bytes;
-    lane.addUnsent(bytes);
   }
 
   private static long now() {

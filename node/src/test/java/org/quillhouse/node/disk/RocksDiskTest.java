@@ -1,0 +1,174 @@
+package org.quillhouse.node.disk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.Configs;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.node.Disk;
+
+final class RocksDiskTest {
+  private final NodeConfig config;
+  private final List<String> failures = new CopyOnWriteArrayList<>();
+
+  RocksDiskTest(@TempDir Path dir) {
+    config = Configs.found(dir, false).getFirst();
+  }
+
+  @Test
+  void aPrefixGivesItsOwnKeysInOrderEvenAtTheEndOfTheKeys() {
+    write(put("aÿ1"), put("aÿÿ"), put("aÿ"), put("a"), put("b"), put("ÿÿ"), put("ÿ"));
+
+    assertThat(read("aÿ")).containsExactly("aÿ", "aÿ1", "aÿÿ");
+    assertThat(read("ÿ")).containsExactly("ÿ", "ÿÿ");
+    assertThat(read("")).hasSize(7);
+    assertThat(read("c")).isEmpty();
+  }
+
+  @Test
+  void changesApplyInOrder() {
+    write(put("a"), put("b"), put("c"), put("d"));
+    write(
+        new Disk.DeleteRange(bytes("a"), bytes("c")),
+        put("b"),
+        new Disk.DeleteRange(bytes("c"), bytes("c")),
+        new Disk.Delete(bytes("d")));
+
+    assertThat(read("")).containsExactly("b", "c");
+  }
+
+  @Test
+  void aWriteThatAPowerCutToreIsLostAndThoseBeforeItAreNot() throws IOException {
+    try (DataFolder folder = DataFolder.claim(config);
+        Store store = folder.openStore()) {
+      store.write(List.of(put("whole")));
+      store.write(List.of(put("torn1"), put("torn2")));
+    }
+    Path log = file(".log");
+    byte[] bytes = Files.readAllBytes(log);
+    bytes[bytes.length - 3] ^= 1;
+    Files.write(log, bytes);
+
+    assertThat(DataFolder.inspect(config.data(), new byte[0], RocksDiskTest::keys))
+        .contains(List.of("whole"));
+    assertThat(read("")).containsExactly("whole");
+    assertThat(config.data().resolve("damaged-1")).doesNotExist();
+  }
+
+  @Test
+  void aBadBlockIsAFailureAndNotAShorterStoryAndTheNextStartIsEmpty() throws IOException {
+    var changes = new ArrayList<Disk.Change>();
+    var random = new Random(1);
+    for (int i = 1000; i < 2000; i++) {
+      var value = new byte[500];
+      random.nextBytes(value);
+      changes.add(new Disk.Put(bytes("story" + i), value));
+    }
+    write(changes.toArray(Disk.Change[]::new));
+    assertThat(read("story")).hasSize(1000);
+    Path table = file(".sst");
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(table, bytes);
+
+    assertThat(read("story")).containsExactly("no answer");
+    assertThat(failures).singleElement().asString().contains("checksum");
+
+    assertThat(read("story")).isEmpty();
+    assertThat(config.data().resolve("damaged-1").resolve(table.getFileName()))
+        .hasBinaryContent(bytes);
+  }
+
+  @Test
+  void aStoreWithAFileMissingIsSetAsideAndNotDeleted() throws IOException {
+    int round = 0;
+    for (String missing : List.of("CURRENT", ".sst", "stamp.json")) {
+      write(put("a"));
+      assertThat(read("")).containsExactly("a");
+      Files.delete(file(missing));
+
+      assertThat(read("")).as("without %s", missing).isEmpty();
+      assertThat(config.data().resolve("damaged-" + ++round)).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aBugInDecodingStopsTheNodeButCondemnsNoData() {
+    write(put("a"));
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, failures::add, _ -> {})) {
+      disk.read(
+          bytes("a"),
+          _ -> {
+            throw new IllegalStateException("planted");
+          },
+          _ -> {});
+    }
+
+    assertThat(failures).singleElement().asString().contains("planted");
+    assertThat(read("")).containsExactly("a");
+  }
+
+  @Test
+  void aLaterFormatIsLeftAlone() throws IOException {
+    write(put("a"));
+    Files.writeString(file("stamp.json"), "{\"format\":2}");
+
+    assertThatThrownBy(() -> read(""))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining("format 2");
+    assertThat(config.data().resolve("store")).isNotEmptyDirectory();
+  }
+
+  private void write(Disk.Change... changes) {
+    DataFolder.prepare(config, List.of(changes));
+  }
+
+  /// Starts the disk, reads once, and stops it.
+  private List<String> read(String prefix) {
+    var answers = new CopyOnWriteArrayList<>(List.of(List.of("no answer")));
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, failures::add, _ -> {})) {
+      disk.read(bytes(prefix), RocksDiskTest::keys, answers::add);
+    }
+    return answers.getLast();
+  }
+
+  private Path file(String ending) throws IOException {
+    try (var paths = Files.walk(config.data())) {
+      return paths
+          .map(config.data()::relativize)
+          .filter(
+              path -> path.toString().endsWith(ending) && !path.toString().startsWith("damaged"))
+          .map(config.data()::resolve)
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  private static List<String> keys(Iterator<Disk.Entry> entries) {
+    var keys = new ArrayList<String>();
+    entries.forEachRemaining(entry -> keys.add(new String(entry.key(), ISO_8859_1)));
+    return keys;
+  }
+
+  private static Disk.Change put(String key) {
+    return new Disk.Put(bytes(key), bytes("value"));
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(ISO_8859_1);
+  }
+}

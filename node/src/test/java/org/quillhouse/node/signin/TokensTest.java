@@ -1,0 +1,63 @@
+package org.quillhouse.node.signin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.config.ClusterSecret;
+import org.quillhouse.sync.Role;
+import org.quillhouse.sync.node.Doorman;
+
+final class TokensTest {
+  private static final Duration HOUR = Duration.ofHours(1);
+
+  private Instant now = Instant.parse("2027-01-04T09:00:00Z");
+  private final Tokens tokens = new Tokens(ClusterSecret.generate(), () -> now);
+
+  @Test
+  void aTokenIsGoodUntilItExpires() {
+    Instant expiry = now.plus(HOUR);
+    String token = tokens.issue("Zoë Ní Bhriain", Role.REPORTER, HOUR);
+
+    now = expiry.minusMillis(1);
+    assertThat(tokens.check(token))
+        .isEqualTo(new Doorman.Pass("Zoë Ní Bhriain", Role.REPORTER, expiry.toEpochMilli()));
+    now = expiry;
+    assertThat(tokens.check(token))
+        .isEqualTo(new Doorman.TurnedDown("the token expired at 2027-01-04T10:00:00Z"));
+  }
+
+  @Test
+  void anotherClustersTokenIsTurnedDown() {
+    var other = new Tokens(ClusterSecret.generate(), () -> now);
+
+    assertThat(tokens.check(other.issue("ana", Role.ADMIN, HOUR)))
+        .isInstanceOf(Doorman.TurnedDown.class);
+  }
+
+  @Test
+  void noCharacterCanBeChangedAddedOrCutOff() {
+    String token = tokens.issue("ana", Role.READER, HOUR);
+
+    for (int at = 0; at < token.length(); at++) {
+      String before = token.substring(0, at);
+      assertThat(tokens.check(before)).isInstanceOf(Doorman.TurnedDown.class);
+      for (char other : "ABab01-_.=*é".toCharArray()) {
+        assertThat(tokens.check(before + other + token.substring(at)))
+            .isInstanceOf(Doorman.TurnedDown.class);
+        if (other != token.charAt(at)) {
+          assertThat(tokens.check(before + other + token.substring(at + 1)))
+              .isInstanceOf(Doorman.TurnedDown.class);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aUserIsSomeoneWhoCanBeAnAuthor() {
+    assertThat(Tokens.isValidUser("é".repeat(64))).isTrue();
+    assertThat(new String[] {"", " ", "é".repeat(65), "a\nb", "\ud83d"})
+        .noneMatch(Tokens::isValidUser);
+  }
+}
