@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
@@ -11,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Address;
 import org.quillhouse.node.config.NodeConfig;
@@ -151,6 +154,17 @@ public final class PeerNetwork implements Network {
     Channel socket = peer.channel();
     Transport.tune(socket, MAX_READ_BYTES, READS_IN_A_ROW);
     socket.pipeline().addLast(introduction, peer.newDecoder(cause -> onError(who, cause)));
+    SslHandler secure = socket.pipeline().get(SslHandler.class);
+    if (secure != null) {
+      secure
+          .handshakeFuture()
+          .addListener(shaken -> {
+            if (shaken.cause() instanceof SSLException refused
+                && !(refused instanceof SslHandshakeTimeoutException)) {
+              onUnproven(who, refused);
+            }
+          });
+    }
     open.add(peer);
     socket
         .closeFuture()
@@ -164,9 +178,13 @@ public final class PeerNetwork implements Network {
   // A reset or a refusal is everyday, and the core reports whom it cannot reach.
   private void onError(String who, Throwable cause) {
     if (cause instanceof DecoderException) {
-      dismissals.add(Dismissal.UNPROVEN);
-      warn("Hung up on " + who, cause.getCause() == null ? cause : cause.getCause());
+      onUnproven(who, cause.getCause() == null ? cause : cause.getCause());
     }
+  }
+
+  private void onUnproven(String who, Throwable cause) {
+    dismissals.add(Dismissal.UNPROVEN);
+    warn("Hung up on " + who, cause);
   }
 
   private void warn(String what, Throwable cause) {

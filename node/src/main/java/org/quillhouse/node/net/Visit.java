@@ -36,6 +36,9 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   /// The core slows down for a reader long before this. It is for whatever the core overlooks.
   private static final int MAX_UNSENT_BYTES = 64 << 20;
 
+  /// More than an honest client has on its way when it is turned away.
+  private static final int MAX_IGNORED_BYTES = 2 * Wire.MAX_REQUEST_BYTES;
+
   /// When the lane is short of memory, a reader that has taken nothing for this long must go.
   private static final int STALL_MILLIS = 2000;
 
@@ -53,6 +56,7 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   private long lastTakenMillis;
   private long unfinishedBytes;
   private long unsentBytes;
+  private long ignoredBytes;
   private boolean stranger = true;
   private boolean lingering;
 
@@ -152,7 +156,11 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     if (lingering) {
+      ignoredBytes += ((ByteBuf) bytes).readableBytes();
       ReferenceCountUtil.release(bytes);
+      if (ignoredBytes > MAX_IGNORED_BYTES) {
+        channel.close();
+      }
       return;
     }
     setUnfinished(unfinishedBytes + ((ByteBuf) bytes).readableBytes());
