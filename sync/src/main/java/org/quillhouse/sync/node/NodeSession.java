@@ -71,6 +71,8 @@ final class NodeSession extends Session {
     node.sessions.closeThoseOf(greet.from().name());
     name = greet.from().name();
     Peer peer = node.peers.onGreetedBy(greet.from());
+    // Before the first pulse, which makes the peer forget what it remembered of this disk.
+    node.shards.checkDisk(name, greet.remembered());
     send(new Reply.Greeted(peer.remembered(), node.shards.moved()));
     pulse(0);
   }

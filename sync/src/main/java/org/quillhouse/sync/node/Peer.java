@@ -195,7 +195,7 @@ final class Peer {
                 hangUp("the connection was closed");
               }
             });
-    connection.send(Requests.encode(new Request.Greet(Wire.PROTOCOL, node.self)));
+    connection.send(Requests.encode(new Request.Greet(Wire.PROTOCOL, node.self, remembered)));
   }
 
   private void hangUp(String why) {

@@ -37,7 +37,9 @@ public sealed interface Request {
   record Here(int link, byte[] whereabouts) implements OnLink {}
 
   /// A node's first message.
-  record Greet(int protocol, Member from) implements FromNode {}
+  ///
+  /// @param remembered how far the greeted node's disk had got, as the sender remembers
+  record Greet(int protocol, Member from, Progress remembered) implements FromNode {}
 
   /// Asks for a [Reply.Report].
   ///

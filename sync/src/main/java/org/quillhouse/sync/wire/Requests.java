@@ -51,9 +51,10 @@ public final class Requests {
         begin(out, 8, link);
         out.writeBytes(whereabouts);
       }
-      case Greet(int protocol, var from) -> {
+      case Greet(int protocol, var from, var remembered) -> {
         begin(out, 32, protocol);
         Parts.writeMember(out, from);
+        Parts.writeProgress(out, remembered);
       }
       case Probe(int link, long id, boolean urgent) -> {
         begin(out, 33, link);
@@ -93,7 +94,7 @@ public final class Requests {
           case 5 -> new More(in.readInt());
           case 6, 7 -> new Offer(in.readInt(), kind == 7, in.readBytes());
           case 8 -> new Here(in.readInt(), in.readBytes());
-          case 32 -> new Greet(in.readInt(), Parts.readMember(in));
+          case 32 -> new Greet(in.readInt(), Parts.readMember(in), Parts.readProgress(in));
           case 33 -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());
           case 34 -> new Announce(in.readInt(), readList(in, Parts::readPresence));
           case 35 -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
