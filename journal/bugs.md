@@ -8,3 +8,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A former home could never rejoin a shard whose newcomer had died. | Asking to join and offering a handover shared one timer, and the handover always took the turn. | The simulator's first version, seed 720 |
 | After a forgery and a restart, honest edits in that story were never saved while one home was down. | The vote for the steps that both contents share was cast once, when the dispute was found, and was dropped if the home did not vouch yet. Honest edits that built on those steps waited for it. | The simulator's first version, seed 122 |
 | A laptop with a good token stayed off the cluster. | The rejection of its old token crossed the new one on the wire, and was taken as the answer to it. | The simulator's first version, seed 132 |
+| Two nodes that came back with empty disks took themselves for new, and their shards answered without an operator's word. | A peer's dial can arrive first. The pulse that answered it made the peer forget the old disk before it had been asked what it remembered. A greeting now carries that memory too. | `ChangingClusterTest` |
+| A founder that started late lost its shards for a few seconds, and then took them back. | It answered its peers, which ended its grace, before it had joined Helix. Nobody stands in for a node that answers now. | `ChangingClusterTest` |

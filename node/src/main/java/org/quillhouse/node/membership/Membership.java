@@ -26,6 +26,7 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.Register;
+import org.quillhouse.sync.node.ShardStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -186,11 +187,7 @@ public final class Membership implements Register {
         joined = participant.join();
         if (joined) {
           noteJoined();
-          var joins = mover.step(participant.assignment(), roster.get(), view, nowMillis());
-          if (!joins.isEmpty()) {
-            nodeThread.execute(
-                () -> joins.forEach(j -> node.proposeJoin(j.shard(), j.replacing())));
-          }
+          move(node, mover, participant.assignment(), view);
         }
         if (nowMillis() >= checkPresenceAtMillis) {
           participant.checkPresence();
@@ -201,6 +198,22 @@ public final class Membership implements Register {
     } finally {
       hasSession = false;
       joined = false;
+    }
+  }
+
+  private void move(Node node, Mover mover, List<List<String>> assignment, Mover.View view) {
+    boolean wasBusy = mover.isBusy();
+    List<Mover.Join> joins = mover.step(assignment, roster.get(), view, nowMillis());
+    if (!joins.isEmpty()) {
+      nodeThread.execute(() -> joins.forEach(it -> node.proposeJoin(it.shard(), it.replacing())));
+    }
+    if (!wasBusy && mover.isBusy()) {
+      log.info(
+          "Taking over shards from {}",
+          joins.stream().map(Mover.Join::replacing).distinct().toList());
+    } else if (wasBusy && !mover.isBusy()) {
+      log.info(
+          "Now a fit home of {} shards", view.shards().stream().filter(ShardStatus::fit).count());
     }
   }
 

@@ -82,8 +82,8 @@ final class Mover {
       return Optional.empty();
     }
     List<Member> staying = roster.staying();
-    if (!staying.contains(self)
-        || (nowMillis < standInFromMillis && !Placement.preferred(shard, staying).contains(self))) {
+    boolean standsIn = !Placement.preferred(shard, staying).contains(self);
+    if (!staying.contains(self) || (standsIn && nowMillis < standInFromMillis)) {
       return Optional.empty();
     }
     List<String> homes = placement.names();
@@ -98,8 +98,15 @@ final class Mover {
             homes.stream()
                 .filter(home -> !assigned.contains(home))
                 .min(Comparator.comparing(view.reachable()::contains)))
-        .filter(home -> !roster.is(home, Roster.Standing.AWAITED))
+        .filter(home -> !standsIn || needsStandIn(home, roster, view))
         .filter(
             home -> homes.stream().allMatch(h -> h.equals(home) || view.reachable().contains(h)));
+  }
+
+  /// A node that answers is doing its job, even if it has not reached ZooKeeper yet.
+  private static boolean needsStandIn(String home, Roster roster, View view) {
+    return roster.is(home, Roster.Standing.SERVING)
+        ? !view.reachable().contains(home)
+        : !roster.is(home, Roster.Standing.AWAITED);
   }
 }

@@ -25,6 +25,7 @@ class MoverTest {
   private final List<Placement> placements = new ArrayList<>(Placement.first(FOUNDERS));
   private Roster roster = rosterOf(FOUNDERS, Standing.SERVING);
   private List<Member> alive = FOUNDERS;
+  private List<Member> notYetInHelix = List.of();
 
   @Test
   void aWholeClusterHasNothingToMove() {
@@ -57,6 +58,14 @@ class MoverTest {
   void aFounderThatHasNeverStartedKeepsItsShards() {
     alive = members("a2", "b1", "b2", "c1");
     roster = rosterOf(FOUNDERS, Standing.AWAITED).merge(rosterOf(alive, Standing.SERVING));
+
+    assertThat(step(new Mover(member("a2"), 0), member("a2"), 0)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatAnswersKeepsItsShardsBeforeItHasReachedZooKeeper() {
+    alive = members("a2", "b1", "b2", "c1");
+    notYetInHelix = members("a1");
 
     assertThat(step(new Mover(member("a2"), 0), member("a2"), 0)).isEmpty();
   }
@@ -99,7 +108,8 @@ class MoverTest {
         placements.stream()
             .map(it -> new ShardStatus(it, it.hasHome(self.name()), true, true))
             .toList();
-    var view = new Mover.View(shards, alive.stream().map(Member::name).collect(toSet()));
+    var reachable = Stream.concat(alive.stream(), notYetInHelix.stream());
+    var view = new Mover.View(shards, reachable.map(Member::name).collect(toSet()));
     var assignment = IntStream.range(0, Shards.COUNT).mapToObj(this::assigned).toList();
     return mover.step(assignment, roster, view, nowMillis);
   }
