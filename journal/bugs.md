@@ -10,3 +10,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A laptop with a good token stayed off the cluster. | The rejection of its old token crossed the new one on the wire, and was taken as the answer to it. | The simulator's first version, seed 132 |
 | Two nodes that came back with empty disks took themselves for new, and their shards answered without an operator's word. | A peer's dial can arrive first. The pulse that answered it made the peer forget the old disk before it had been asked what it remembered. A greeting now carries that memory too. | `ChangingClusterTest` |
 | A founder that started late lost its shards for a few seconds, and then took them back. | It answered its peers, which ended its grace, before it had joined Helix. Nobody stands in for a node that answers now. | `ChangingClusterTest` |
+| ZooKeeper never came back after two of its members lost their disks. | One had inherited its seat, and its configuration still named the first three members. The roster that said otherwise travelled only through ZooKeeper. A node that cannot find ZooKeeper now asks its neighbours. | `ChangingClusterTest` |

@@ -12,12 +12,12 @@ import org.quillhouse.sync.Role;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
 
-/// What `quillhouse cluster` asks of a node. Each request can be repeated safely, and is answered
-/// with a [Report].
+/// What `quillhouse cluster` asks of a node. Each POST can be repeated safely, and is answered with
+/// a [Report].
 public final class ClusterRoutes {
   public static final String REPORT = "/api/cluster/report";
 
-  /// Takes a [Roster], to be merged into the node's own.
+  /// Gives the node's [Roster], or takes one to merge into it.
   public static final String ROSTER = "/api/cluster/roster";
 
   /// Takes the numbers of shards, to be rebuilt from what survives.
@@ -36,6 +36,7 @@ public final class ClusterRoutes {
   public List<Route> routes() {
     return List.of(
         Route.get(REPORT, Role.ADMIN, _ -> report()),
+        Route.get(ROSTER, Role.ADMIN, _ -> Response.json(membership.roster())),
         Route.post(ROSTER, Role.ADMIN, this::mergeRoster),
         Route.post(RECOVER, Role.ADMIN, this::recover));
   }

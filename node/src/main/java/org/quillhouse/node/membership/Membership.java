@@ -52,11 +52,14 @@ public final class Membership implements Register {
   /// An election, or the restart of a keeper, is over sooner and is not worth a warning.
   private static final long OUTAGE_MILLIS = 20_000;
 
+  private static final long ASK_AROUND_MILLIS = 5_000;
+
   private record Proposal(Placement expected, Placement next, Consumer<Placement> holds) {}
 
   private final NodeConfig config;
   private final Executor nodeThread;
   private final RosterFile roster;
+  private final Neighbours neighbours;
   private final BlockingQueue<Boolean> wakeUp = new ArrayBlockingQueue<>(1);
   private final Runnable onRetired;
 
@@ -79,6 +82,7 @@ public final class Membership implements Register {
     this.config = config;
     this.nodeThread = nodeThread;
     this.roster = new RosterFile(config);
+    this.neighbours = new Neighbours(config);
   }
 
   public void start(Node node) {
@@ -120,9 +124,11 @@ public final class Membership implements Register {
           keeper.start();
         }
         look(node);
-        Optional<Session> session = connect(node);
+        Optional<Session> session = connect();
         if (session.isPresent()) {
           serve(node, session.get());
+        } else if (nowMillis() - lastJoinedMillis > ASK_AROUND_MILLIS) {
+          askAround(node);
         }
       } catch (Exception e) {
         // Helix throws anything, and the answer to all of it is a new session.
@@ -140,17 +146,11 @@ public final class Membership implements Register {
     }
   }
 
-  /// Tries the keepers, nearest first, and then the others: a node with an empty disk and an old
-  /// configuration may not know who the keepers are by now.
-  private Optional<Session> connect(Node node) throws Exception {
+  /// Tries the keepers, nearest first.
+  private Optional<Session> connect() throws InterruptedException {
     var candidates = new ArrayList<>(roster.get().keepers());
     Collections.shuffle(candidates);
     candidates.sort(Comparator.comparing(keeper -> !keeper.rack().equals(config.self().rack())));
-    if (warned) {
-      var others =
-          ask(() -> node.members().stream().filter(it -> node.isReachable(it.name())).toList());
-      others.stream().filter(other -> !candidates.contains(other)).forEach(candidates::add);
-    }
     for (Member candidate : candidates) {
       Optional<Session> session =
           Session.open(
@@ -163,6 +163,17 @@ public final class Membership implements Register {
     }
     trouble = "no majority of its members answers";
     return Optional.empty();
+  }
+
+  private void askAround(Node node) throws Exception {
+    var others =
+        new ArrayList<>(
+            ask(() -> node.members().stream().filter(it -> node.isReachable(it.name())).toList()));
+    others.remove(config.self());
+    Collections.shuffle(others);
+    if (!others.isEmpty()) {
+      neighbours.rosterOf(others.getFirst()).ifPresent(this::merge);
+    }
   }
 
   private void serve(Node node, Session session) throws Exception {
