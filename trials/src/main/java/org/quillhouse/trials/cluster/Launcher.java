@@ -52,6 +52,11 @@ public final class Launcher {
         Objects.requireNonNull(System.getProperty("quillhouse.root"), "quillhouse.root is unset"));
   }
 
+  /// The JVM options that this process was given through its environment.
+  public static String inheritedJvmOptions() {
+    return System.getenv().getOrDefault("QUILLHOUSE_JAVA_OPTS", "");
+  }
+
   /// `./quillhouse` with these arguments and JVM options, not yet started.
   public static ProcessBuilder quillhouse(List<String> jvmOptions, List<String> arguments) {
     var command = new ArrayList<>(arguments);

@@ -136,7 +136,7 @@ public final class FaultsCommand implements Callable<Integer> {
     var options =
         LocalCluster.of(nodes)
             .in(dir.resolve("cluster"))
-            .jvmOptions(inheritedJvmOptions())
+            .jvmOptions(Launcher.inheritedJvmOptions())
             .initOptions("--replace-after", Integer.toString(Saboteur.REPLACE_AFTER_SECONDS));
     if (network != null) {
       options.hosts(Network::address).wrapper(network::enter);
@@ -161,12 +161,8 @@ public final class FaultsCommand implements Callable<Integer> {
   private int runAgainUnder(List<String> isolation) throws InterruptedException {
     var arguments = new ArrayList<>(spec.root().commandLine().getParseResult().originalArgs());
     arguments.add(ISOLATED);
-    ProcessBuilder again = Launcher.quillhouse(List.of(inheritedJvmOptions()), arguments);
+    ProcessBuilder again = Launcher.quillhouse(List.of(Launcher.inheritedJvmOptions()), arguments);
     again.command().addAll(0, isolation);
     return Launcher.start(again.inheritIO()).waitFor();
-  }
-
-  private static String inheritedJvmOptions() {
-    return System.getenv().getOrDefault("QUILLHOUSE_JAVA_OPTS", "");
   }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.cluster.Laptops;
+import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.faults.check.Entry;
 import org.quillhouse.trials.faults.check.Promise;
 import tools.jackson.databind.JsonNode;
@@ -36,7 +37,8 @@ final class Shift {
     this.stories = stories;
     this.recorder = recorder;
     int heapMegabytes = BASE_HEAP_MEGABYTES + HEAP_MEGABYTES_A_LAPTOP * names.size();
-    laptops = new Laptops(dir, ca, List.of("-Xmx" + heapMegabytes + "m"), this::onEvent);
+    var jvmOptions = List.of("-Xmx" + heapMegabytes + "m", Launcher.inheritedJvmOptions());
+    laptops = new Laptops(dir, ca, jvmOptions, this::onEvent);
   }
 
   boolean isOver() {
