@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
@@ -20,10 +21,9 @@ import tools.jackson.databind.JsonNode;
 
 /// A recording of real typing, in the format of github.com/josephg/editing-traces.
 ///
-/// @param concurrent whether several agents typed, each transaction against the merge of its
-///   parents
+/// @param transactions each typed against the merge of its parents; a sequential trace is just one
 /// @param endContent the text that the recording ended with, if it says
-public record Trace(List<Transaction> transactions, boolean concurrent, String endContent) {
+public record Trace(List<Transaction> transactions, String endContent) {
   /// Deletes `deleted` code points from `at` on, then inserts there.
   public record Patch(int at, int deleted, String inserted) {}
 
@@ -37,7 +37,9 @@ public record Trace(List<Transaction> transactions, boolean concurrent, String e
       for (JsonNode transaction : root.required("txns")) {
         transactions.add(transaction(transaction, transactions.size()));
       }
-      return new Trace(transactions, root.has("numAgents"), root.path("endContent").asString(""));
+      return new Trace(
+          root.has("numAgents") ? transactions : List.of(joined(transactions)),
+          root.path("endContent").asString(""));
     } catch (IOException | JacksonException | IllegalArgumentException e) {
       throw new SetupException("cannot read " + file.getFileName() + " as a trace", e);
     }
@@ -47,20 +49,11 @@ public record Trace(List<Transaction> transactions, boolean concurrent, String e
   ///
   /// @throws IllegalArgumentException if a patch is out of range
   public Replica replay() {
-    return concurrent ? replayConcurrent() : replaySequential();
-  }
-
-  private Replica replaySequential() {
-    var agent = new Agent(0);
-    var edits = new ArrayList<Edit>();
-    for (Transaction transaction : transactions) {
-      agent.type(transaction, edits);
-      edits.clear();
+    if (transactions.size() == 1) {
+      var agent = new Agent(0);
+      agent.type(transactions.getFirst(), _ -> {});
+      return agent.replica;
     }
-    return agent.replica;
-  }
-
-  private Replica replayConcurrent() {
     var agents = new TreeMap<Integer, Agent>();
     var made = new ArrayList<List<Edit>>();
     for (Transaction transaction : transactions) {
@@ -70,7 +63,7 @@ public record Trace(List<Transaction> transactions, boolean concurrent, String e
       }
       agent.has.set(made.size());
       made.add(new ArrayList<>());
-      agent.type(transaction, made.getLast());
+      agent.type(transaction, made.getLast()::add);
     }
     var merged = new Replica();
     made.forEach(edits -> edits.forEach(merged::apply));
@@ -102,6 +95,11 @@ public record Trace(List<Transaction> transactions, boolean concurrent, String e
     return new Transaction(json.path("agent").asInt(0), parents, patches);
   }
 
+  private static Transaction joined(List<Transaction> sequence) {
+    return new Transaction(
+        0, List.of(), sequence.stream().flatMap(each -> each.patches().stream()).toList());
+  }
+
   private static Patch patch(JsonNode json) {
     return new Patch(
         json.required(0).intValue(), json.required(1).intValue(), json.required(2).stringValue());
@@ -116,13 +114,13 @@ public record Trace(List<Transaction> transactions, boolean concurrent, String e
       author = new Author("agent", number);
     }
 
-    void type(Transaction transaction, List<Edit> edits) {
+    void type(Transaction transaction, Consumer<Edit> made) {
       for (Patch patch : transaction.patches()) {
         if (patch.deleted() != 0) {
-          edits.addAll(replica.delete(author, patch.at(), patch.at() + patch.deleted(), 0));
+          replica.delete(author, patch.at(), patch.at() + patch.deleted(), 0).forEach(made);
         }
         if (!patch.inserted().isEmpty()) {
-          edits.add(replica.insert(author, patch.at(), patch.inserted(), 0));
+          made.accept(replica.insert(author, patch.at(), patch.inserted(), 0));
         }
       }
     }
