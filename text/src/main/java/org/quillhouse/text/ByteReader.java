@@ -3,11 +3,16 @@ package org.quillhouse.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /// Reads what a [ByteWriter] wrote, trusting none of it. Bad bytes get a [MalformedException], and
 /// no length is believed beyond the bytes that remain. For one thread.
 public final class ByteReader {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+  /// Most strings are a single keystroke, so those are made only once.
+  private static final String[] ASCII_KEYS =
+      IntStream.range(0, 128).mapToObj(Character::toString).toArray(String[]::new);
 
   private final byte[] bytes;
   private final int end;
@@ -112,6 +117,9 @@ public final class ByteReader {
 
   String readUtf8(int length) {
     int from = skip(length);
+    if (length == 1 && bytes[from] >= 0) {
+      return ASCII_KEYS[bytes[from]];
+    }
     var text = new String(bytes, from, length, UTF_8);
     // The JDK's fast decoder puts U+FFFD for bad bytes. Only a real one encodes back the same.
     if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {

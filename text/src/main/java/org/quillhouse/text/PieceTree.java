@@ -105,11 +105,14 @@ final class PieceTree {
   private Node top = leaves[0];
   private int length;
 
-  /// Typing stays in one spot, so both searches start from their last answer.
+  /// Typing stays in one spot, so a search by key first tries the last piece found.
   private int recentPlace;
 
-  private @Nullable Leaf recentLeaf;
-  private int recentLeafPosition;
+  /// A search by position starts from its last answer too, until anything before that may have
+  /// moved.
+  private int cursor = NOWHERE;
+
+  private int cursorPosition;
 
   PieceTree() {
     insert(lastLeaf, 0, Piece.of(Piece.ROOT, 1, true), 0, 0);
@@ -176,20 +179,12 @@ final class PieceTree {
 
   /// The key of the visible character at `position`.
   long keyAt(int position) {
-    Leaf leaf = recentLeaf;
-    if (leaf == null
-        || position < recentLeafPosition
-        || position - recentLeafPosition >= visibleIn(leaf)) {
-      leaf = descendTo(position);
+    if (cursor == NOWHERE || position < cursorPosition || !advanceCursor(position)) {
+      descendTo(position);
+      advanceCursor(position);
     }
-    long[] pieces = leaf.pieces;
-    int rest = position - recentLeafPosition;
-    int slot = 0;
-    for (; rest >= Piece.visible(pieces[slot]); slot++) {
-      rest -= Piece.visible(pieces[slot]);
-    }
-    recentPlace = place(leaf, slot);
-    return Piece.first(pieces[slot]) + rest;
+    recentPlace = cursor;
+    return Piece.first(piece(cursor)) + (position - cursorPosition);
   }
 
   /// How many visible characters come before the piece at `place`.
@@ -242,6 +237,7 @@ final class PieceTree {
     if (key == Piece.last(piece)) {
       return place;
     }
+    changing(place);
     int at = withRoom(place);
     int kept = (int) (key - Piece.first(piece)) + 1;
     long rest = Piece.of(key + 1, Piece.length(piece) - kept, Piece.isDeleted(piece));
@@ -259,6 +255,7 @@ final class PieceTree {
 
   /// Puts `count` new characters after the piece at `place`. The depths are those of the `first`.
   void insertAfter(int place, long first, int count, int rightDepth, int leftDepth) {
+    changing(place);
     int at = place;
     for (int done = 0; done < count; ) {
       long key = first + done;
@@ -280,6 +277,8 @@ final class PieceTree {
 
   /// Turns the visible piece at `place` into markers.
   void delete(int place) {
+    // It may join the piece before.
+    changing(place - 1);
     Leaf leaf = leaf(place);
     int slot = slot(place);
     long piece = leaf.pieces[slot];
@@ -357,7 +356,8 @@ final class PieceTree {
     }
   }
 
-  private Leaf descendTo(int position) {
+  /// Puts the cursor at the start of the leaf that holds `position`.
+  private void descendTo(int position) {
     Node node = top;
     int start = 0;
     while (node instanceof Branch branch) {
@@ -367,23 +367,36 @@ final class PieceTree {
       }
       node = branch.children[slot];
     }
-    var leaf = (Leaf) node;
-    recentLeaf = leaf;
-    recentLeafPosition = start;
-    return leaf;
+    cursor = place((Leaf) node, 0);
+    cursorPosition = start;
   }
 
-  private int visibleIn(Leaf leaf) {
-    return leaf.parent == null ? length : leaf.parent.visible[leaf.slot];
+  /// Moves the cursor on to the piece that holds `position`, if that is in the same leaf.
+  private boolean advanceCursor(int position) {
+    Leaf leaf = leaf(cursor);
+    for (int slot = slot(cursor), start = cursorPosition; slot < leaf.size; slot++) {
+      int end = start + Piece.visible(leaf.pieces[slot]);
+      if (position < end) {
+        cursor = place(leaf, slot);
+        cursorPosition = start;
+        return true;
+      }
+      start = end;
+    }
+    return false;
+  }
+
+  /// Must be told of each piece that is about to change or get a new neighbour after it.
+  private void changing(int place) {
+    if (place < cursor || place >>> SLOT_BITS != cursor >>> SLOT_BITS) {
+      cursor = NOWHERE;
+    }
   }
 
   private void addVisible(Leaf leaf, int change) {
     length += change;
     for (Node node = leaf; node.parent != null; node = node.parent) {
       node.parent.visible[node.slot] += change;
-    }
-    if (leaf != recentLeaf) {
-      recentLeaf = null;
     }
   }
 
@@ -447,6 +460,7 @@ final class PieceTree {
     if (leaf.size < LEAF_SLOTS) {
       return place;
     }
+    cursor = NOWHERE;
     int half = LEAF_SLOTS / 2;
     Leaf right = newLeafAfter(leaf);
     right.take(leaf, half, half + LEAF_GROWTH);

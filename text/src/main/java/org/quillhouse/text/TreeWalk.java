@@ -25,10 +25,8 @@ final class TreeWalk {
   private static final int FIRST_CHILD = 3;
   private static final int STRIDE = 4;
 
-  /// An item of work is an author, two steps and two depths; or this, a span, and two depths.
-  private static final int SUBTREE = -1;
-
-  private static final int ITEM = 5;
+  /// An item of work is some characters of one span, with their children: see `expand`.
+  private static final int ITEM = 7;
 
   private final AuthorLogs logs;
   private final int[] inOrder;
@@ -117,26 +115,26 @@ final class TreeWalk {
   }
 
   private PieceTree walk() {
-    expand(spanCount, 0, 0);
+    pushSpan(spanCount, 0, 0);
     while (top > 0) {
       top -= ITEM;
-      if (stack[top] == SUBTREE) {
-        expand(stack[top + 1], stack[top + 3], stack[top + 4]);
-      } else {
-        emit(stack[top], stack[top + 1], stack[top + 2], stack[top + 3], stack[top + 4]);
-      }
+      expand(
+          stack[top],
+          stack[top + 1],
+          stack[top + 2],
+          stack[top + 3],
+          stack[top + 4],
+          stack[top + 5],
+          stack[top + 6]);
     }
     tree.finishAppending(logs.size());
     return tree;
   }
 
-  /// Pushes the parts of a span's subtree, last first. The depths are of its first character.
-  private void expand(int span, int rightDepth, int leftDepth) {
-    int at = span * STRIDE;
-    int author = spans[at + AUTHOR];
-    int start = spans[at + START];
-    int first = spans[at + FIRST_CHILD];
-    int limit = spans[at + STRIDE + FIRST_CHILD];
+  /// Takes `author`'s steps from `start` up to `stop`, whose children are those from `first` up to
+  /// `limit`. It emits the characters before any child, and pushes the rest, last first.
+  private void expand(
+      int author, int start, int stop, int first, int limit, int rightDepth, int leftDepth) {
     int depthAtZero = rightDepth - start;
     for (int from = first, to; from < limit; from = to) {
       int step = parentStep(children[from]);
@@ -145,20 +143,20 @@ final class TreeWalk {
         to++;
       }
       for (int i = to - 1; i >= from && group(children[i]) == OTHERS_CHILD; i--) {
-        push(SUBTREE, spanOf(children[i]), 0, depthAtZero + step + 1, leftDepth);
+        pushSpan(spanOf(children[i]), depthAtZero + step + 1, leftDepth);
       }
     }
-    int end = spans[at + END];
+    int end = stop;
     for (int i = limit - 1; i >= first; i--) {
       long child = children[i];
       if (group(child) != OTHERS_CHILD) {
         int own = group(child) == OWN_CHILD ? 1 : 0;
         int cut = parentStep(child) + own;
         if (cut < end) {
-          push(author, cut, end, depthAtZero + cut, leftDepth);
+          push(author, cut, end, 0, 0, depthAtZero + cut, leftDepth);
           end = cut;
         }
-        push(SUBTREE, spanOf(child), 0, depthAtZero + cut, leftDepth + 1 - own);
+        pushSpan(spanOf(child), depthAtZero + cut, leftDepth + 1 - own);
       }
     }
     emit(author, start, end, rightDepth, leftDepth);
@@ -172,13 +170,31 @@ final class TreeWalk {
     }
   }
 
-  private void push(int author, int from, int to, int rightDepth, int leftDepth) {
+  /// Reads the span now, so that the wait for memory overlaps other work.
+  private void pushSpan(int span, int rightDepth, int leftDepth) {
+    int at = span * STRIDE;
+    int first = spans[at + FIRST_CHILD];
+    int limit = spans[at + STRIDE + FIRST_CHILD];
+    push(
+        spans[at + AUTHOR],
+        spans[at + START],
+        spans[at + END],
+        first,
+        limit,
+        rightDepth,
+        leftDepth);
+  }
+
+  private void push(
+      int author, int from, int to, int first, int limit, int rightDepth, int leftDepth) {
     if (top == stack.length) {
       stack = Arrays.copyOf(stack, 2 * top);
     }
     stack[top++] = author;
     stack[top++] = from;
     stack[top++] = to;
+    stack[top++] = first;
+    stack[top++] = limit;
     stack[top++] = rightDepth;
     stack[top++] = leftDepth;
   }
