@@ -32,6 +32,7 @@ import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Role;
+import org.quillhouse.sync.wire.Progress;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
 import org.quillhouse.sync.wire.Requests;
@@ -230,7 +231,9 @@ final class HostileInputTest {
 
   @Test
   void aLaptopCannotPassForANode() throws IOException {
-    var greet = new Request.Greet(Wire.PROTOCOL, new Member("n2", "r2", cluster.node("n2").url()));
+    var greet =
+        new Request.Greet(
+            Wire.PROTOCOL, new Member("n2", "r2", cluster.node("n2").url()), Progress.NONE);
     try (var raw = RawSocket.signedIn(target, token("mallory", Role.ADMIN))) {
       raw.send(greet);
       assertThat(raw.await(Reply.Rejected.class).reason()).contains("only nodes");
