@@ -130,7 +130,7 @@ export class Story {
 
   /** Whether two authors did these, neither having seen the other's. */
   concurrent(a: Deed, b: Deed): boolean {
-    return this.#copy.replica.areConcurrent(a, b);
+    return this.#copy.replica.wereUnaware(a, b);
   }
 
   /** What this copy has now. Later edits do not change the answer. */

@@ -73,6 +73,19 @@ export class Bursts {
     return this.#mapSaw(burst, (log, step) => log.burstOf(step));
   }
 
+  /** Whether this burst's stamp names the burst `other`, but a step of it before `step`. */
+  stopsShort(burst: number, other: number, step: number): boolean {
+    if (burst <= other || other === NO_BURST) return false;
+    const author = this.authorOf(other);
+    const end = this.#sawEnds[burst] as number;
+    for (let at = this.#sawEnds[burst - 1] ?? 0; at < end; at += 2) {
+      if (this.#saw[at] !== author) continue;
+      const seen = this.#saw[at + 1] as number;
+      return seen < step && this.#logs.all[author]?.burstOf(seen) === other;
+    }
+    return false;
+  }
+
   epochSeconds(burst: number): number {
     return burst === NO_BURST ? 0 : (this.#seconds[burst] as number);
   }

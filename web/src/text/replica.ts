@@ -141,6 +141,19 @@ export class Replica {
     );
   }
 
+  /**
+   * Whether neither author had seen the other's step: their bursts are concurrent, or one began
+   * with only an earlier part of the other, as when somebody types on into a tunnel.
+   */
+  wereUnaware(a: Deed, b: Deed): boolean {
+    const { bursts } = this.history;
+    return (
+      this.areConcurrent(a, b) ||
+      bursts.stopsShort(a.burst, b.burst, b.step) ||
+      bursts.stopsShort(b.burst, a.burst, a.step)
+    );
+  }
+
   /** For tests. O(story). */
   checkInvariants(): void {
     this.#order.tree.checkInvariants();

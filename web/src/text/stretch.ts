@@ -37,6 +37,11 @@ export class Stretch {
     this.#to = piece.to;
   }
 
+  /** As `typed`, which is of the first character, but of the last. */
+  get typedLast(): Deed {
+    return { ...this.typed, step: this.#to - 1 };
+  }
+
   /** Of markers too. */
   get text(): string {
     return this.#log.characters.text(this.typed.step, this.#to);

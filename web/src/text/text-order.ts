@@ -10,7 +10,10 @@ import { PieceTree } from "./piece-tree";
 /** Fewer siblings than this are found again by stepping from one to the next. */
 const LONG_TIE = 4;
 
-/** The `deleted` UTF-16 units from `at` on were replaced by `inserted`. */
+/**
+ * The `deleted` UTF-16 units from `at` on were replaced by `inserted`. Deleting what is deleted
+ * already gives a change of nothing, which tells a review where to look.
+ */
 export interface Change {
   at: number;
   deleted: number;
@@ -128,7 +131,7 @@ export class TextOrder {
       const piece = tree.startAt(tree.find(owner, step), step);
       tree.cut(piece, target.to);
       step = piece.to;
-      if (changes && piece.width > 0) {
+      if (changes) {
         const at = tree.positionOf(piece);
         // Neighbouring pieces are reported as one change.
         if (change?.at !== at) {
