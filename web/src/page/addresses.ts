@@ -1,0 +1,17 @@
+/** What a story's id may be, as an input's `pattern`. */
+export const STORY_ID = "[A-Za-z0-9][A-Za-z0-9._\\-]{0,127}";
+
+export function storyAddress(id: string): string {
+  return `/stories/${id}`;
+}
+
+export function storyIdIn(path: string): string | undefined {
+  return new RegExp(`^/stories/(${STORY_ID})$`).exec(path)?.[1];
+}
+
+/** Today's date and 50 random bits, so that it can be drawn with no node to ask. */
+export function newStoryId(): string {
+  const letters = "0123456789abcdefghjkmnpqrstvwxyz";
+  const drawn = [...crypto.getRandomValues(new Uint8Array(10))].map((byte) => letters[byte % 32]);
+  return `${new Date().toISOString().slice(0, 10)}-${drawn.join("")}`;
+}

@@ -1,0 +1,95 @@
+import { ChangeSet, EditorSelection, type Text, Transaction } from "@codemirror/state";
+import type { EditorView } from "@codemirror/view";
+import type { Anchor, Change, Story } from "../../laptop";
+
+const MAX_EDIT_LENGTH = 4_000_000;
+
+/**
+ * Keeps an editor and a story equal. A change reaches the story first and the editor in the same
+ * task, so whatever draws the editor may ask the story about any position on screen.
+ */
+export class Binding {
+  readonly #story: Story;
+  readonly #onRefused: (reason: string) => void;
+  #selection: { anchor: Anchor; head: Anchor };
+
+  constructor(story: Story, onRefused: (reason: string) => void) {
+    this.#story = story;
+    this.#onRefused = onRefused;
+    this.#selection = { anchor: story.anchorAt(0), head: story.anchorAt(0) };
+  }
+
+  /** Takes every transaction on its way to the editor. */
+  dispatch(transactions: readonly Transaction[], view: EditorView): void {
+    const mine = transactions.filter((each) => !each.annotation(Transaction.remote));
+    const problem = mine.map(problemWith).find((each) => each !== undefined);
+    if (problem !== undefined) {
+      this.#onRefused(problem);
+      return;
+    }
+    for (const transaction of mine) this.#edit(transaction.changes);
+    view.update(transactions);
+    if (mine.some((each) => each.docChanged || each.selection)) this.#moved(view);
+  }
+
+  /** Shows others' changes. They stay out of the undo history, which is moved past them. */
+  receive(received: readonly Change[], view: EditorView): void {
+    const changes = composed(received, view.state.doc.length);
+    const mapped = view.state.selection.main.map(changes);
+    const anchor = this.#story.positionOf(this.#selection.anchor) ?? mapped.anchor;
+    const head = this.#story.positionOf(this.#selection.head) ?? mapped.head;
+    // Setting a selection disturbs an input method, so it is done only to put a caret right.
+    const strayed = anchor === head && (mapped.anchor !== anchor || mapped.head !== head);
+    view.dispatch({
+      changes,
+      selection: strayed ? EditorSelection.cursor(head) : undefined,
+      annotations: [Transaction.remote.of(true), Transaction.addToHistory.of(false)],
+      filter: false,
+    });
+  }
+
+  #edit(changes: ChangeSet): void {
+    changes.iterChanges((oldFrom, oldTo, at, _, inserted) => {
+      if (oldTo > oldFrom) this.#story.delete(at, at + oldTo - oldFrom);
+      if (inserted.length > 0) this.#story.insert(at, inserted.toString());
+    });
+  }
+
+  #moved(view: EditorView): void {
+    const { anchor, head } = view.state.selection.main;
+    this.#selection = { anchor: this.#story.anchorAt(anchor), head: this.#story.anchorAt(head) };
+    this.#story.here(anchor, head);
+  }
+}
+
+/** One change set that does what these do in turn. Halving makes it O(n log n), not O(n²). */
+export function composed(changes: readonly Change[], length: number): ChangeSet {
+  if (changes.length > 1) {
+    const middle = changes.length >> 1;
+    const first = composed(changes.slice(0, middle), length);
+    return first.compose(composed(changes.slice(middle), first.newLength));
+  }
+  const specs = changes.map(({ at, deleted, inserted }) => ({
+    from: at,
+    to: at + deleted,
+    insert: inserted,
+  }));
+  return ChangeSet.of(specs, length, "\n");
+}
+
+/** Why the story would not take this, found out before any part of it is applied. */
+function problemWith({ changes, startState: { doc } }: Transaction): string | undefined {
+  let problem: string | undefined;
+  changes.iterChanges((from, to, _from, _to, inserted) => {
+    if (inserted.length > MAX_EDIT_LENGTH) {
+      problem = "It is longer than 4,000,000 characters. Paste it in parts.";
+    } else if (!inserted.toString().isWellFormed() || inPair(doc, from) || inPair(doc, to)) {
+      problem = "It would leave half of a character.";
+    }
+  });
+  return problem;
+}
+
+function inPair(doc: Text, position: number): boolean {
+  return (doc.sliceString(position, position + 1).charCodeAt(0) & 0xfc00) === 0xdc00;
+}

@@ -1,0 +1,117 @@
+import { EditorSelection, type Extension, StateEffect } from "@codemirror/state";
+import {
+  type EditorView,
+  type LayerMarker,
+  layer,
+  RectangleMarker,
+  ViewPlugin,
+} from "@codemirror/view";
+import type { Person, Story } from "../../laptop";
+import { element } from "../element";
+import { inColourOf } from "../hues";
+import { throttle } from "../throttle";
+
+/** More than this on one screen hide the text; those who moved last are drawn. */
+const MAX_DRAWN = 24;
+const NAMED_MILLIS = 4_000;
+const REFRESH_MILLIS = 100;
+
+const refreshed = StateEffect.define<null>();
+
+/**
+ * Others' carets and selections, in a layer over the text. The text's own elements are never
+ * touched, so input methods, the spelling checker and screen readers do not notice them.
+ * Finding who is on screen costs O(log n) a person, at most ten times a second.
+ */
+export function carets(story: Story): Extension {
+  let onScreen: Person[] = [];
+
+  const watcher = ViewPlugin.define((view) => {
+    const refresh = throttle(REFRESH_MILLIS, () => {
+      const before = onScreen;
+      onScreen = peopleOnScreen(story, view);
+      if (before.length + onScreen.length > 0) view.dispatch({ effects: refreshed.of(null) });
+    });
+    story.onCompany(refresh);
+    // Names fade with nothing else happening.
+    setInterval(refresh, 1_000);
+    refresh();
+    return { update: (update) => void (update.viewportChanged && refresh()) };
+  });
+
+  return [
+    watcher,
+    layer({
+      above: true,
+      class: "company",
+      update: ({ docChanged, geometryChanged, transactions }) =>
+        docChanged ||
+        geometryChanged ||
+        transactions.some(({ effects }) => effects.some((each) => each.is(refreshed))),
+      markers: (view) => onScreen.flatMap((person) => markersOf(person, story, view)),
+    }),
+  ];
+}
+
+function peopleOnScreen(story: Story, view: EditorView): Person[] {
+  const { from, to } = view.viewport;
+  return story
+    .company()
+    .filter((person) => {
+      const range = selectionOf(person, story);
+      // Everyone starts at 0, so a caret there is only somebody reading.
+      return range !== undefined && range.to > 0 && range.from <= to && range.to >= from;
+    })
+    .sort((a, b) => b.movedAtMillis - a.movedAtMillis)
+    .slice(0, MAX_DRAWN)
+    .sort((a, b) => (a.key < b.key ? -1 : 1));
+}
+
+function selectionOf(person: Person, story: Story) {
+  const head = story.positionOf(person.head);
+  if (head === undefined) return undefined;
+  return EditorSelection.range(story.positionOf(person.anchor) ?? head, head);
+}
+
+function markersOf(person: Person, story: Story, view: EditorView): LayerMarker[] {
+  const range = selectionOf(person, story);
+  if (range === undefined) return [];
+  const named = Date.now() - person.movedAtMillis < NAMED_MILLIS;
+  const caret = EditorSelection.cursor(range.head, -1);
+  return [
+    ...(range.empty ? [] : RectangleMarker.forRange(view, "", range)).map(
+      (box) => new PersonMarker("selection", person.user, box),
+    ),
+    ...RectangleMarker.forRange(view, "", caret).map(
+      (box) => new PersonMarker(named ? "caret named" : "caret", person.user, box),
+    ),
+  ];
+}
+
+class PersonMarker implements LayerMarker {
+  constructor(
+    readonly kind: string,
+    readonly user: string,
+    readonly box: RectangleMarker,
+  ) {}
+
+  eq(other: PersonMarker): boolean {
+    return this.kind === other.kind && this.user === other.user && this.box.eq(other.box);
+  }
+
+  draw(): HTMLElement {
+    const drawn = element("div");
+    this.update(drawn);
+    return drawn;
+  }
+
+  update(drawn: HTMLElement): boolean {
+    const { left, top, width, height } = this.box;
+    drawn.className = this.kind;
+    drawn.dataset.user = this.user;
+    drawn.style.cssText = `translate: ${left}px ${top}px; height: ${height}px`;
+    if (width !== null) drawn.style.width = `${width}px`;
+    inColourOf(this.user, drawn);
+    return true;
+  }
+}

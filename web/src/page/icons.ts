@@ -1,0 +1,31 @@
+import { button } from "./element";
+
+const OUTLINES = {
+  undo: "M7 4 3 8l4 4M3 8h9a4.5 4.5 0 0 1 0 9H8",
+  redo: "m13 4 4 4-4 4M17 8H8a4.5 4.5 0 0 0 0 9h4",
+  find: "M14 8.5a5.5 5.5 0 1 1-11 0 5.5 5.5 0 0 1 11 0zM12.5 12.5 17 17",
+  authors: "m12 3 4.5 4.5-6.5 6.5H5.5V9.5zM5.5 14 3.5 16M3 18h14",
+  download: "M10 3v10M6 9l4 4 4-4M3.5 14v3h13v-3",
+  theme: "M16.5 12A7 7 0 0 1 8 3.5 7 7 0 1 0 16.5 12z",
+  review: "M5 3v3c0 3 5 3 5 7v4M15 3v3c0 3-5 3-5 7M7 14.5l3 3 3-3",
+  previous: "m5 12.5 5-5 5 5",
+  next: "m5 7.5 5 5 5-5",
+  close: "m5 5 10 10M15 5 5 15",
+  plus: "M10 4v12M4 10h12",
+};
+
+export type IconName = keyof typeof OUTLINES;
+
+export function icon(name: IconName): SVGElement {
+  const namespace = "http://www.w3.org/2000/svg";
+  const svg = document.createElementNS(namespace, "svg");
+  svg.setAttribute("class", "icon");
+  svg.setAttribute("viewBox", "0 0 20 20");
+  svg.setAttribute("aria-hidden", "true");
+  svg.appendChild(document.createElementNS(namespace, "path")).setAttribute("d", OUTLINES[name]);
+  return svg;
+}
+
+export function iconButton(name: IconName, label: string, onPress: () => void): HTMLButtonElement {
+  return button({ class: "tool", "aria-label": label, title: label }, onPress, icon(name));
+}

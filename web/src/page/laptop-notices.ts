@@ -1,0 +1,48 @@
+import type { Laptop } from "../laptop";
+import type { Notice, Notices } from "./notices";
+import { askToSignInAgain } from "./sign-in";
+
+/** Takes up a new token. Another user has other storage, so the page starts again for them. */
+export function renewOrSwitchUser(laptop: Laptop, token: string): void {
+  try {
+    laptop.renew(token);
+  } catch {
+    location.reload();
+  }
+}
+
+/** Says at once when the browser's storage fails or the sign-in ends. `rescue` gets work out. */
+export function reportLaptopTrouble(
+  laptop: Laptop,
+  notices: Notices,
+  rescue: Notice["actions"],
+): void {
+  const signIn = () => askToSignInAgain((token) => renewOrSwitchUser(laptop, token));
+  const report = () => {
+    const { storageFailure, rejection } = laptop;
+    notices.set(
+      "storage",
+      storageFailure === undefined
+        ? undefined
+        : {
+            alarm: true,
+            title: "This browser cannot store your edits.",
+            detail: `Keep this tab open, or download a copy. (${storageFailure})`,
+            actions: rescue,
+          },
+    );
+    notices.set(
+      "sign-in",
+      rejection === undefined
+        ? undefined
+        : {
+            alarm: true,
+            title: "You are signed out.",
+            detail: `You can keep writing: your edits wait on this laptop. (${rejection})`,
+            actions: { "Sign in again": signIn, ...rescue },
+          },
+    );
+  };
+  laptop.onStatus(report);
+  report();
+}

@@ -1,0 +1,35 @@
+import { button, element } from "./element";
+
+export interface Notice {
+  /** An alarm interrupts a screen reader, and is red. */
+  alarm: boolean;
+  title: string;
+  detail: string;
+  actions: Record<string, () => void>;
+}
+
+/** Messages that float over the foot of the page, so the text never moves. One for each topic. */
+export class Notices {
+  readonly element = element("section", { class: "notices", "aria-label": "Notices" });
+  readonly #shown = new Map<string, { words: string; element: HTMLElement }>();
+
+  /** Shows, replaces or (given nothing) removes the notice on a topic. */
+  set(topic: string, notice: Notice | undefined): void {
+    const words = notice ? notice.title + notice.detail : undefined;
+    const old = this.#shown.get(topic);
+    if (old?.words === words) return;
+    old?.element.remove();
+    this.#shown.delete(topic);
+    if (!notice || words === undefined) return;
+    const made = element(
+      "div",
+      { class: "notice", role: notice.alarm ? "alert" : "status" },
+      element("p", {}, element("strong", {}, notice.title), " ", notice.detail),
+      ...Object.entries(notice.actions).map(([label, act]) =>
+        button({ class: "button" }, act, label),
+      ),
+    );
+    this.element.append(made);
+    this.#shown.set(topic, { words, element: made });
+  }
+}

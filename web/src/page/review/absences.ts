@@ -1,0 +1,69 @@
+import type { Stamp, Story } from "../../laptop";
+import type { Finding } from "./survey";
+
+type Version = ReturnType<Story["version"]>;
+
+/** A move to another node is over sooner than this, and is not worth a word. */
+const MIN_ABSENCE_MILLIS = 2_000;
+const MAX_ABSENCES = 8;
+
+/** The times when this copy was not live, each as its version before and after catching up. */
+export class Absences {
+  readonly #user: string;
+  readonly #story: Story;
+  #ended: { before: Version; after: Version }[] = [];
+  #current: { before: Version; sinceMillis: number } | undefined;
+
+  constructor(user: string, story: Story, onReturn: () => void) {
+    this.#user = user;
+    this.#story = story;
+    let wasLive = story.live;
+    // A copy from an earlier visit has been away since then. With no copy, nothing was missed.
+    if (!wasLive && story.length > 0) this.#leave(Number.NEGATIVE_INFINITY);
+    story.onStatus(() => {
+      if (story.live === wasLive) return;
+      wasLive = story.live;
+      if (!wasLive) this.#leave(performance.now());
+      else if (this.#return()) onReturn();
+    });
+  }
+
+  forget(): void {
+    this.#ended = [];
+  }
+
+  /** Whether somebody else did this while the user was away. */
+  missed(stamp: Stamp): boolean {
+    return (
+      stamp.author.user !== this.#user &&
+      this.#ended.some(({ before, after }) => !before.has(stamp) && after.has(stamp))
+    );
+  }
+
+  find(from: number, to: number): Finding[] {
+    const findings: Finding[] = [];
+    if (this.#ended.length === 0) return findings;
+    for (const { at, length, typed, typedLast, deleted } of this.#story.pieces(from, to)) {
+      // Text that came and went while the user was away changed nothing for them.
+      const fleeting = this.missed(typed);
+      const stamps = length > 0 ? [fleeting ? typed : typedLast] : fleeting ? [] : deleted;
+      if (stamps.length > 0 && stamps.every((stamp) => this.missed(stamp))) {
+        findings.push({ at: Math.max(at, from), from: at, to: at + length, stamps });
+      }
+    }
+    return findings;
+  }
+
+  #leave(sinceMillis: number): void {
+    this.#current = { before: this.#story.version(), sinceMillis };
+  }
+
+  #return(): boolean {
+    const absence = this.#current;
+    this.#current = undefined;
+    if (!absence || performance.now() - absence.sinceMillis < MIN_ABSENCE_MILLIS) return false;
+    const ended = { before: absence.before, after: this.#story.version() };
+    this.#ended = [...this.#ended, ended].slice(-MAX_ABSENCES);
+    return true;
+  }
+}

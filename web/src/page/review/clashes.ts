@@ -1,0 +1,109 @@
+import type { Text } from "@codemirror/state";
+import type { Piece, Stamp, Story } from "../../laptop";
+import type { Finding } from "./survey";
+
+/** Longer than a word; it bounds the search in scripts and tallies that have no spaces. */
+const WORD_LENGTH = 24;
+/** How much of the two changes is marked on each side of where they meet. */
+const MARK_LENGTH = 48;
+const MAX_NEARBY = 16;
+
+type Authorship = Pick<Story, "pieces" | "concurrent">;
+
+/** One author's effect on a piece: it is there because they typed it, or gone by their delete. */
+interface Deed {
+  stamp: Stamp;
+  piece: Piece;
+}
+
+/**
+ * Finds where two authors changed the same words, neither having seen the other's change.
+ *
+ * Two changes meet if they touch one word, or have only a space between them. Adding a paragraph
+ * beside somebody's change is not a clash. Nor is making the same deletion, or deleting text that
+ * the other author never had.
+ */
+export function findClashes(story: Authorship, doc: Text, from: number, to: number): Finding[] {
+  const text = new Excerpt(doc, from - 3 * MARK_LENGTH, to + 3 * MARK_LENGTH);
+  const findings: Finding[] = [];
+  let nearby: Deed[] = [];
+  for (const piece of story.pieces(Math.max(0, from - WORD_LENGTH - 1), to)) {
+    const visible = piece.length > 0;
+    const reach = text.reachBack(piece.at);
+    const opensParagraph = visible && text.at(piece.at) === "\n";
+    nearby = opensParagraph ? [] : nearby.filter((deed) => endOf(deed.piece) >= reach);
+    // The other author may have seen part of a run, so what counts is the end that they meet.
+    const deedsAt = (end: Stamp) =>
+      (visible ? [end] : piece.deleted).map((stamp) => ({ stamp, piece }));
+    if (piece.at >= from) {
+      for (const deed of deedsAt(piece.typed)) {
+        const rival = nearby.findLast((other) => clash(story, other, deed));
+        if (rival) findings.push(finding(text, rival, deed));
+      }
+    }
+    const endsParagraph = visible && text.at(endOf(piece) - 1) === "\n";
+    nearby = endsParagraph ? [] : nearby.concat(deedsAt(piece.typedLast)).slice(-MAX_NEARBY);
+  }
+  return findings;
+}
+
+function clash(story: Authorship, a: Deed, b: Deed): boolean {
+  const alsoDeleted = (piece: Piece, { author }: Stamp) =>
+    piece.deleted.some((stamp) => stamp.author.key === author.key);
+  const bothDelete = a.piece.length === 0 && b.piece.length === 0;
+  if (bothDelete && (alsoDeleted(a.piece, b.stamp) || alsoDeleted(b.piece, a.stamp))) return false;
+  const unnoticed = (deed: Deed, by: Deed) =>
+    deed.piece.length === 0 && story.concurrent(deed.piece.typed, by.stamp);
+  return story.concurrent(a.stamp, b.stamp) && !unnoticed(a, b) && !unnoticed(b, a);
+}
+
+function finding(text: Excerpt, left: Deed, right: Deed): Finding {
+  const { at } = right.piece;
+  return {
+    at,
+    from: text.wordStart(Math.max(left.piece.at, at - MARK_LENGTH)),
+    to: text.wordEnd(Math.min(endOf(right.piece), at + MARK_LENGTH)),
+    stamps: [left.stamp, right.stamp],
+  };
+}
+
+function endOf(piece: Piece): number {
+  return piece.at + piece.length;
+}
+
+/** A stretch of the text, read by the story's positions. Beyond it there is nothing. */
+class Excerpt {
+  readonly #from: number;
+  readonly #text: string;
+
+  constructor(doc: Text, from: number, to: number) {
+    this.#from = Math.max(0, from);
+    this.#text = doc.sliceString(this.#from, to);
+  }
+
+  at(position: number): string | undefined {
+    return this.#text[position - this.#from];
+  }
+
+  /** Where an earlier change must end, at the earliest, to meet one at this position. */
+  reachBack(position: number): number {
+    const start = this.wordStart(position);
+    return this.at(start - 1) === " " ? start - 1 : start;
+  }
+
+  wordStart(position: number): number {
+    let start = position;
+    while (start > position - WORD_LENGTH && this.#inWord(start - 1)) start--;
+    return start;
+  }
+
+  wordEnd(position: number): number {
+    let end = position;
+    while (end < position + WORD_LENGTH && this.#inWord(end)) end++;
+    return end;
+  }
+
+  #inWord(position: number): boolean {
+    return this.#text.charCodeAt(position - this.#from) > 0x20;
+  }
+}

@@ -1,0 +1,230 @@
+import { type Extension, Transaction } from "@codemirror/state";
+import { Decoration, type DecorationSet, EditorView, keymap, ViewPlugin } from "@codemirror/view";
+import type { Story } from "../../laptop";
+import { button, element, say } from "../element";
+import { icon } from "../icons";
+import type { Notices } from "../notices";
+import { count, figure, names } from "../phrases";
+import type { Pane, SidePanel } from "../story/side-panel";
+import { throttle } from "../throttle";
+import { Absences } from "./absences";
+import { findClashes } from "./clashes";
+import { CLASH, CURRENT, MISSED, marks } from "./marks";
+import { Reviewed } from "./reviewed";
+import { Stepper } from "./stepper";
+import { type Place, Survey } from "./survey";
+
+/** The surveys work this long, then rest this long, so that a key never waits for them. */
+const WORK_MILLIS = 3;
+const REST_MILLIS = 12;
+
+/**
+ * Review after a merge: the places where two people changed the same words, and what changed
+ * while the user was away. Both are worked out from the story itself, so they cost no traffic.
+ */
+export class Review implements Pane {
+  readonly title = "Review";
+  readonly #badge = element("span", { class: "badge", hidden: "" });
+  readonly opener = element(
+    "button",
+    { type: "button", class: "tool review" },
+    icon("review"),
+    element("span", { class: "label" }, "Review"),
+    this.#badge,
+  );
+  readonly element: HTMLElement;
+  readonly extension: Extension;
+  /** The clashes that this user has not checked. */
+  readonly clashes: Survey;
+  readonly #missed: Survey;
+  readonly #reviewed: Reviewed;
+  readonly #absences: Absences;
+  readonly #clashStepper: Stepper;
+  readonly #missedStepper: Stepper;
+  readonly #notices: Notices;
+  readonly #panel: SidePanel;
+  readonly #workSoon = throttle(REST_MILLIS, () => this.#work());
+  readonly #refreshSoon = throttle(250, () => this.refresh());
+  #view: EditorView | undefined;
+  #lastUsed: Stepper | undefined;
+  #returned = false;
+
+  constructor(user: string, story: Story, notices: Notices, panel: SidePanel) {
+    this.#notices = notices;
+    this.#panel = panel;
+    this.#reviewed = new Reviewed(user, story.id);
+    this.#absences = new Absences(user, story, () => {
+      this.#returned = true;
+      this.#missed.sweep();
+      this.#workSoon();
+    });
+    this.clashes = new Survey(story, (doc, from, to) =>
+      findClashes(story, doc, from, to).filter((clash) => !this.#reviewed.has(clash)),
+    );
+    this.#missed = new Survey(story, (_, from, to) => this.#absences.find(from, to));
+
+    this.#clashStepper = new Stepper(story, this.clashes, {
+      title: "Same words changed",
+      noun: "clash",
+      explanation: "Neither had seen the other’s change, so both were kept. Check how it reads.",
+      whenEmpty: "Nothing to check. When two people change the same words at once, it shows here.",
+      actions: [
+        button({ class: "button primary" }, () => this.#checkOne(), "Mark as checked"),
+        button({ class: "button" }, () => this.#editClash(), "Edit"),
+        button({ class: "tool" }, () => this.#checkAll(), "Mark all"),
+      ],
+      concerns: ({ findings }, stamp) =>
+        findings.some(({ stamps }) => stamps.some((other) => story.concurrent(stamp, other))),
+      onStep: (place) => this.#goTo(place, this.#clashStepper),
+    });
+    this.#missedStepper = new Stepper(story, this.#missed, {
+      title: "While you were away",
+      noun: "change",
+      explanation: "These changes arrived when you reconnected.",
+      whenEmpty: "You have missed nothing.",
+      actions: [button({ class: "button" }, () => this.#forgetMissed(), "Clear highlights")],
+      concerns: (_, stamp) => this.#absences.missed(stamp),
+      onStep: (place) => this.#goTo(place, this.#missedStepper),
+    });
+    this.element = element("div", {}, this.#clashStepper.element, this.#missedStepper.element);
+    this.extension = this.#inEditor(story);
+    panel.add(this);
+  }
+
+  refresh(): void {
+    say(this.#badge, figure(this.clashes.size));
+    this.#badge.toggleAttribute("hidden", this.clashes.size === 0);
+    if (this.element.isConnected) {
+      this.#clashStepper.refresh();
+      this.#missedStepper.refresh();
+    }
+    if (this.#returned && this.#missed.finished) this.#announceReturn();
+    // An empty transaction has the marks drawn again.
+    this.#view?.dispatch();
+  }
+
+  #inEditor(story: Story): Extension {
+    const stepBy = (by: number) => () => {
+      const first = this.#lastUsed !== this.#clashStepper || !this.element.isConnected;
+      this.#clashStepper.step(first ? 0 : by);
+      return true;
+    };
+    return [
+      ViewPlugin.define((view) => {
+        this.#view = view;
+        this.clashes.sweep();
+        this.#workSoon();
+        story.onChange((changes) => {
+          this.clashes.received(changes);
+          this.#workSoon();
+        });
+        return {
+          update: ({ changes, transactions }) => {
+            if (changes.empty || transactions[0]?.annotation(Transaction.remote)) return;
+            changes.iterChangedRanges((_, __, from, to) => this.clashes.changed(from, to));
+            this.#workSoon();
+          },
+        };
+      }),
+      EditorView.decorations.of((view) => this.#marks(view)),
+      EditorView.domEventHandlers({ click: (_, view) => this.#takeClashAtCaret(view) }),
+      keymap.of([{ key: "F8", run: stepBy(1), shift: stepBy(-1) }]),
+    ];
+  }
+
+  #work(): void {
+    const doc = this.#view?.state.doc;
+    if (!doc) return;
+    const deadline = performance.now() + WORK_MILLIS;
+    const unfinished = () => [this.#missed, this.clashes].filter((survey) => !survey.finished);
+    while (unfinished().length > 0 && performance.now() < deadline) {
+      for (const survey of unfinished()) survey.step(doc);
+    }
+    if (unfinished().length > 0) this.#workSoon();
+    this.#refreshSoon();
+  }
+
+  #marks(view: EditorView): DecorationSet {
+    const current = this.element.isConnected ? this.#lastUsed?.place : undefined;
+    const all = view.visibleRanges.flatMap(({ from, to }) => [
+      ...marks(view, this.#missed.between(from, to), MISSED),
+      ...marks(view, this.clashes.between(from, to), CLASH),
+    ]);
+    return Decoration.set([...marks(view, current ? [current] : [], CURRENT), ...all], true);
+  }
+
+  #goTo(place: Place, stepper: Stepper): void {
+    this.#lastUsed = stepper;
+    this.#panel.show(this);
+    this.#view?.dispatch({
+      selection: { anchor: place.to },
+      effects: EditorView.scrollIntoView(place.from, { y: "center" }),
+    });
+    this.refresh();
+  }
+
+  #takeClashAtCaret(view: EditorView): void {
+    const { head } = view.state.selection.main;
+    const [place] = this.clashes.between(head, head);
+    if (!place || !this.element.isConnected) return;
+    this.#lastUsed = this.#clashStepper;
+    this.#clashStepper.take(place);
+    this.refresh();
+  }
+
+  #editClash(): void {
+    this.#clashStepper.step(0);
+    this.#view?.focus();
+  }
+
+  #checkOne(): void {
+    const { place } = this.#clashStepper;
+    if (!place || !this.#view) return;
+    this.#reviewed.add(place.findings);
+    this.clashes.look(this.#view.state.doc, place.from, place.to);
+    this.#clashStepper.step(0);
+    if (this.clashes.size === 0) this.#finish();
+  }
+
+  #checkAll(): void {
+    // A clash that the survey has yet to reach would be taken as checked along with the rest.
+    const doc = this.#view?.state.doc;
+    while (doc && !this.clashes.finished) this.clashes.step(doc);
+    this.#reviewed.addAll(this.clashes.findings());
+    this.clashes.clear();
+    this.#finish();
+  }
+
+  #forgetMissed(): void {
+    this.#absences.forget();
+    this.#missed.clear();
+    this.#notices.set("return", undefined);
+    this.#finish();
+  }
+
+  #finish(): void {
+    this.#lastUsed = undefined;
+    this.refresh();
+    this.#view?.focus();
+  }
+
+  #announceReturn(): void {
+    this.#returned = false;
+    if (this.#missed.size === 0) return;
+    const users = new Set<string>();
+    for (const { stamps } of this.#missed.findings()) {
+      for (const { author } of stamps) users.add(author.user);
+    }
+    const review = () => {
+      this.#notices.set("return", undefined);
+      (this.clashes.size > 0 ? this.#clashStepper : this.#missedStepper).step(0);
+      this.#panel.element.focus();
+    };
+    this.#notices.set("return", {
+      alarm: false,
+      title: "While you were away,",
+      detail: `${names([...users])} changed ${count(this.#missed.size, "place")}.`,
+      actions: { "Review changes": review, Dismiss: () => this.#forgetMissed() },
+    });
+  }
+}

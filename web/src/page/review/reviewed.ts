@@ -1,0 +1,56 @@
+import type { Stamp } from "../../laptop";
+import { recall, remember } from "../preferences";
+import type { Finding } from "./survey";
+
+/** Past this the oldest are forgotten, and so are marked again: the safe way to be wrong. */
+const MAX_SINGLES = 2_000;
+
+/**
+ * The clashes in one story that one user has checked, kept in this browser. "All of them" is kept
+ * as a step for each author: a clash that arrives later has a later step on one side at least.
+ */
+export class Reviewed {
+  readonly #name: string;
+  #singles = new Set<string>();
+  #upTo = new Map<string, number>();
+
+  constructor(user: string, storyId: string) {
+    this.#name = `reviewed.${storyId}/${user}`;
+    const kept = recall(this.#name);
+    if (kept === undefined) return;
+    const { singles, upTo } = JSON.parse(kept);
+    this.#singles = new Set(singles);
+    this.#upTo = new Map(upTo);
+  }
+
+  has({ stamps }: Finding): boolean {
+    return (
+      stamps.every(({ author, step }) => step <= (this.#upTo.get(author.key) ?? -1)) ||
+      (this.#singles.size > 0 && this.#singles.has(keyOf(stamps)))
+    );
+  }
+
+  add(findings: Iterable<Finding>): void {
+    const keys = [...findings].map(({ stamps }) => keyOf(stamps));
+    this.#singles = new Set([...this.#singles, ...keys].slice(-MAX_SINGLES));
+    this.#keep();
+  }
+
+  /** `findings` must be every clash in the story that has not been checked. */
+  addAll(findings: Iterable<Finding>): void {
+    for (const { stamps } of findings) {
+      for (const { author, step } of stamps) {
+        this.#upTo.set(author.key, Math.max(step, this.#upTo.get(author.key) ?? -1));
+      }
+    }
+    this.#keep();
+  }
+
+  #keep(): void {
+    remember(this.#name, JSON.stringify({ singles: [...this.#singles], upTo: [...this.#upTo] }));
+  }
+}
+
+function keyOf(stamps: readonly Stamp[]): string {
+  return stamps.map(({ author, step }) => `${author.key}:${step}`).join(" ");
+}

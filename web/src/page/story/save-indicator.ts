@@ -1,0 +1,75 @@
+import type { Laptop, Story } from "../../laptop";
+import { element, say } from "../element";
+import { type SaveState, saveState } from "./save-state";
+
+/** "Saving" stays this long, or it would flicker at every key. "Saved" is never shown early. */
+const SETTLE_MILLIS = 350;
+const OVERDUE_MILLIS = 3_000;
+/** A catch-up shorter than this gets no progress bar, and a first dial is not called offline. */
+const PATIENCE_MILLIS = 400;
+
+/** Shows the save state and a catch-up's progress, and tells a screen reader when it matters. */
+export class SaveIndicator {
+  readonly #words = element("p", { class: "save-state" });
+  readonly #spoken = element("p", { class: "unseen", role: "status" });
+  readonly #bar = element("progress", { "aria-label": "Catching up", max: "1", hidden: "" });
+  readonly elements = [this.#words, this.#spoken, this.#bar];
+  readonly #laptop: Laptop;
+  readonly #story: Story;
+  readonly #startedAt = performance.now();
+  #unsaved = 0;
+  #unsavedAt = Number.NEGATIVE_INFINITY;
+  #acknowledgedAt = this.#startedAt;
+  #caughtUpAt = this.#startedAt;
+  #spokenKind: SaveState["kind"] = "saved";
+
+  constructor(laptop: Laptop, story: Story) {
+    this.#laptop = laptop;
+    this.#story = story;
+    laptop.onStatus(() => this.refresh());
+    story.onStatus(() => this.refresh());
+    setInterval(() => this.refresh(), 100);
+    this.refresh();
+  }
+
+  refresh(): void {
+    const now = performance.now();
+    const { unsaved, progress } = this.#story;
+    if (this.#unsaved === 0 || unsaved < this.#unsaved) this.#acknowledgedAt = now;
+    if (unsaved > 0) this.#unsavedAt = now;
+    this.#unsaved = unsaved;
+    this.#show(this.#state(now));
+
+    if (progress === undefined) this.#caughtUpAt = now;
+    else this.#bar.value = progress;
+    this.#bar.toggleAttribute("hidden", now - this.#caughtUpAt < PATIENCE_MILLIS);
+  }
+
+  #state(now: number): SaveState {
+    const { node, rejection, storageFailure } = this.#laptop;
+    const state = saveState({
+      unsaved: this.#story.unsaved,
+      unstored: this.#story.unstored,
+      connected: node !== undefined || now - this.#startedAt < PATIENCE_MILLIS,
+      signedOut: rejection !== undefined,
+      storageFailed: storageFailure !== undefined,
+      live: this.#story.live,
+      refusal: this.#story.refusal,
+      overdue: now - this.#acknowledgedAt > OVERDUE_MILLIS,
+    });
+    const settling = state.kind === "saved" && now - this.#unsavedAt < SETTLE_MILLIS;
+    return settling ? { kind: "busy", words: "Saving" } : state;
+  }
+
+  #show({ kind, words }: SaveState): void {
+    if (this.#words.textContent !== words) {
+      this.#words.textContent = words;
+      this.#words.dataset.kind = kind;
+      this.#words.title = words;
+    }
+    if (kind !== "busy" && kind !== this.#spokenKind) {
+      this.#spokenKind = kind;
+      say(this.#spoken, words);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+import { count } from "../phrases";
+
+export interface SaveFacts {
+  unsaved: number;
+  /** How many of the unsaved edits are not yet in the browser's storage. */
+  unstored: number;
+  connected: boolean;
+  signedOut: boolean;
+  storageFailed: boolean;
+  live: boolean;
+  refusal: { retryable: boolean; reason: string } | undefined;
+  /** Nothing has been acknowledged for some seconds, though edits are waiting. */
+  overdue: boolean;
+}
+
+export interface SaveState {
+  kind: "saved" | "busy" | "offline" | "failed";
+  words: string;
+}
+
+/** What to tell the user. It is "Saved" only if every edit is acknowledged and the copy is live. */
+export function saveState(facts: SaveFacts): SaveState {
+  const waiting = facts.unsaved > 0 ? `, ${whereabouts(facts)}` : "";
+  if (facts.signedOut) return { kind: "failed", words: `Signed out${waiting}` };
+  if (waiting && facts.refusal?.retryable === false) {
+    return { kind: "failed", words: `Not saved: ${facts.refusal.reason}` };
+  }
+  if (waiting && facts.storageFailed) return { kind: "failed", words: `Not saved${waiting}` };
+  if (!facts.connected) {
+    return { kind: "offline", words: `Offline${waiting || ", this copy may be old"}` };
+  }
+  if (waiting && facts.refusal) {
+    return { kind: "offline", words: `Saving is delayed: ${facts.refusal.reason}` };
+  }
+  if (waiting && facts.overdue) return { kind: "offline", words: `Still saving${waiting}` };
+  if (waiting) return { kind: "busy", words: "Saving" };
+  return facts.live ? { kind: "saved", words: "Saved" } : { kind: "busy", words: "Catching up" };
+}
+
+function whereabouts({ unsaved, unstored, storageFailed }: SaveFacts): string {
+  if (storageFailed) return `${count(unsaved, "edit")} in this tab only`;
+  return `${count(Math.max(0, unsaved - unstored), "edit")} on this laptop`;
+}

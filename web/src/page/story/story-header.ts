@@ -1,0 +1,82 @@
+import type { FieldName, Story } from "../../laptop";
+import { element } from "../element";
+
+type Control = HTMLInputElement | HTMLTextAreaElement | HTMLSelectElement;
+
+/** IPTC's scale, on which 1 is the most urgent. */
+const URGENCIES = [
+  ["", "Not set"],
+  ["1", "1 · Flash"],
+  ["2", "2 · Bulletin"],
+  ["3", "3 · Urgent"],
+  ["4", "4 · Priority"],
+  ["5", "5 · Routine"],
+  ["6", "6 · Feature"],
+  ["7", "7 · Advance"],
+  ["8", "8 · Background"],
+  ["9", "9 · Deferred"],
+] as const;
+
+/** The story's fields. Each key is an edit at once, so the save state covers them as well. */
+export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
+  const field = (name: FieldName, label: string, control: Control, form = AS_TYPED) => {
+    const show = () => showKeepingCaret(control, form.shown(story.field(name)));
+    control.name = name;
+    control.toggleAttribute(
+      control instanceof HTMLSelectElement ? "disabled" : "readonly",
+      readOnly,
+    );
+    control.addEventListener("input", () => {
+      story.setField(name, form.stored(control.value.toWellFormed()));
+      control.dataset.value = control.value;
+    });
+    story.onFields(show);
+    show();
+    return element("label", { class: `field ${name}` }, element("span", {}, label), control);
+  };
+  const line = (placeholder: string) =>
+    element("input", { placeholder, maxlength: "200", dir: "auto", autocomplete: "off" });
+  const lines = (placeholder: string, maxlength: string) =>
+    element("textarea", { placeholder, maxlength, rows: "1", dir: "auto" });
+
+  const headline = lines("Headline", "300");
+  headline.addEventListener("keydown", (event) => {
+    if (event.key === "Enter" && !event.isComposing) event.preventDefault();
+  });
+  const urgencies = URGENCIES.map(([value, label]) => element("option", { value }, label));
+  const embargo = element("input", { type: "datetime-local", max: "9999-12-31T23:59" });
+
+  return element(
+    "section",
+    { class: "story-header", "aria-label": "Story details" },
+    field("slug", "Slug", line("Slug")),
+    field("headline", "Headline", headline),
+    field("byline", "Byline", line("Add a byline")),
+    field("dateline", "Dateline", line("Add a place")),
+    field("urgency", "Urgency", element("select", {}, ...urgencies)),
+    field("embargo", "Embargo", embargo, AS_INSTANT),
+    field("note", "Note to editors", lines("Add a note", "1000")),
+  );
+}
+
+const AS_TYPED = { shown: (value: string) => value, stored: (value: string) => value };
+
+/** Stored as an instant in UTC, and shown on this laptop's clock. */
+const AS_INSTANT = {
+  shown(value: string): string {
+    const date = new Date(value);
+    if (Number.isNaN(date.getTime())) return "";
+    return new Date(date.getTime() - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
+  },
+  stored: (value: string) => value && new Date(value).toISOString().replace(".000", ""),
+};
+
+function showKeepingCaret(control: Control, value: string): void {
+  control.dataset.value = value;
+  if (control.value === value) return;
+  const caret = "selectionStart" in control ? control.selectionStart : null;
+  control.value = value;
+  if (caret !== null && "setSelectionRange" in control && control === document.activeElement) {
+    control.setSelectionRange(caret, caret);
+  }
+}

@@ -1,0 +1,109 @@
+import type { Laptop, Story } from "../../laptop";
+import { authorship } from "../editor/authorship";
+import { carets } from "../editor/carets";
+import { mountEditor } from "../editor/editor";
+import { button, element, fill, say } from "../element";
+import { reportLaptopTrouble } from "../laptop-notices";
+import { masthead } from "../masthead";
+import { Notices } from "../notices";
+import { Review } from "../review/review";
+import { download } from "./download";
+import { PeoplePane } from "./people-pane";
+import { SaveIndicator } from "./save-indicator";
+import { SidePanel } from "./side-panel";
+import { StatusLine } from "./status-line";
+import { storyHeader } from "./story-header";
+import { toolbar } from "./toolbar";
+
+/** How long a first open may keep the user from typing. */
+const FIRST_COPY_MILLIS = 1_500;
+
+/** Lays out one story's page, and introduces its parts to each other. */
+export async function showStory(laptop: Laptop, story: Story): Promise<void> {
+  const readOnly = laptop.role === "reader";
+  const notices = new Notices();
+  const panel = new SidePanel();
+  const status = new StatusLine(laptop, story);
+  const review = new Review(laptop.user, story, notices, panel);
+  const title = element("h1", { class: "unseen" });
+  const tools = element("div", { class: "tools" });
+  const text = element("div");
+  const sheet = element("div", { class: "sheet" }, element("p", { class: "opening" }, "Opening…"));
+  const skip = button({ class: "button skip" }, () => view.focus(), "Skip to the text");
+  const bar = masthead(...new SaveIndicator(laptop, story).elements, tools);
+  const scroller = element("div", { class: "scroller" }, sheet);
+  const main = element("main", {}, title, scroller, notices.element);
+  document.body.replaceChildren(
+    bar,
+    element("div", { class: "workspace" }, main, panel.element),
+    status.element,
+  );
+  keepNamed(story, title);
+  guardUnsavedWork(laptop, story, notices);
+
+  await firstCopy(story);
+  fill(sheet, storyHeader(story, readOnly), text);
+  const view = mountEditor(text, story, {
+    readOnly,
+    extensions: [carets(story), authorship(story), review.extension, status.extension],
+    onRefused: (detail) =>
+      notices.set("edit", {
+        alarm: true,
+        title: "That edit was not made.",
+        detail,
+        actions: { Dismiss: () => notices.set("edit", undefined) },
+      }),
+  });
+  const people = new PeoplePane(laptop.user, story, view);
+  panel.add(people);
+  fill(tools, ...toolbar(story, view), review.opener, people.opener);
+  bar.prepend(skip);
+  view.focus();
+}
+
+/** Waits briefly for a story that is new to this laptop: it loads far faster with no editor on it. */
+function firstCopy(story: Story): Promise<void> {
+  if (story.length > 0 || !navigator.onLine) return Promise.resolve();
+  return new Promise((resolve) => {
+    const check = () => story.live && resolve();
+    story.onStatus(check);
+    setTimeout(resolve, FIRST_COPY_MILLIS);
+    check();
+  });
+}
+
+function keepNamed(story: Story, heading: HTMLElement): void {
+  const name = () => {
+    say(heading, story.field("headline") || story.field("slug") || story.id);
+    document.title = `${heading.textContent} · Quillhouse`;
+  };
+  story.onFields(name);
+  addEventListener("change", name);
+  name();
+}
+
+function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void {
+  const rescue = { "Download a copy": () => download(story) };
+  reportLaptopTrouble(laptop, notices, rescue);
+  story.onStatus(() => {
+    const { refusal } = story;
+    notices.set(
+      "refusal",
+      refusal?.retryable === false
+        ? {
+            alarm: true,
+            title: "The desk refused your edits.",
+            detail: `They stay on this laptop. (${refusal.reason})`,
+            actions: rescue,
+          }
+        : undefined,
+    );
+  });
+  addEventListener("beforeunload", (event) => {
+    if (story.unstored > 0) event.preventDefault();
+  });
+  // Everything is saved as it is typed; the habit should not bring up the browser's "Save page".
+  addEventListener("keydown", (event) => {
+    if (event.key === "s" && (event.ctrlKey || event.metaKey)) event.preventDefault();
+  });
+}

@@ -1,0 +1,51 @@
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import { type SaveFacts, saveState } from "../../src/page/story/save-state";
+
+const ALL_WELL: SaveFacts = {
+  unsaved: 0,
+  unstored: 0,
+  connected: true,
+  signedOut: false,
+  storageFailed: false,
+  live: true,
+  refusal: undefined,
+  overdue: false,
+};
+
+const anyFacts = fc.record({
+  unsaved: fc.nat(2),
+  unstored: fc.nat(2),
+  connected: fc.boolean(),
+  signedOut: fc.boolean(),
+  storageFailed: fc.boolean(),
+  live: fc.boolean(),
+  refusal: fc.option(fc.record({ retryable: fc.boolean(), reason: fc.constant("busy") }), {
+    nil: undefined,
+  }),
+  overdue: fc.boolean(),
+});
+
+test("it never says Saved while an edit is waiting, nor that an unstored edit is on this laptop", () => {
+  fc.assert(
+    fc.property(anyFacts, (facts) => {
+      const { words } = saveState(facts);
+      if (facts.unsaved > 0) expect(words).not.toBe("Saved");
+      const onLaptop = Number(/(\d+) edits? on this laptop/.exec(words)?.[1] ?? 0);
+      expect(onLaptop).toBeLessThanOrEqual(Math.max(0, facts.unsaved - facts.unstored));
+    }),
+    { numRuns: 2_000 },
+  );
+});
+
+test.each<[Partial<SaveFacts>, string]>([
+  [{}, "Saved"],
+  [{ unsaved: 3 }, "Saving"],
+  [{ live: false }, "Catching up"],
+  [{ unsaved: 1_204, connected: false }, "Offline, 1,204 edits on this laptop"],
+  [{ unsaved: 1, overdue: true }, "Still saving, 1 edit on this laptop"],
+  [{ unsaved: 1, refusal: { retryable: true, reason: "busy" } }, "Saving is delayed: busy"],
+  [{ unsaved: 1, refusal: { retryable: false, reason: "read only" } }, "Not saved: read only"],
+])("with %j it says “%s”", (facts, words) => {
+  expect(saveState({ ...ALL_WELL, ...facts }).words).toBe(words);
+});
