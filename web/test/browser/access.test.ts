@@ -1,0 +1,62 @@
+import axe from "axe-core";
+import { expect, test } from "vitest";
+import { arrive, cluster, Machine } from "./support/newsroom";
+import type { Tab } from "./support/tab";
+
+async function expectNothingFromAxe({ page }: Tab): Promise<void> {
+  await page.evaluate(axe.source);
+  const { violations } = await page.evaluate<axe.AxeResults>("axe.run()");
+  const found = violations.flatMap(({ id, nodes }) =>
+    nodes.map(({ target, failureSummary }) => `${id} at ${target}: ${failureSummary}`),
+  );
+  expect(found).toEqual([]);
+}
+
+test.each([
+  { colorScheme: "light", viewport: { width: 1280, height: 800 }, hasTouch: false },
+  { colorScheme: "dark", viewport: { width: 768, height: 1024 }, hasTouch: true },
+] as const)("axe finds nothing, $colorScheme and $viewport.width wide", async (device) => {
+  const stranger = await (await Machine.start(device)).visit(cluster.node(0).url);
+  await stranger.button("Sign in").waitFor();
+  await expectNothingFromAxe(stranger);
+
+  const [ana, ben] = await Promise.all([arrive("ana", 0, device), arrive("ben", 1)]);
+  await ana.page.getByLabel("Urgency").selectOption("1");
+  await ana.editor.focus();
+  ana.line.cut();
+  await ana.type("Aye");
+  await ben.type("No");
+  await ana.says(/^Offline/);
+  await expectNothingFromAxe(ana);
+
+  ana.line.mend();
+  await ana.editor.locator(".clash").waitFor();
+  await ana.press("F8");
+  await ana.button("Colour by author").click();
+  await ana.button("Find and replace").click();
+  await expectNothingFromAxe(ana);
+
+  await ana.button(/Who is here/).click();
+  await expectNothingFromAxe(ana);
+
+  await ana.page.getByRole("link", { name: "all stories" }).click();
+  await ana.page.getByText("Untitled").waitFor();
+  await expectNothingFromAxe(ana);
+});
+
+test("the keyboard alone reaches every control, and the text is no trap", async () => {
+  const ana = await arrive("ana");
+  const reached = new Set<string>();
+  for (let presses = 0; presses < 30; presses++) {
+    await ana.press("Shift+Tab");
+    reached.add(await ana.page.evaluate(() => document.activeElement?.outerHTML ?? ""));
+  }
+
+  const controls = await ana.page.evaluate(() =>
+    [...document.querySelectorAll("a, button, input, select, textarea")].map((c) => c.outerHTML),
+  );
+  expect(controls.filter((control) => !reached.has(control))).toEqual([]);
+  await ana.button("Skip to the text").press("Enter");
+  await ana.type("Typed");
+  await ana.shows("Typed");
+});

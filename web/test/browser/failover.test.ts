@@ -1,0 +1,38 @@
+import { expect, onTestFinished, test } from "vitest";
+import { arrive, cluster, Machine, savedText, tokenOf } from "./support/newsroom";
+
+const portOf = (node: number) => Number(new URL(cluster.node(node).url).port);
+
+test("a node that goes silent behind a load balancer is left for another", async () => {
+  const machine = await Machine.start();
+  let backend = 1;
+  // Only one address can be reached, and nodes behind it take its connections in turn.
+  machine.line.route = (port) => (port === portOf(0) ? portOf(backend) : undefined);
+  const ana = await machine.open(tokenOf("ana"));
+  await ana.type("Markets ");
+  await ana.says("Saved");
+  await ana.readyForOffline();
+
+  machine.line.route = (port) => (port === portOf(0) ? portOf(backend++ % 3) : undefined);
+  cluster.signal(cluster.node(1), "SIGSTOP");
+  onTestFinished(() => cluster.signal(cluster.node(1), "SIGCONT"));
+  await ana.type("fall");
+
+  await ana.says("Saved");
+  expect(await savedText()).toBe("Markets fall");
+});
+
+test("a node killed in mid-word costs no letter", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana", 2), arrive("ben", 0)]);
+  const doomed = cluster.node(2);
+  expect(await ana.page.getByRole("contentinfo").textContent()).toContain(`· ${doomed.name}`);
+
+  await ana.type("The minister has resi", 10);
+  cluster.signal(doomed, "SIGKILL");
+  onTestFinished(() => cluster.restart(doomed), 100_000);
+  await ana.type("gned tonight.", 10);
+
+  await ana.says("Saved");
+  await ben.shows("The minister has resigned tonight.");
+  expect(await savedText()).toBe("The minister has resigned tonight.");
+});

@@ -1,0 +1,115 @@
+import { join } from "node:path";
+import { expect, test } from "vitest";
+import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/newsroom";
+
+test("edits made offline outlive a reload, and merge when the line returns", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.type("The jury is out.");
+  await ben.shows("The jury is out.");
+  await ana.says("Saved");
+  await ana.readyForOffline();
+
+  ana.line.cut();
+  await ana.type(" It is back.");
+  await ana.says("Offline, 12 edits on this laptop");
+  await ben.type("LONDON: ");
+  await ana.page.reload();
+  await ana.shows("The jury is out. It is back.");
+  await ana.says("Offline, 12 edits on this laptop");
+  expect(await ana.download()).toBe("The jury is out. It is back.");
+
+  ana.line.mend();
+  await ana.says("Saved");
+  for (const tab of [ana, ben]) await tab.shows("LONDON: The jury is out. It is back.");
+});
+
+test("a story begun with no network is sent later, without being opened again", async () => {
+  const ana = await arrive("ana");
+  await ana.readyForOffline();
+  ana.line.cut();
+
+  await ana.page.getByRole("link", { name: "all stories" }).click();
+  await ana.button("New story").click();
+  await ana.editor.waitFor();
+  const id = ana.page.url().split("/").at(-1);
+  await ana.type("From the train");
+  await ana.says(/^Offline, 14 edits/);
+  await ana.page.getByRole("link", { name: "all stories" }).click();
+  await ana.page.getByText("14 edits not saved yet").waitFor();
+
+  ana.line.mend();
+  await expect.poll(() => savedText(id)).toBe("From the train");
+  await ana.page.getByText("not saved yet").waitFor({ state: "detached" });
+});
+
+test("two tabs write offline, and the one left open sends the work of both", async () => {
+  const first = await arrive("ana");
+  await first.readyForOffline();
+  first.line.cut();
+  const second = await first.machine.open();
+
+  await first.type("One.");
+  await second.shows("One.");
+  await second.press("End");
+  await second.type(" Two.");
+  await first.shows("One. Two.");
+  await second.page.close();
+
+  first.line.mend();
+  await first.says("Saved");
+  expect(await savedText()).toBe("One. Two.");
+});
+
+test("a crash of the whole browser loses nothing that was said to be on this laptop", async () => {
+  const profile = join(cluster.dir, "..", story);
+  const doomed = await Machine.start({}, profile);
+  const before = await doomed.open(tokenOf("ana"));
+  await before.says("Saved");
+  doomed.line.cut();
+  await before.type("Verdict at noon");
+  await before.says("Offline, 15 edits on this laptop");
+
+  const system = await doomed.context.browser()?.newBrowserCDPSession();
+  const processes = (await system?.send("SystemInfo.getProcessInfo"))?.processInfo ?? [];
+  const gone = doomed.context.waitForEvent("close");
+  for (const { id } of processes) process.kill(id, "SIGKILL");
+  await gone;
+
+  const after = await (await Machine.start({}, profile)).open(tokenOf("ana"));
+  await after.shows("Verdict at noon");
+  await after.says("Saved");
+  expect(await savedText()).toBe("Verdict at noon");
+});
+
+test("a token that expires on the train loses nothing", async () => {
+  const machine = await Machine.start();
+  const [brief] = cluster.tokens(["ana"], "--valid-for", "1s");
+  const ana = await machine.open(brief);
+  await ana.says(/^Signed out/);
+  await ana.type("Still here");
+  await ana.says("Signed out, 10 edits on this laptop");
+
+  await ana.button("Sign in again").click();
+  await ana.page.getByLabel("Sign-in link or token").fill(tokenOf("ana"));
+  await ana.press("Enter");
+
+  await ana.says("Saved");
+  expect(await savedText()).toBe("Still here");
+});
+
+test("when storage is full the page says so, and the work can be downloaded", async () => {
+  const machine = await Machine.start({}, join(cluster.dir, "..", story));
+  const blank = await machine.visit("about:blank");
+  const browser = await machine.context.newCDPSession(blank.page);
+  const origin = cluster.node(0).url;
+  await browser.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 100_000 });
+  const ana = await machine.open(tokenOf("ana"));
+  machine.line.cut();
+
+  const notes = Array.from({ length: 20_000 }, () => crypto.randomUUID()).join("\n");
+  await ana.paste(notes);
+
+  await ana.page.getByRole("alert").getByText("cannot store your edits").waitFor();
+  await ana.says(/in this tab only$/);
+  expect(await ana.download()).toBe(notes);
+});

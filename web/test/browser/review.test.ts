@@ -1,0 +1,57 @@
+import { expect, test } from "vitest";
+import { arrive } from "./support/newsroom";
+
+const DRAFT = "She was found gilty on Monday.\nThe judge said it is over.\nSentencing is in May.";
+
+test("two fixes of one word are marked for both, with who typed what", async () => {
+  const [ana, ben, cleo] = await Promise.all([arrive("ana"), arrive("ben", 1), arrive("cleo", 2)]);
+  await cleo.paste(DRAFT);
+  for (const tab of [ana, ben]) await tab.shows(DRAFT);
+
+  ana.line.cut();
+  await ana.says(/^Offline/);
+  await ana.select("gilty");
+  await ana.type("guilty");
+  await ana.caretAfter("it is");
+  await ana.type(" not");
+  await ben.select("gilty");
+  await ben.type("innocent");
+  await ben.caretAfter("it is ");
+  await ben.type("not ");
+  await ben.select("May");
+  await ben.type("June");
+  await ben.says("Saved");
+  // The page is reloaded so that this is an absence, however quick the test.
+  await ana.readyForOffline();
+  await ana.page.reload();
+  await ana.says(/^Offline/);
+  ana.line.mend();
+
+  for (const tab of [ana, ben]) {
+    await expect
+      .poll(() => tab.editor.locator(".clash").allTextContents())
+      .toEqual(["guiltyinnocent", expect.stringContaining("not not")]);
+  }
+  await ana.page.getByText("ben changed 3 places").waitFor();
+  await ana.button("Review changes").click();
+  const clashes = ana.page.getByRole("region", { name: "Same words changed" });
+  expect(await clashes.getByRole("listitem").allTextContents()).toEqual([
+    expect.stringMatching(/^ana.*deleted “gilty”, typed “guilty”$/),
+    expect.stringMatching(/^ben.*deleted “gilty”, typed “innocent”$/),
+  ]);
+  await ana.button("Next clash").click();
+  expect(await clashes.textContent()).toContain("2 of 2");
+  await ana.button("Previous change").click();
+  const missed = ana.page.getByRole("region", { name: "While you were away" });
+  expect(await missed.textContent()).toContain("deleted “May”, typed “June”");
+
+  await ana.button("Mark as checked").click();
+  await ana.page.reload();
+  await expect
+    .poll(() => ana.editor.locator(".clash").allTextContents())
+    .toEqual(["guiltyinnocent"]);
+  await ana.press("F8");
+  await ana.button("Mark all").click();
+  await expect.poll(() => ana.editor.locator(".clash").count()).toBe(0);
+  expect(await ben.editor.locator(".clash").count()).toBe(2);
+});

@@ -1,0 +1,52 @@
+import { execFileSync, spawn } from "node:child_process";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+export const LAUNCHER = resolve(import.meta.dirname, "../../../../quillhouse");
+
+export interface ClusterNode {
+  name: string;
+  url: string;
+  config: string;
+}
+
+/** A cluster that `quillhouse up` started in `dir`, handled as an operator would. */
+export class Cluster {
+  readonly nodes: ClusterNode[];
+
+  constructor(readonly dir: string) {
+    this.nodes = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8")).nodes;
+  }
+
+  node(index: number): ClusterNode {
+    return this.nodes[index] as ClusterNode;
+  }
+
+  tokens(users: string[], ...options: string[]): string[] {
+    const named = users.flatMap((user) => ["--user", user]);
+    const printed = execFileSync(LAUNCHER, ["token", "--dir", this.dir, ...named, ...options]);
+    return printed.toString().trim().split("\n");
+  }
+
+  signal({ name }: ClusterNode, signal: NodeJS.Signals): void {
+    process.kill(Number(readFileSync(join(this.dir, `${name}.pid`), "utf8")), signal);
+  }
+
+  async restart(node: ClusterNode): Promise<void> {
+    const started = spawn(LAUNCHER, ["node", node.config], { detached: true, stdio: "ignore" });
+    started.unref();
+    writeFileSync(join(this.dir, `${node.name}.pid`), String(started.pid));
+    await this.ready();
+  }
+
+  async ready(): Promise<void> {
+    for (const { url } of this.nodes) {
+      const deadline = Date.now() + 90_000;
+      while (!(await fetch(`${url}/ready`).catch(() => undefined))?.ok) {
+        if (Date.now() > deadline) throw new Error(`${url} never became ready`);
+        await sleep(100);
+      }
+    }
+  }
+}

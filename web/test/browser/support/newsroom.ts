@@ -1,0 +1,91 @@
+import { randomUUID } from "node:crypto";
+import { type BrowserContext, type BrowserContextOptions, chromium } from "playwright-core";
+import { afterAll, afterEach, beforeEach, expect, inject } from "vitest";
+import { Cluster } from "./cluster";
+import { Line } from "./line";
+import { Tab } from "./tab";
+
+const provided = inject("cluster");
+const launchOptions = { executablePath: process.env.CHROMIUM };
+const browser = await chromium.launch(launchOptions);
+
+export const cluster = new Cluster(provided.dir);
+export const signInLink = provided.link;
+export const tokenOf = (user: string) => String(provided.tokens[user]);
+
+/** A story that is new to each test. */
+export let story = "";
+
+let machines: Machine[] = [];
+let complaints: string[] = [];
+
+/** Somebody's computer: a browser with its own storage and its own line to the cluster. */
+export class Machine {
+  private constructor(
+    readonly context: BrowserContext,
+    readonly line: Line,
+  ) {
+    context.setDefaultTimeout(20_000);
+    context.on("weberror", (error) => complaints.push(String(error.error().stack)));
+    context.on("console", (message) => {
+      // A request on a cut line is expected to fail. Anything else, the CSP included, is a bug.
+      const expected = /WebSocket connection|net::ERR_|fetching the script/.test(message.text());
+      if (message.type() === "error" && !expected) complaints.push(message.text());
+    });
+    machines.push(this);
+  }
+
+  /** With a `profile` folder its storage is on disk, and outlives the browser. */
+  static async start(options: BrowserContextOptions = {}, profile?: string): Promise<Machine> {
+    const line = new Line();
+    const settings = { ...options, proxy: await line.open() };
+    const context = profile
+      ? await chromium.launchPersistentContext(profile, { ...launchOptions, ...settings })
+      : await browser.newContext(settings);
+    return new Machine(context, line);
+  }
+
+  async visit(url: string): Promise<Tab> {
+    const tab = new Tab(await this.context.newPage());
+    await tab.page.goto(url);
+    return tab;
+  }
+
+  async open(token?: string, node = 0): Promise<Tab> {
+    const fragment = token ? `#token=${token}` : "";
+    const tab = await this.visit(`${cluster.node(node).url}/stories/${story}${fragment}`);
+    await tab.editor.waitFor();
+    return tab;
+  }
+}
+
+/** A user at a machine of their own, with this test's story open and up to date. */
+export async function arrive(user: string, node = 0, options?: BrowserContextOptions) {
+  const machine = await Machine.start(options);
+  const tab = await machine.open(tokenOf(user), node);
+  await tab.says("Saved");
+  return Object.assign(tab, { machine, line: machine.line });
+}
+
+/** The story as the cluster has saved it. */
+export async function savedText(id = story, node = 0): Promise<string> {
+  const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+  const answer = await fetch(`${cluster.node(node).url}/api/stories/${id}/text`, { headers });
+  return Buffer.from(await answer.arrayBuffer()).toString();
+}
+
+beforeEach(() => {
+  story = randomUUID();
+  complaints = [];
+});
+
+afterEach(async () => {
+  for (const { context, line } of machines) {
+    await context.close();
+    line.close();
+  }
+  machines = [];
+  expect(complaints).toEqual([]);
+});
+
+afterAll(() => browser.close());

@@ -1,0 +1,52 @@
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import type { TestProject } from "vitest/node";
+import { Cluster, LAUNCHER } from "./cluster";
+
+declare module "vitest" {
+  interface ProvidedContext {
+    cluster: { dir: string; link: string; tokens: Record<string, string> };
+  }
+}
+
+/** Runs `quillhouse up` once for all the browser tests. */
+export default async function start(project: TestProject): Promise<() => Promise<void>> {
+  execFileSync(LAUNCHER, ["build"], { stdio: "inherit" });
+  const scratch = mkdtempSync(join(tmpdir(), "quillhouse-browser-"));
+  const dir = join(scratch, "cluster");
+  // Below the ports that the system hands out, and apart from another run's.
+  const port = 17_000 + 30 * (process.pid % 30);
+  const up = spawn(LAUNCHER, ["up", "--dir", dir, "--port", String(port)]);
+  let log = "";
+  up.stderr.on("data", (data) => {
+    log += data;
+  });
+  const ended = once(up, "close");
+  const first = await createInterface(up.stdout)[Symbol.asyncIterator]().next();
+  if (first.done) throw new Error(`The cluster did not start:\n${log}`);
+
+  const cluster = new Cluster(dir);
+  const users = ["ana", "ben", "cleo"];
+  const issued = [...cluster.tokens(users), ...cluster.tokens(["rui"], "--role", "reader")];
+  const tokens = Object.fromEntries([...users, "rui"].map((user, i) => [user, String(issued[i])]));
+  await cluster.ready();
+  project.provide("cluster", { dir, link: first.value, tokens });
+
+  return async () => {
+    up.kill("SIGINT");
+    // `up` does not know of a node that a test started again.
+    for (const node of cluster.nodes) {
+      try {
+        cluster.signal(node, "SIGKILL");
+      } catch {
+        // It has stopped already.
+      }
+    }
+    await ended;
+    rmSync(scratch, { recursive: true, force: true, maxRetries: 5 });
+  };
+}

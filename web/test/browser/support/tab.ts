@@ -1,0 +1,77 @@
+import { readFileSync } from "node:fs";
+import type { Locator, Page } from "playwright-core";
+import { expect } from "vitest";
+
+/** One open page, used as a journalist would: by its labels and the keyboard. */
+export class Tab {
+  readonly editor: Locator;
+
+  constructor(readonly page: Page) {
+    this.editor = page.getByRole("textbox", { name: "Story text" });
+  }
+
+  button(name: string | RegExp): Locator {
+    return this.page.getByRole("button", { name, exact: true });
+  }
+
+  /** The text on screen: all of it, if the story is short. */
+  text(): Promise<string> {
+    return this.editor.evaluate((editor) =>
+      editor.querySelector(".cm-placeholder")
+        ? ""
+        : [...editor.querySelectorAll(".cm-line")].map((line) => line.textContent).join("\n"),
+    );
+  }
+
+  async shows(text: string): Promise<void> {
+    await expect.poll(() => this.text()).toBe(text);
+  }
+
+  async says(state: string | RegExp): Promise<void> {
+    const words = expect.poll(() => this.page.locator(".save-state").textContent());
+    await (typeof state === "string" ? words.toBe(state) : words.toMatch(state));
+  }
+
+  async type(text: string, delay = 0): Promise<void> {
+    await this.page.keyboard.type(text, { delay });
+  }
+
+  async paste(text: string): Promise<void> {
+    await this.editor.evaluate((editor, text) => {
+      const clipboardData = new DataTransfer();
+      clipboardData.setData("text/plain", text);
+      editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
+    }, text);
+  }
+
+  async press(key: string, times = 1): Promise<void> {
+    for (let pressed = 0; pressed < times; pressed++) await this.page.keyboard.press(key);
+  }
+
+  /** Selects the first occurrence of some words. */
+  async select(words: string): Promise<void> {
+    await this.editor.focus();
+    await this.press("ControlOrMeta+Home");
+    await this.press("ControlOrMeta+f");
+    await this.page.getByRole("textbox", { name: "Find" }).fill(words);
+    await this.press("End");
+    await this.press("Enter");
+    await this.press("Escape");
+  }
+
+  async caretAfter(words: string): Promise<void> {
+    await this.select(words);
+    await this.press("ArrowRight");
+  }
+
+  /** The text of the file that "Download a copy" gives. */
+  async download(): Promise<string> {
+    const started = this.page.waitForEvent("download");
+    await this.button("Download a copy").last().click();
+    return readFileSync(await (await started).path(), "utf8");
+  }
+
+  async readyForOffline(): Promise<void> {
+    await this.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  }
+}
