@@ -1,6 +1,7 @@
 package org.quillhouse.trials;
 
 import org.quillhouse.trials.bench.AgedBench;
+import org.quillhouse.trials.bench.BrowserBench;
 import org.quillhouse.trials.bench.CapacityBench;
 import org.quillhouse.trials.bench.DeskBench;
 import org.quillhouse.trials.bench.ElectionBench;
@@ -31,5 +32,6 @@ import picocli.CommandLine.Command;
       CapacityBench.class,
       AgedBench.class,
       OverloadBench.class,
+      BrowserBench.class,
     })
 final class Bench {}

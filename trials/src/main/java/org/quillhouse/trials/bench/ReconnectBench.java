@@ -1,17 +1,8 @@
 package org.quillhouse.trials.bench;
 
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.quillhouse.laptop.Laptop;
-import org.quillhouse.laptop.Story;
-import org.quillhouse.sync.laptop.LaptopListener;
-import org.quillhouse.sync.laptop.Watcher;
 import org.quillhouse.trials.text.BigStory;
-import org.quillhouse.trials.text.Prose;
-import org.quillhouse.trials.text.Splice;
 import picocli.CommandLine.Command;
 
 /// `quillhouse bench reconnect`. The reporters all run in the leading part.
@@ -59,8 +50,8 @@ public final class ReconnectBench extends ClusterBenchmark {
   private static Merge merge(Shift shift, List<Reporter> reporters) {
     double began = shift.second();
     reporters.forEach(reporter -> reporter.laptop().thread().execute(reporter.laptop()::online));
-    List<Double> saved = Waits.forEach(reporters, CROWD, reporter -> reporter.saved);
-    List<Double> live = Waits.forEach(reporters, CROWD, reporter -> reporter.live);
+    List<Double> saved = Waits.forEach(reporters, CROWD, Reporter::saved);
+    List<Double> live = Waits.forEach(reporters, CROWD, Reporter::live);
     return new Merge(
         began, saved.stream().reduce(began, Math::max), live.stream().reduce(began, Math::max));
   }
@@ -76,68 +67,5 @@ public final class ReconnectBench extends ClusterBenchmark {
     figures.atMost(label + "others meanwhile, seen p99", "ms", others.seen().p99(), 50.0);
     figures.atMost(label + "others meanwhile, seen worst", "ms", others.seen().worst(), 250.0);
     figures.attach(label + "seconds", merge);
-  }
-
-  private static final class Reporter implements LaptopListener, Watcher {
-    private final int number;
-    private final CompletableFuture<Double> saved = new CompletableFuture<>();
-    private final CompletableFuture<Double> live = new CompletableFuture<>();
-    private volatile @Nullable Shift shift;
-    private volatile @Nullable Laptop laptop;
-    private volatile @Nullable Story story;
-    private volatile long keys;
-
-    Reporter(int number) {
-      this.number = number;
-    }
-
-    String user() {
-      return "reporter-" + number;
-    }
-
-    Laptop laptop() {
-      return Objects.requireNonNull(laptop);
-    }
-
-    Story story() {
-      return Objects.requireNonNull(story);
-    }
-
-    boolean typeOffline(Rig rig, Shift of, int count) {
-      laptop = rig.start(user(), number, this).join();
-      story = laptop().open(of.hotStory(0), this).join();
-      laptop().offline();
-      shift = of;
-      keys = count;
-      var random = rig.random(user());
-      List<Splice> typed = BigStory.keystrokes(random, new Prose(random), story().length(), count);
-      return CompletableFuture.supplyAsync(() -> type(typed), laptop().thread()).join();
-    }
-
-    private boolean type(List<Splice> typed) {
-      for (Splice key : typed) {
-        if (key.deleted() > 0) {
-          story().delete(key.at(), key.at() + 1);
-        } else {
-          story().insert(key.at(), key.inserted());
-        }
-      }
-      return true;
-    }
-
-    @Override
-    public void onSaved(String id, long edit) {
-      if (edit == keys) {
-        saved.complete(Objects.requireNonNull(shift).second());
-      }
-    }
-
-    @Override
-    public void changed(int at, int deleted, String inserted) {}
-
-    @Override
-    public void onLive() {
-      live.complete(Objects.requireNonNull(shift).second());
-    }
   }
 }

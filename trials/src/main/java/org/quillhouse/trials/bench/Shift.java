@@ -102,6 +102,11 @@ final class Shift implements AutoCloseable {
     Waits.sleepMillis(SETTLE_MILLIS);
   }
 
+  /// Has every laptop join its story's company, so that an editor draws a caret for each.
+  void showCarets() {
+    places.forEach(place -> place.seat().story().here(new byte[1]));
+  }
+
   /// Starts the typing, and returns when the warm-up is over.
   void begin(int measuredSeconds) {
     seconds = measuredSeconds;

@@ -1,0 +1,128 @@
+/**
+ * The browser's half of `quillhouse bench browser`: a real Chromium with a profile on disk, told
+ * what to do by one line on stdin at a time. Each is answered by one line of JSON.
+ *
+ *     open URL        milliseconds until the text is up to date, painted and ready for a key
+ *     type KEYS SEED  for each key, the milliseconds from when it was due to the frame that has it
+ *     text            the story, once the page says that it is saved
+ */
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type BrowserContext, chromium, type Page } from "playwright-core";
+
+const KEYS_A_SECOND = 10;
+const SENTENCE = "the count goes on in the north ";
+
+interface Probe {
+  openedMillis?: number;
+  keyToPaintMillis: number[];
+}
+declare const probe: Probe;
+
+/** Runs in the page, before the page's own script. */
+function installProbe(): void {
+  const probe: Probe = { keyToPaintMillis: [] };
+  Object.assign(window, { probe });
+  // A task posted from an animation frame runs once that frame has been laid out and painted.
+  const afterPaint = (then: () => void) =>
+    requestAnimationFrame(() => {
+      const { port1, port2 } = new MessageChannel();
+      port1.onmessage = then;
+      port2.postMessage(null);
+    });
+  const watchOpening = () => {
+    const saved = document.querySelector(".save-state")?.textContent === "Saved";
+    if (saved && document.activeElement?.shadowRoot) probe.openedMillis = performance.now();
+    else afterPaint(watchOpening);
+  };
+  afterPaint(watchOpening);
+  let dueMillis = 0;
+  addEventListener("keydown", (event) => {
+    dueMillis = event.timeStamp;
+  });
+  addEventListener("input", () => {
+    const due = dueMillis;
+    afterPaint(() => probe.keyToPaintMillis.push(performance.now() - due));
+  });
+}
+
+/** Leaves the caret in the middle of the story. */
+async function open(page: Page, url: string): Promise<object> {
+  await page.goto("about:blank");
+  await page.goto(url);
+  await page.waitForFunction(() => probe.openedMillis, undefined, { polling: 100 });
+  await page.locator(".scroller").evaluate((scroller) => {
+    scroller.scrollTop = scroller.scrollHeight / 2;
+  });
+  await sleep(500);
+  await page.mouse.click(640, 400);
+  return { millis: await page.evaluate(() => probe.openedMillis) };
+}
+
+/** Open loop: a key is sent when it is due and carries that time, however late the last one is. */
+async function type(page: Page, keys: number, seed: number): Promise<object> {
+  const wordsBefore = await figureIn(page.getByRole("contentinfo").textContent());
+  await page.evaluate(() => probe.keyToPaintMillis.splice(0));
+  const keyboard = await page.context().newCDPSession(page);
+  const clock = () => performance.timeOrigin + performance.now();
+  const start = clock() + 200;
+  const sent: Promise<unknown>[] = [];
+  const lateMillis: number[] = [];
+  for (let key = 0; key < keys; key++) {
+    // The golden ratio spreads the keys evenly over the phases of a frame.
+    const due = start + ((key + (((key + seed) * 0.618034) % 1)) * 1000) / KEYS_A_SECOND;
+    await sleep(Math.ceil(due - clock()));
+    lateMillis.push(Math.max(0, clock() - due));
+    const text = SENTENCE[key % SENTENCE.length];
+    const event = { key: text, timestamp: due / 1000 };
+    sent.push(keyboard.send("Input.dispatchKeyEvent", { ...event, type: "keyDown", text }));
+    sent.push(keyboard.send("Input.dispatchKeyEvent", { ...event, type: "keyUp" }));
+  }
+  await Promise.all(sent);
+  await page.waitForFunction((keys) => probe.keyToPaintMillis.length === keys, keys);
+  const millis = await page.evaluate(() => probe.keyToPaintMillis);
+  const words = (await figureIn(page.getByRole("contentinfo").textContent())) - wordsBefore;
+  const people = await figureIn(page.locator(".faces").getAttribute("title"));
+  return { millis, lateMillis, words, people };
+}
+
+async function figureIn(text: Promise<string | null>): Promise<number> {
+  return Number(/\d+/.exec(String(await text).replaceAll(",", ""))?.[0]);
+}
+
+async function savedText(page: Page): Promise<object> {
+  await page.locator('.save-state[data-kind="saved"]').waitFor();
+  const started = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Download a copy" }).click();
+  return { text: readFileSync(await (await started).path(), "utf8") };
+}
+
+async function obey(browser: BrowserContext): Promise<void> {
+  browser.on("weberror", (error) => console.error(error.error()));
+  await browser.addInitScript(installProbe);
+  const page = await browser.newPage();
+  for await (const line of createInterface(process.stdin)) {
+    const [action, first = "", second = ""] = line.split(" ");
+    const actions: Record<string, () => Promise<object>> = {
+      open: () => open(page, first),
+      type: () => type(page, Number(first), Number(second)),
+      text: () => savedText(page),
+    };
+    console.log(JSON.stringify(await actions[String(action)]?.()));
+  }
+}
+
+const profile = mkdtempSync(join(tmpdir(), "quillhouse-chromium-"));
+const browser = await chromium.launchPersistentContext(profile, {
+  executablePath: process.env.CHROMIUM,
+  viewport: { width: 1280, height: 800 },
+});
+try {
+  await obey(browser);
+} finally {
+  await browser.close();
+  rmSync(profile, { recursive: true, force: true });
+}
