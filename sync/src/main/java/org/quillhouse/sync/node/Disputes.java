@@ -16,15 +16,16 @@ import org.quillhouse.text.Edit;
 /// it. It sets that content aside and takes no other in its place, unless saved. So no home ever
 /// votes for two contents of an id that could both win.
 final class Disputes {
-  /// For each author, the homes that have other content than this node, and from which step.
-  private final Map<Author, Map<String, Integer>> contradicted = new HashMap<>();
+  /// For each author, the homes that have other content than this node, and from which step. They
+  /// go by seat, so that a home and the one that replaces it do not count as two.
+  private final Map<Author, Map<Integer, Integer>> contradicted = new HashMap<>();
 
   private final Map<Author, Integer> barredFrom = new HashMap<>();
 
   /// Returns the step from which this node's content is now known to be hopeless, if there is one.
-  OptionalInt note(Author author, String home, int number) {
+  OptionalInt note(Author author, int seat, int number) {
     var homes = contradicted.computeIfAbsent(author, _ -> new HashMap<>());
-    homes.merge(home, number, Math::min);
+    homes.merge(seat, number, Math::min);
     if (homes.size() < 2) {
       return OptionalInt.empty();
     }

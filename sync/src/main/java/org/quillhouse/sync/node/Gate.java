@@ -31,7 +31,9 @@ final class Gate {
   Gate(Copy copy, Meters meters) {
     this.meters = meters;
     while (seats.size() < Placement.HOMES) {
-      seats.add(new Testimony(copy::hasSaved));
+      seats.add(
+          new Testimony(
+              report -> copy.hasSaved(report.saved()) && copy.hasSaved(report.unsaved())));
     }
   }
 

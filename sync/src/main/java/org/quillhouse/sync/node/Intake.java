@@ -49,6 +49,8 @@ final class Intake {
     story.use();
     if (isFullFor(link)) {
       link.refuse(true, "too many edits are waiting to be saved");
+    } else if (mustWaitForPredecessor(link)) {
+      link.refuse(true, "this home is still copying the story");
     } else if (link.isLaptop() && copy.saved().weight() > MAX_STORY_WEIGHT) {
       link.refuse(false, "the story has reached its size limit");
     } else {
@@ -87,12 +89,12 @@ final class Intake {
     return !copy.unsaved(entry -> entry.arrivedMillis() >= to).isEmpty();
   }
 
-  /// `home` has other content than this node offered it for a step of `author`.
-  void onContradicted(String home, Author author, int number) {
+  /// The home in `seat` has other content than this node offered it for a step of `author`.
+  void onContradicted(int seat, Author author, int number) {
     if (number < copy.saved().count(author) || number >= copy.count(author)) {
       return;
     }
-    disputes.note(author, home, number).ifPresent(from -> copy.setAside(author, from));
+    disputes.note(author, seat, number).ifPresent(from -> copy.setAside(author, from));
     story.voice.onDispute();
     story.settle();
   }
@@ -103,6 +105,19 @@ final class Intake {
 
   boolean isDisputed(Author author) {
     return disputes.involves(author.user());
+  }
+
+  /// A newcomer takes over a seat, and with it the votes cast from that seat. So it takes the
+  /// former home's unsaved edits before any others, which might give the same ids other contents.
+  private boolean mustWaitForPredecessor(Link link) {
+    return !story.voice.vouches()
+        && story
+            .shard
+            .predecessor()
+            .filter(former -> link.isLaptop() || !link.caller().equals(former))
+            .filter(former -> !node.peers.get(former).isSilent())
+            .filter(former -> !story.upstreams.copiedFrom().containsKey(former))
+            .isPresent();
   }
 
   /// Other homes are never refused: they must be able to catch up for anything to be saved.

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Layout.Fact;
@@ -110,10 +111,15 @@ final class Shard {
   /// Whom to catch up with: the other homes, and for a newcomer also the home that it replaces.
   List<String> sources() {
     var sources = new ArrayList<>(otherHomes());
-    if (isHome() && !marked && placement.replaced() != null && isNewcomer()) {
-      sources.add(placement.replaced());
-    }
+    predecessor().ifPresent(sources::add);
     return sources;
+  }
+
+  /// The home whose place this node has taken, while this node is still copying the shard.
+  Optional<String> predecessor() {
+    return isHome() && !marked && isNewcomer()
+        ? Optional.ofNullable(placement.replaced())
+        : Optional.empty();
   }
 
   /// What others may take this node's copy for. A node cannot know that its own disk is old, so it

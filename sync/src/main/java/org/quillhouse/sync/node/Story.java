@@ -127,7 +127,6 @@ final class Story implements Copy.Listener {
     }
     voice.vote(reached);
     settle();
-    upstreams.checkCopied();
   }
 
   /// Everything in the copy, saved or not.
@@ -192,6 +191,7 @@ final class Story implements Copy.Listener {
     }
     audience.acknowledge();
     gate.check();
+    upstreams.checkCopied();
     meterUnsaved(copy.unsavedBytes());
     if (pages.maySeal()) {
       sealing.ringWithin(1);

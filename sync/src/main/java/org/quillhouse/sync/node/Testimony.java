@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.wire.Reply.Report;
-import org.quillhouse.text.Version;
 
 /// One node's reports on a story, each kept until this node has caught up with it.
 ///
@@ -13,11 +12,11 @@ import org.quillhouse.text.Version;
 final class Testimony {
   private static final int MAX_OPEN = 4;
 
-  private final Predicate<Version> isMet;
+  private final Predicate<Report> isMet;
   private final List<Report> open = new ArrayList<>(0);
   private @Nullable Report met;
 
-  Testimony(Predicate<Version> isMet) {
+  Testimony(Predicate<Report> isMet) {
     this.isMet = isMet;
   }
 
@@ -31,7 +30,7 @@ final class Testimony {
   /// Looks again, and says whether another report has been met.
   boolean check() {
     for (int i = open.size() - 1; i >= 0; i--) {
-      if (isMet.test(open.get(i).version())) {
+      if (isMet.test(open.get(i))) {
         met = open.get(i);
         open.subList(0, i + 1).clear();
         return true;

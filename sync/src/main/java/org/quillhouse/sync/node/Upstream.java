@@ -47,7 +47,7 @@ final class Upstream {
     this.node = node;
     this.peer = peer;
     this.seat = story.shard.seatOf(peer.name);
-    this.onDisk = new Testimony(story.copy::hasOnDisk);
+    this.onDisk = new Testimony(this::hasCopied);
   }
 
   boolean isHome() {
@@ -106,7 +106,7 @@ final class Upstream {
       case Reply.Company company -> story.room().hear(company.presences());
       case Reply.Differs differs -> {
         if (isHome()) {
-          story.intake.onContradicted(peer.name, differs.author(), differs.number());
+          story.intake.onContradicted(seat, differs.author(), differs.number());
         }
       }
       case Reply.Refused refusal -> {
@@ -203,6 +203,17 @@ final class Upstream {
       copying.removeFirst().done().accept(false);
     }
     return parked || isCopying();
+  }
+
+  /// Versions only count steps, and an unsaved one may have other content here. So what the peer
+  /// has saved must be saved here too, and a home that is being filled takes a side in each dispute
+  /// from those who were there before it may vote.
+  private boolean hasCopied(Reply.Report report) {
+    Copy copy = story.copy;
+    return copy.hasSaved(report.saved())
+        && copy.hasOnDisk(report.saved())
+        && copy.hasOnDisk(report.unsaved())
+        && (story.shard.isFit() || copy.hasOnDisk(report.disputed()));
   }
 
   private void onVotes(Reply.Durable durable) {

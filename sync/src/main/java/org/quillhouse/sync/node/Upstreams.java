@@ -74,7 +74,7 @@ final class Upstreams {
     return links.stream().anyMatch(Upstream::isCopying);
   }
 
-  /// More is on this node's disk, or a report has come.
+  /// More is saved or on this node's disk, or a report has come.
   void checkCopied() {
     for (int i = 0; i < links.size(); i++) {
       links.get(i).checkCopied();

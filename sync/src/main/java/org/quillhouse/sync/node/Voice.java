@@ -76,14 +76,24 @@ final class Voice {
   }
 
   Report report(int link, long probe) {
-    var durable = new LinkedHashMap<Author, Integer>();
+    var unsaved = new LinkedHashMap<Author, Integer>();
+    var disputed = new LinkedHashMap<Author, Integer>();
     for (Track track : story.copy.unsettled()) {
-      if (track.durable() > track.saved() && !story.intake.isDisputed(track.author)) {
-        durable.put(track.author, track.durable());
+      if (track.durable() > track.saved()) {
+        (story.intake.isDisputed(track.author) ? disputed : unsaved)
+            .put(track.author, track.durable());
       }
     }
-    Version version = story.copy.saved().version().union(Version.of(durable));
-    return new Report(link, probe, shard.fingerprint(), shard.standing(), vouches, version);
+
+    return new Report(
+        link,
+        probe,
+        shard.fingerprint(),
+        shard.standing(),
+        vouches,
+        story.copy.saved().version(),
+        Version.of(unsaved),
+        Version.of(disputed));
   }
 
   /// This node may be one of the two homes that its own gate must hear.

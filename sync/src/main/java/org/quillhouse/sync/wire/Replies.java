@@ -110,7 +110,9 @@ public final class Replies {
         out.writeLong(report.placement());
         out.writeVarint(report.standing().ordinal());
         out.writeBoolean(report.vouches());
-        report.version().write(out);
+        report.saved().write(out);
+        report.unsaved().write(out);
+        report.disputed().write(out);
       }
       case Durable(int link, long placement, var votes) -> {
         begin(out, 36, link);
@@ -174,6 +176,8 @@ public final class Replies {
                   in.readLong(),
                   readEnum(in, Standing.values()),
                   in.readBoolean(),
+                  Version.read(in),
+                  Version.read(in),
                   Version.read(in));
           case 36 -> new Durable(in.readInt(), in.readLong(), readList(in, Replies::readVote));
           case 37 -> new Differs(in.readInt(), in.readAuthor(), in.readInt());

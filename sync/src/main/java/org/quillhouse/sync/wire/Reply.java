@@ -72,8 +72,17 @@ public sealed interface Reply {
   ///
   /// @param probe the latest [Request.Probe] on the link. A report is also sent unasked when the
   ///   node starts or stops vouching.
+  /// @param unsaved the authors that it has further on its disk than it knows to be saved
+  /// @param disputed the same, for authors whose edits may never be saved
   record Report(
-      int link, long probe, long placement, Standing standing, boolean vouches, Version version)
+      int link,
+      long probe,
+      long placement,
+      Standing standing,
+      boolean vouches,
+      Version saved,
+      Version unsaved,
+      Version disputed)
       implements OnLink, ToNode {}
 
   /// A vouching home's vote: it has these authors' edits on its disk.
