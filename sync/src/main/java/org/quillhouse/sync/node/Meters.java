@@ -12,9 +12,7 @@ final class Meters {
     values[meter.ordinal()] += amount;
   }
 
-  void set(Meter meter, long value) {
-    values[meter.ordinal()] = value;
-  }
+  
 
   long get(Meter meter) {
     return values[meter.ordinal()];

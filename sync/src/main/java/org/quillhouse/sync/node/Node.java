@@ -138,14 +138,9 @@ public final class Node {
   }
 
   public long meter(Meter meter) {
-    meters.set(Meter.LAPTOPS, sessions.laptopCount());
-    meters.set(Meter.PEERS_REACHABLE, peers.reachable());
-    meters.set(Meter.STORIES_LOADED, stories.size());
-    meters.set(Meter.SHARDS_HOME, shards.all().stream().filter(Shard::isHome).count());
-    meters.set(Meter.SHARDS_VOUCHED, shards.all().stream().filter(Shard::vouches).count());
-    meters.set(Meter.HELD_BYTES, sessions.heldBytes());
-    meters.set(Meter.REPAIRS_WAITING, copier.backlog());
-    return meters.get(meter);
+    return switch (meter) { case LAPTOPS -> sessions.laptopCount(); case PEERS_REACHABLE -> peers.reachable(); case STORIES_LOADED -> stories.size(); case SHARDS_HOME -> shards.all().stream().filter(Shard::isHome).count(); case SHARDS_VOUCHED -> shards.all().stream().filter(Shard::vouches).count(); case HELD_BYTES -> sessions.heldBytes(); case REPAIRS_WAITING -> copier.backlog();
+// The rest are counted as things happen.
+default -> meters.get(meter); };
   }
 
   public void setMembers(List<Member> members) {
@@ -227,8 +222,7 @@ public final class Node {
 
     allowances.tick(elapsedMillis);
     sessions.tick(elapsedMillis);
-    peers.tick(elapsedMillis);
-    shards.all().forEach(Shard::tick);
+    shards.tick(); peers.tick(elapsedMillis);
     stories.tick();
     if (++ticks % TICKS_PER_SWEEP == 0) {
       stories.sweep();

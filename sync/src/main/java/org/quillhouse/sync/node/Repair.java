@@ -73,7 +73,7 @@ final class Repair {
     } else if (now - hurriedMillis >= HURRIED_ROUND_MILLIS) {
       hurriedMillis = now;
       begin(
-          node.shards.all().stream().filter(s -> !s.vouches() && sharesWithPeer(s)).toList(), null);
+          node.shards.catchingUp().stream().filter(this::sharesWithPeer).toList(), null);
     }
   }
 

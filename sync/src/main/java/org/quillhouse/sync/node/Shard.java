@@ -28,6 +28,7 @@ final class Shard {
   private Placement placement;
   private long fingerprint;
   private int seat;
+private List<String> otherHomes;
 
   /// Rises whenever what was found out about the shard stops being true.
   private int generation;
@@ -47,7 +48,7 @@ final class Shard {
     this.placement = placement;
     this.fingerprint = placement.fingerprint();
     this.seat = placement.names().indexOf(node.name);
-    this.marked = marked;
+    this.otherHomes = othersIn(placement, node.name); this.marked = marked;
     this.digests = digests;
     this.moves = new Moves(this, node);
   }
@@ -105,8 +106,7 @@ final class Shard {
   }
 
   List<String> otherHomes() {
-    return placement.names().stream().filter(name -> !name.equals(node.name)).toList();
-  }
+    return otherHomes; }
 
   /// Whom to catch up with: the other homes, and for a newcomer also the home that it replaces.
   List<String> sources() {
@@ -129,8 +129,7 @@ final class Shard {
       return Standing.UNFIT;
     }
     if (marked) {
-      boolean heard = otherHomes().stream().map(node.peers::get).allMatch(Peer::hasHadItsSay);
-      return heard ? Standing.FIT : Standing.UNFIT;
+      for (String home : otherHomes) { if (!node.peers.get(home).hasHadItsSay()) { return Standing.UNFIT; } } return Standing.FIT;
     }
     boolean fresh =
         placement.since(node.name) == 1
@@ -183,7 +182,7 @@ final class Shard {
         isFit() && node.name.equals(next.replaced()) && next.number() == placement.number() + 1;
     boolean keepsMark = (sameRole && isHome()) || justReplaced;
     placement = next;
-    fingerprint = next.fingerprint();
+    fingerprint = next.fingerprint(); otherHomes = othersIn(next, node.name);
     seat = seatOf(node.name);
     node.commit.add(
         Layout.put(Layout.fact(Fact.PLACEMENT, index), out -> Parts.writePlacement(out, next)));
@@ -223,7 +222,9 @@ final class Shard {
         && placement.homes().stream().allMatch(home -> home.since() <= since);
   }
 
-  private void considerVouching() {
+  private static List<String> othersIn(Placement placement, String self) { return placement.names().stream().filter(name -> !name.equals(self)).toList(); }
+
+private void considerVouching() {
     if (!settled || marking || vouches() || !isHome() || !isEnoughToVouch(syncedWith)) {
       return;
     }

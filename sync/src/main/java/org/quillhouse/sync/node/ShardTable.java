@@ -14,7 +14,8 @@ final class ShardTable {
 
   private final Node node;
   private final List<Shard> shards = new ArrayList<>();
-  private Progress foundOnDisk = Progress.NONE;
+  private final List<Shard> catchingUp = new ArrayList<>();
+private Progress foundOnDisk = Progress.NONE;
 
   /// Whether the disk was lost or rolled back, and has not been refilled yet. It outlasts restarts.
   private boolean lostDisk;
@@ -48,7 +49,12 @@ final class ShardTable {
     return shards.stream().map(Shard::placement).filter(each -> each.number() > 1).toList();
   }
 
-  boolean hasLostDisk() {
+  /// Those that this node was a home of without vouching, at the last tick. Each peer asks.
+List<Shard> catchingUp() { return catchingUp; }
+
+void tick() { catchingUp.clear(); for (Shard shard : shards) { shard.tick(); if (shard.isHome() && !shard.vouches()) { catchingUp.add(shard); } } }
+
+boolean hasLostDisk() {
     return lostDisk;
   }
 
