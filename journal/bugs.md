@@ -11,3 +11,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | Two nodes that came back with empty disks took themselves for new, and their shards answered without an operator's word. | A peer's dial can arrive first. The pulse that answered it made the peer forget the old disk before it had been asked what it remembered. A greeting now carries that memory too. | `ChangingClusterTest` |
 | A founder that started late lost its shards for a few seconds, and then took them back. | It answered its peers, which ended its grace, before it had joined Helix. Nobody stands in for a node that answers now. | `ChangingClusterTest` |
 | ZooKeeper never came back after two of its members lost their disks. | One had inherited its seat, and its configuration still named the first three members. The roster that said otherwise travelled only through ZooKeeper. A node that cannot find ZooKeeper now asks its neighbours. | `ChangingClusterTest` |
+| One id was saved with two contents. | A newcomer took one home's unsaved forgery, and by counting steps believed that it had also copied the other content from the home that it replaced. Now it takes that home's edits first, and what a source has saved must be saved here too. | The simulator's first version, seed 1737 |
+| Homes never agreed again after a three-way forgery. | A home that had barred an author named a step that had since been saved, so its objection was ignored. | The simulator's second version, seed 1437 |

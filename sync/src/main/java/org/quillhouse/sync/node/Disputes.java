@@ -23,8 +23,10 @@ final class Disputes {
   private final Map<Author, Integer> barredFrom = new HashMap<>();
 
   /// Returns the step from which this node's content is now known to be hopeless, if there is one.
-  OptionalInt note(Author author, int seat, int number) {
+  OptionalInt note(Author author, int seat, int number, int saved) {
     var homes = contradicted.computeIfAbsent(author, _ -> new HashMap<>());
+    // A difference over a step that has since been saved is over.
+    homes.values().removeIf(from -> from < saved);
     homes.merge(seat, number, Math::min);
     if (homes.size() < 2) {
       return OptionalInt.empty();
@@ -33,9 +35,9 @@ final class Disputes {
   }
 
   /// The first step of `edit` that this node will not take unsaved, or -1.
-  int firstBarred(Edit edit) {
+  int firstBarred(Edit edit, int saved) {
     Integer from = barredFrom.get(edit.author());
-    return from == null || edit.end() <= from ? -1 : from;
+    return from == null || edit.end() <= Math.max(from, saved) ? -1 : Math.max(from, saved);
   }
 
   /// The steps from which other homes have other content. What comes before may be common ground.

@@ -94,7 +94,9 @@ final class Intake {
     if (number < copy.saved().count(author) || number >= copy.count(author)) {
       return;
     }
-    disputes.note(author, seat, number).ifPresent(from -> copy.setAside(author, from));
+    disputes
+        .note(author, seat, number, copy.saved().count(author))
+        .ifPresent(from -> copy.setAside(author, from));
     story.voice.onDispute();
     story.settle();
   }
@@ -142,7 +144,10 @@ final class Intake {
 
   /// Returns false if the edit was refused.
   private boolean admit(Link link, Edit edit) {
-    int disputed = Math.max(copy.firstDifference(edit), disputes.firstBarred(edit));
+    int disputed =
+        Math.max(
+            copy.firstDifference(edit),
+            disputes.firstBarred(edit, copy.saved().count(edit.author())));
     if (disputed >= 0) {
       if (link.isLaptop()) {
         node.meters.count(Meter.DISPUTES_TOTAL);
