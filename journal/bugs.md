@@ -13,3 +13,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | ZooKeeper never came back after two of its members lost their disks. | One had inherited its seat, and its configuration still named the first three members. The roster that said otherwise travelled only through ZooKeeper. A node that cannot find ZooKeeper now asks its neighbours. | `ChangingClusterTest` |
 | One id was saved with two contents. | A newcomer took one home's unsaved forgery, and by counting steps believed that it had also copied the other content from the home that it replaced. Now it takes that home's edits first, and what a source has saved must be saved here too. | The simulator's first version, seed 1737 |
 | Homes never agreed again after a three-way forgery. | A home that had barred an author named a step that had since been saved, so its objection was ignored. | The simulator's second version, seed 1437 |
+| One wiped disk during a second move needed an operator. | A replaced home that had missed one placement gave up its fit mark, and so was no source for the newcomer. | The simulator's second version, seed 2657 |

@@ -28,7 +28,7 @@ final class Shard {
   private Placement placement;
   private long fingerprint;
   private int seat;
-private List<String> otherHomes;
+  private List<String> otherHomes;
 
   /// Rises whenever what was found out about the shard stops being true.
   private int generation;
@@ -48,7 +48,8 @@ private List<String> otherHomes;
     this.placement = placement;
     this.fingerprint = placement.fingerprint();
     this.seat = placement.names().indexOf(node.name);
-    this.otherHomes = othersIn(placement, node.name); this.marked = marked;
+    this.otherHomes = othersIn(placement, node.name);
+    this.marked = marked;
     this.digests = digests;
     this.moves = new Moves(this, node);
   }
@@ -106,7 +107,8 @@ private List<String> otherHomes;
   }
 
   List<String> otherHomes() {
-    return otherHomes; }
+    return otherHomes;
+  }
 
   /// Whom to catch up with: the other homes, and for a newcomer also the home that it replaces.
   List<String> sources() {
@@ -129,7 +131,12 @@ private List<String> otherHomes;
       return Standing.UNFIT;
     }
     if (marked) {
-      for (String home : otherHomes) { if (!node.peers.get(home).hasHadItsSay()) { return Standing.UNFIT; } } return Standing.FIT;
+      for (String home : otherHomes) {
+        if (!node.peers.get(home).hasHadItsSay()) {
+          return Standing.UNFIT;
+        }
+      }
+      return Standing.FIT;
     }
     boolean fresh =
         placement.since(node.name) == 1
@@ -177,12 +184,17 @@ private List<String> otherHomes;
   void adopt(Placement next) {
     LOG.log(Level.DEBUG, "Shard {0} is now on {1}", index, next.names());
     boolean sameRole = next.since(node.name) == placement.since(node.name);
-    // A home that is replaced may be copied from, but only if it has missed no placement.
+    // A home that is replaced may be copied from, unless it may have left and come back unawares,
+    // which takes two placements before the one that replaces it.
     boolean justReplaced =
-        isFit() && node.name.equals(next.replaced()) && next.number() == placement.number() + 1;
+        node.name.equals(next.replaced())
+            && (isHome()
+                ? next.number() <= placement.number() + 2
+                : next.homes().equals(placement.homes()));
     boolean keepsMark = (sameRole && isHome()) || justReplaced;
     placement = next;
-    fingerprint = next.fingerprint(); otherHomes = othersIn(next, node.name);
+    fingerprint = next.fingerprint();
+    otherHomes = othersIn(next, node.name);
     seat = seatOf(node.name);
     node.commit.add(
         Layout.put(Layout.fact(Fact.PLACEMENT, index), out -> Parts.writePlacement(out, next)));
@@ -222,9 +234,11 @@ private List<String> otherHomes;
         && placement.homes().stream().allMatch(home -> home.since() <= since);
   }
 
-  private static List<String> othersIn(Placement placement, String self) { return placement.names().stream().filter(name -> !name.equals(self)).toList(); }
+  private static List<String> othersIn(Placement placement, String self) {
+    return placement.names().stream().filter(name -> !name.equals(self)).toList();
+  }
 
-private void considerVouching() {
+  private void considerVouching() {
     if (!settled || marking || vouches() || !isHome() || !isEnoughToVouch(syncedWith)) {
       return;
     }
