@@ -41,7 +41,7 @@ final class Cluster {
 
   private final Map<Integer, List<Member>> assignments = new HashMap<>();
   private List<Member> members;
-  private boolean changed;
+  private int revision;
 
   Cluster(World world) {
     this.world = world;
@@ -85,9 +85,9 @@ final class Cluster {
     return serving.stream().filter(member -> member.rack().equals(rack)).toList();
   }
 
-  /// Whether any shard has ever been wanted anywhere but where it began.
-  boolean hasChanged() {
-    return changed;
+  /// How often the assignment has changed.
+  int revision() {
+    return revision;
   }
 
   List<Member> assignment(int shard) {
@@ -120,7 +120,7 @@ final class Cluster {
   }
 
   void assign(int shard, Member member) {
-    changed = true;
+    revision++;
     assignments.put(
         shard,
         assignment(shard).stream().map(m -> m.rack().equals(member.rack()) ? member : m).toList());
@@ -138,7 +138,7 @@ final class Cluster {
     List<ShardStatus> first = views.values().iterator().next();
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       Placement placement = first.get(shard).placement();
-      if (changed
+      if (revision > 0
           && !assignment(shard).stream().allMatch(member -> placement.hasHome(member.name()))) {
         return Optional.of(placement + " should be on " + assignment(shard));
       }
@@ -176,7 +176,7 @@ final class Cluster {
   }
 
   private void reassign() {
-    changed = true;
+    revision++;
     assignments.clear();
   }
 

@@ -1,7 +1,6 @@
 package org.quillhouse.trials.simulator;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quillhouse.sync.Shards;
@@ -27,6 +26,30 @@ record Mix(
     int laptopMicros,
     int diskMicros) {
 
+  private static final List<List<Trouble>> THEMES =
+      List.of(
+          List.of(Trouble.WIPED_DISK),
+          List.of(Trouble.OLD_DISK),
+          List.of(Trouble.MOVED_SHARD, Trouble.MOVED_SHARD),
+          List.of(Trouble.MOVED_SHARD, Trouble.MOVED_SHARD, Trouble.REGISTER_WIPED),
+          List.of(Trouble.MOVED_SHARD, Trouble.MOVED_SHARD, Trouble.WIPED_DISK, Trouble.OLD_DISK),
+          List.of(Trouble.FORGERY, Trouble.FORGERY),
+          List.of(Trouble.FORGERY, Trouble.MOVED_SHARD),
+          List.of(Trouble.LAPTOP_CRASH, Trouble.LAPTOP_RESTORED, Trouble.LAPTOP_OFFLINE));
+
+  private static final List<Trouble> HARDSHIPS =
+      List.of(
+          Trouble.PACKET_LOSS,
+          Trouble.ISOLATED_NODE,
+          Trouble.PARTIAL_CUT,
+          Trouble.ONE_WAY_CUT,
+          Trouble.NODE_CRASH,
+          Trouble.CRASH_AFTER_WRITE,
+          Trouble.BLACKOUT,
+          Trouble.NODE_PAUSE,
+          Trouble.SLOW_DISK,
+          Trouble.STUCK_DISK);
+
   static Mix draw(Dice dice) {
     boolean large = dice.oneIn(300);
     boolean lasting = !large && dice.oneIn(25);
@@ -35,9 +58,7 @@ record Mix(
     int stormMillis =
         lasting ? dice.nextInt(25_000, 70_000) : dice.scaled(1_500, large ? 6_000 : 10_000);
     int acts = large ? dice.scaled(500, 3_000) : dice.scaled(20, dice.oneIn(50) ? 5_000 : 400);
-    var troubles = new ArrayList<>(List.of(Trouble.values()));
-    Collections.shuffle(troubles, dice);
-    int kinds = dice.oneIn(10) ? troubles.size() : dice.nextInt(2, 12);
+
     return new Mix(
         nodes,
         laptops,
@@ -45,8 +66,8 @@ record Mix(
         stormMillis,
         Math.max(1, stormMillis * laptops / acts),
         !large && dice.oneIn(16) ? dice.scaled(20_000, 300_000) : dice.scaled(5, 600),
-        troubles.subList(0, kinds).stream().sorted().toList(),
-        stormMillis / dice.scaled(3, 40),
+        troubles(dice),
+        stormMillis / dice.scaled(4, 60),
         lasting ? stormMillis : dice.scaled(300, 6_000),
         dice.scaled(50, 5_000),
         dice.scaled(200, 30_000),
@@ -55,6 +76,23 @@ record Mix(
 
   boolean allows(Trouble trouble) {
     return troubles.contains(trouble);
+  }
+
+  /// Half of all runs take a theme, with a few of the troubles that make it hard.
+  private static List<Trouble> troubles(Dice dice) {
+    var all = List.of(Trouble.values());
+    if (dice.oneIn(12)) {
+      return all;
+    }
+    var chosen = new ArrayList<Trouble>();
+    boolean themed = dice.nextBoolean();
+    if (themed) {
+      chosen.addAll(dice.pick(THEMES));
+    }
+    for (int more = dice.nextInt(2, themed ? 6 : 12); more > 0; more--) {
+      chosen.add(dice.pick(themed && !dice.oneIn(5) ? HARDSHIPS : all));
+    }
+    return chosen.stream().sorted().toList();
   }
 
   /// In some runs all the stories share one shard.

@@ -1,6 +1,8 @@
 package org.quillhouse.trials.simulator;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
@@ -16,17 +18,21 @@ final class Mover {
   /// Shards that cannot move must not keep the others waiting for ever.
   private static final int STEPS_PER_TURN = 12;
 
+  private final World world;
   private final Cluster cluster;
   private final Registry registry;
   private final Dice dice;
   private final Member self;
   private final Life life;
   private final Node node;
+  private final Map<String, Integer> looksUnheard = new HashMap<>();
   private List<Member> toldMembers = List.of();
   private long toldRevision;
+  private int restingAtRevision;
   private int steps;
 
   Mover(World world, Member self, Life life, Node node) {
+    this.world = world;
     this.cluster = world.cluster;
     this.registry = cluster.registry;
     this.dice = world.dice.fork();
@@ -36,19 +42,25 @@ final class Mover {
   }
 
   void start() {
-    life.after(dice.nextLong(50, 400) * Timeline.MILLI, this::step);
+    life.after(dice.nextLong(50, 300) * Timeline.MILLI, this::step);
   }
 
   private void step() {
     start();
-    if (!node.isReady() || registry.isDown()) {
+    if (!node.isReady()) {
+      return;
+    }
+    if (world.mix.allows(Trouble.FORGERY)) {
+      world.mix.stories().forEach(this::checkPredecessorIsHeard);
+    }
+    if (registry.isDown()) {
       return;
     }
     if (!toldMembers.equals(cluster.members())) {
       toldMembers = cluster.members();
       node.setMembers(toldMembers);
     }
-    if (!cluster.hasChanged()) {
+    if (cluster.revision() == 0) {
       return;
     }
     if (toldRevision != registry.revision()) {
@@ -56,10 +68,13 @@ final class Mover {
       var news = List.copyOf(registry.entries().values());
       life.after(registry.delayMicros(), () -> news.forEach(node::learn));
     }
+    if (++steps % STEPS_PER_TURN != 0 && cluster.revision() == restingAtRevision) {
+      return;
+    }
     List<ShardStatus> shards = node.shards();
     shards.forEach(shard -> writeBack(shard.placement()));
     int asked = 0;
-    int firstShard = ++steps / STEPS_PER_TURN * SHARDS_AT_ONCE;
+    int firstShard = steps / STEPS_PER_TURN * SHARDS_AT_ONCE;
     for (int i = 0; i < Shards.COUNT && asked < SHARDS_AT_ONCE; i++) {
       Placement placement = shards.get((firstShard + i) % Shards.COUNT).placement();
       if (!placement.hasHome(self.name()) && cluster.assignment(placement.shard()).contains(self)) {
@@ -68,6 +83,24 @@ final class Mover {
             .filter(home -> cluster.server(home).member.rack().equals(self.rack()))
             .forEach(home -> node.proposeJoin(placement.shard(), home));
       }
+    }
+    restingAtRevision = asked == 0 ? cluster.revision() : 0;
+  }
+
+  /// To replace a home that cannot be heard is to lose its disk, as far as a dispute is concerned.
+  private void checkPredecessorIsHeard(String story) {
+    Placement placement = node.placementOf(story);
+    String former = placement.replaced();
+    boolean unheard =
+        former != null
+            && placement.since(self.name()) > 1
+            && !node.isReachable(former)
+            && !node.shards().get(placement.shard()).fit();
+    int looks = unheard ? looksUnheard.merge(story, 1, Integer::sum) : 0;
+    if (former != null
+        && looks > 1
+        && world.oracle.mayDecideADispute(cluster.server(former).platter())) {
+      throw new Simulation.OutsideThePromises("a home was replaced unheard during a dispute");
     }
   }
 

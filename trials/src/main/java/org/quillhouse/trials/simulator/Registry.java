@@ -14,6 +14,7 @@ final class Registry {
   private Map<Integer, Placement> entries = new TreeMap<>();
   private long revision;
   private boolean down;
+  private boolean forgetful;
 
   Registry(Timeline time, Dice dice) {
     this.time = time;
@@ -27,6 +28,12 @@ final class Registry {
 
   void setDown(boolean isDown) {
     down = isDown;
+  }
+
+  /// While forgetful it is wiped after each write, so it gives each number to all who ask.
+  void setForgetful(boolean isForgetful) {
+    forgetful = isForgetful;
+    restore(Map.of());
   }
 
   /// Changes whenever the entries do.
@@ -66,8 +73,10 @@ final class Registry {
       return held;
     }
     time.note(() -> "the register has " + next);
-    entries.put(next.shard(), next);
-    revision++;
+    if (!forgetful) {
+      entries.put(next.shard(), next);
+      revision++;
+    }
     return next;
   }
 }

@@ -1,11 +1,12 @@
 package org.quillhouse.trials.simulator;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopMachine;
@@ -25,6 +26,7 @@ final class Saboteur {
   private final Intruder intruder;
   private final DiskLosses losses;
   private final Set<Runnable> repairs = new LinkedHashSet<>();
+  private final boolean pesters;
   private int addedNodes;
   private boolean over;
 
@@ -36,6 +38,7 @@ final class Saboteur {
     cluster = world.cluster;
     dice = world.dice.fork();
     losses = new DiskLosses(world);
+    pesters = world.mix.pasteCharacters() < 1_000 && dice.nextBoolean();
   }
 
   void start() {
@@ -167,17 +170,16 @@ final class Saboteur {
           evacuate(server);
         }
       }
-      case MOVED_SHARD -> {
-        if (cluster.servingIn(rack).size() < 2 && addedNodes < MAX_ADDED_NODES) {
-          add(rack);
-        }
-        cluster.assign(Shards.of(story), dice.pick(cluster.servingIn(rack)));
-      }
+      case MOVED_SHARD ->
+          (dice.oneIn(3) ? Cluster.RACKS : List.of(rack)).forEach(each -> move(story, each));
       case REGISTER_DOWN -> {
         cluster.registry.setDown(true);
         later(() -> cluster.registry.setDown(false));
       }
-      case REGISTER_WIPED -> cluster.registry.restore(Map.of());
+      case REGISTER_WIPED -> {
+        cluster.registry.setForgetful(true);
+        later(() -> cluster.registry.setForgetful(false));
+      }
       case REGISTER_OLD -> {
         var backup = new TreeMap<>(cluster.registry.entries());
         later(() -> cluster.registry.restore(backup));
@@ -238,6 +240,29 @@ final class Saboteur {
   private void add(String rack) {
     addedNodes++;
     cluster.add(rack);
+  }
+
+  private void move(String story, String rack) {
+    if (cluster.servingIn(rack).size() < 2 && addedNodes < MAX_ADDED_NODES) {
+      add(rack);
+    }
+    var others = new ArrayList<>(cluster.servingIn(rack));
+    others.removeAll(cluster.assignment(Shards.of(story)));
+    if (!others.isEmpty()) {
+      cluster.assign(Shards.of(story), dice.pick(others));
+    }
+  }
+
+  /// A wrong answer is likeliest just after something has come back.
+  private void pester() {
+    String story = dice.pick(world.mix.stories());
+    time.after(
+        dice.scaled(5, 2_000) * Timeline.MILLI,
+        () -> {
+          if (!over) {
+            aimAt(story).read(story, _ -> {});
+          }
+        });
   }
 
   private void evacuate(Server server) {
@@ -311,6 +336,9 @@ final class Saboteur {
   private void repair(Runnable repair) {
     if (repairs.remove(repair)) {
       repair.run();
+      if (pesters) {
+        IntStream.range(0, 3).forEach(_ -> pester());
+      }
     }
   }
 }

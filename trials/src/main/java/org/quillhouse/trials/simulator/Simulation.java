@@ -31,6 +31,13 @@ final class Simulation {
     }
   }
 
+  /// Chance has led the run into a case that the design does not cover, and it ends there.
+  static final class OutsideThePromises extends RuntimeException {
+    OutsideThePromises(String which) {
+      super(which);
+    }
+  }
+
   private final World world;
   private final Dice dice;
   private final List<Journalist> desk = new ArrayList<>();
@@ -49,6 +56,8 @@ final class Simulation {
     Throwable failure = null;
     try {
       new Simulation(world).play();
+    } catch (OutsideThePromises e) {
+      world.sightings.count("excused: " + e.getMessage());
     } catch (RuntimeException | StackOverflowError e) {
       failure = e;
     }
