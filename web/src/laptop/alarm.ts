@@ -24,11 +24,6 @@ export class Alarm {
     this.#cancel = this.#clock.schedule(this.#dueMillis - now, () => this.#ringNow());
   }
 
-  /** For callers that are woken by messages, since a background tab's timers may be a minute late. */
-  ringIfDue(): void {
-    if (this.#clock.nowMillis() >= this.#dueMillis) this.#ringNow();
-  }
-
   cancel(): void {
     this.#cancel();
     this.#dueMillis = Infinity;

@@ -60,7 +60,6 @@ export class Inbox {
 
   add(delivery: Delivery): void {
     this.#waiting.push(delivery);
-    // A time that has passed replaces the timer, which in a background tab may be a minute late.
     const gapMillis = delivery.isLive ? LIVE_GAP_MILLIS : 0;
     this.#working.ringBy(this.#slicedAtMillis + gapMillis);
   }

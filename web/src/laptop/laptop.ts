@@ -11,6 +11,7 @@ import { describeFailure } from "./stored-story";
 import { Story } from "./story";
 import { claimsOf } from "./token";
 import { Uplink } from "./uplink";
+import { WakefulClock } from "./wakeful-clock";
 import type { Role, Welcome } from "./wire/reply";
 import { Wire } from "./wire/wire";
 
@@ -62,12 +63,12 @@ export class Laptop {
     this.#role = role;
     this.#premises = {
       user,
-      clock,
+      clock: new WakefulClock(clock),
       network: network ?? webSockets(WebSocket),
       storage: storage ?? new IndexedDbStorage(user),
       random: Math.random,
     };
-    this.#sweeping = new Alarm(clock, () => this.#sweep(SWEEP_MILLIS));
+    this.#sweeping = new Alarm(this.#premises.clock, () => this.#sweep(SWEEP_MILLIS));
     this.#uplink = new Uplink(this.#premises, servers, token, {
       onSession: () => this.#onSession(),
       onWelcome: (welcome) => this.#onWelcome(welcome),

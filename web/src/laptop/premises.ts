@@ -1,11 +1,11 @@
-import type { Clock } from "./clock";
 import type { Network } from "./network";
 import type { Storage } from "./storage";
+import type { WakefulClock } from "./wakeful-clock";
 
 /** What all the parts of one laptop are handed. */
 export interface Premises {
   readonly user: string;
-  readonly clock: Clock;
+  readonly clock: WakefulClock;
   readonly network: Network;
   readonly storage: Storage;
   /** From 0 up to 1. For spreading a crowd, never for an author's nonce. */

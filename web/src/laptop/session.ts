@@ -1,9 +1,9 @@
 import { MalformedError } from "../text";
-import type { Clock } from "./clock";
 import type { Link } from "./link";
 import type { Connection, Receiver } from "./network";
 import type { Premises } from "./premises";
 import type { Uplink } from "./uplink";
+import type { WakefulClock } from "./wakeful-clock";
 import { decodeReply, type Reply } from "./wire/reply";
 import { encodeRequest, type Request } from "./wire/request";
 import { Wire } from "./wire/wire";
@@ -23,7 +23,7 @@ export class Session implements Receiver {
   node: string | undefined;
   welcomedAtMillis = 0;
 
-  readonly #clock: Clock;
+  readonly #clock: WakefulClock;
   readonly #connection: Connection;
   readonly #links = new Map<number, Link>();
   #lastLinkNumber = 0;
@@ -112,6 +112,7 @@ export class Session implements Receiver {
       if (!(failure instanceof MalformedError)) throw failure;
       this.abandon();
     }
+    this.#clock.wake();
   }
 
   onClosed(): void {
@@ -124,7 +125,6 @@ export class Session implements Receiver {
       this.uplink.onRejected(this, reply);
       return;
     }
-    // Pings follow the node's messages and not a timer, which in a background tab may sleep.
     if (now - this.#pingedAtMillis >= PING_EVERY_MILLIS) {
       this.#pingedAtMillis = now;
       this.send({ kind: "ping", id: ++this.#pingId });

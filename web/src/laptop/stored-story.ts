@@ -163,7 +163,6 @@ export class StoredStory {
   #writeWithin(delayMillis: number): void {
     if (this.#isClosed) return;
     this.#isDirty = true;
-    this.#writing.ringIfDue();
     this.#writing.ringWithin(delayMillis);
   }
 
