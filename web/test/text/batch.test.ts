@@ -1,0 +1,73 @@
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import {
+  AuthorTable,
+  ByteReader,
+  ByteWriter,
+  decodeBatch,
+  encodeBatch,
+  MalformedError,
+  packBatch,
+  Replica,
+  writeVersion,
+} from "../../src/text";
+import { golden, toHex } from "./support/golden";
+import { pages } from "./support/writers";
+
+const only = (file: string) => golden("text", file)[0] as Uint8Array;
+
+test("live typing is read and written byte for byte, and gives the story that Java has", () => {
+  const [reading, writing, replica] = [new AuthorTable(), new AuthorTable(), new Replica()];
+
+  for (const batch of golden("text", "stream.hex")) {
+    const edits = decodeBatch(batch, 1_000, reading);
+    expect(encodeBatch(edits, writing)).toEqual(batch);
+    for (const edit of edits) replica.apply(edit);
+  }
+
+  expect(replica.text()).toBe(new ByteReader(only("text.hex")).readString());
+  expect(replica.text()).toMatch(/^\ufeff/);
+  expect(replica.history.field("headline")?.value).toBe("Not “guilty”");
+  expect(encodeBatch(pages(replica, Infinity).flat())).toEqual(only("rows.hex"));
+  expect(writeVersion(new ByteWriter(), replica.history.version()).toBytes()).toEqual(
+    only("version.hex"),
+  );
+});
+
+test("a whole story is read from either form", () => {
+  const edits = decodeBatch(only("rows.hex"), 2_000);
+
+  expect(decodeBatch(only("packed.hex"), 2_000)).toEqual(edits);
+  expect(decodeBatch(packBatch(edits), 2_000)).toEqual(edits);
+  expect(() => decodeBatch(only("packed.hex"), 500)).toThrow(MalformedError);
+});
+
+test("bad batches are refused, and leave the table of authors as it was", () => {
+  for (const batch of golden("text", "malformed.hex")) {
+    const table = new AuthorTable();
+
+    expect(() => decodeBatch(batch, 1 << 20, table), toHex(batch)).toThrow(MalformedError);
+    expect(table.size).toBe(0);
+  }
+});
+
+test("a damaged batch is refused, or leaves a sound replica", () => {
+  const damage = fc.array(fc.tuple(fc.nat(170), fc.nat(255)), { minLength: 1, maxLength: 3 });
+  fc.assert(
+    fc.property(fc.constantFrom(only("rows.hex"), only("packed.hex")), damage, (batch, changes) => {
+      const damaged = batch.slice();
+      for (const [at, byte] of changes) damaged[at] = byte;
+      const replica = new Replica();
+
+      try {
+        for (const edit of decodeBatch(damaged, 1 << 20)) replica.apply(edit);
+      } catch (failure) {
+        expect(failure).toBeInstanceOf(MalformedError);
+      }
+
+      replica.checkInvariants();
+      expect(replica.text().isWellFormed()).toBe(true);
+    }),
+    { numRuns: 10_000 },
+  );
+});

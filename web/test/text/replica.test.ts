@@ -1,0 +1,228 @@
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import { type Author, type Change, type Edit, type Id, Replica, totalWeight } from "../../src/text";
+import { NaiveText } from "./support/naive-text";
+import {
+  AUTHORS,
+  Carets,
+  codePointsIn,
+  lacking,
+  type Move,
+  moves,
+  pages,
+  perform,
+} from "./support/writers";
+
+const RUNS = { numRuns: Number(process.env.RUNS ?? 150) };
+const [ANA, , BEN] = AUTHORS as [Author, Author, Author];
+
+/** A replica, with a naive model and an editor's text that must both keep equal to it. */
+class Writer {
+  readonly replica = new Replica();
+  readonly model = new NaiveText();
+  shown = "";
+
+  receive(edits: Edit[]): void {
+    for (const edit of edits) {
+      const changes: Change[] = [];
+      const admission = this.replica.apply(edit, changes);
+      expect(admission.kind).toBe("applied");
+      this.model.apply(edit);
+      for (const { at, deleted, inserted } of changes) {
+        this.shown = this.shown.slice(0, at) + inserted + this.shown.slice(at + deleted);
+      }
+    }
+  }
+
+  check(): void {
+    this.replica.checkInvariants();
+    expect(this.replica.text()).toBe(this.model.text());
+    expect(this.replica.text()).toBe(this.shown);
+  }
+}
+
+/** Plays the moves, checking each, and then gives everyone everything. */
+function play(script: Move[]): { writers: Writer[]; made: Edit[] } {
+  const writers = AUTHORS.map(() => new Writer());
+  const carets = new Carets();
+  const made: Edit[] = [];
+  let seconds = 1_800_000_000;
+  for (const move of script) {
+    if (move.does === "wait") {
+      seconds += move.seconds;
+      continue;
+    }
+    const writer = writers[move.who] as Writer;
+    const { replica, model } = writer;
+    const author = AUTHORS[move.who] as Author;
+    if (move.does === "receive") {
+      writer.receive(lacking(replica, (writers[move.from] as Writer).replica, move.maxWeight));
+    } else if (move.does === "set") {
+      made.push(replica.setField(author, "slug", move.text, seconds));
+      expect(replica.history.field("slug")?.value).toBe(move.text);
+    } else {
+      for (const deed of carets.deeds(move, () => codePointsIn(replica))) {
+        const characters = [...writer.shown];
+        const edits = perform(replica, author, deed, seconds);
+        if ("text" in deed) {
+          expect(edits[0]).toMatchObject(model.parentAt(author, deed.at));
+          characters.splice(deed.at, 0, deed.text);
+        } else {
+          characters.splice(deed.from, deed.to - deed.from);
+        }
+        writer.shown = characters.join("");
+        for (const edit of edits) model.apply(edit);
+        made.push(...edits);
+      }
+    }
+    writer.check();
+  }
+  for (const to of writers) {
+    for (const from of writers) to.receive(lacking(to.replica, from.replica));
+    to.check();
+  }
+  return { writers, made };
+}
+
+test("copies that have the same edits show the text of the naive model, and the same fields", () => {
+  fc.assert(
+    fc.property(moves, (script) => {
+      const replicas = play(script).writers.map(({ replica }) => replica);
+
+      expect(new Set(replicas.map((each) => each.text())).size).toBe(1);
+      expect(new Set(replicas.map((each) => each.history.field("slug")?.value)).size).toBe(1);
+    }),
+    RUNS,
+  );
+});
+
+test("the text does not depend on how edits are cut, repeated or ordered", () => {
+  fc.assert(
+    fc.property(moves, fc.integer({ min: 1, max: 100 }), (script, maxWeight) => {
+      const { writers, made } = play(script);
+      const { replica } = writers[0] as Writer;
+      const cut = pages(replica, maxWeight).flat();
+      const copy = new Replica();
+
+      let early = [...made, ...cut].sort((a, b) => b.number - a.number);
+      for (let before = Infinity; early.length < before; ) {
+        before = early.length;
+        early = early.filter((edit) => copy.apply(edit).kind === "missing");
+      }
+
+      expect(early).toEqual([]);
+      expect(copy.text()).toBe(replica.text());
+      expect(copy.history.weight).toBe(totalWeight(pages(copy, Infinity).flat()));
+    }),
+    RUNS,
+  );
+});
+
+test("each stretch says who typed it and who deleted it", () => {
+  fc.assert(
+    fc.property(moves, (script) => {
+      const { replica, model } = play(script).writers[0] as Writer;
+      const keys = (authors: Author[]) => authors.map(({ key }) => key);
+
+      const told = replica.stretches(0, replica.length).flatMap(({ at, text, typed, deleted }) => {
+        if (deleted.length === 0) expect(replica.text(at, at + text.length)).toBe(text);
+        const deleters = keys(deleted.map(({ author }) => author));
+        return [...text].map((each, i) =>
+          [each, typed.author.key, typed.step + i, deleters].join(),
+        );
+      });
+
+      const known = model.characters();
+      expect(told).toEqual(
+        known.map(({ text, id, deleters }) =>
+          [text, id?.author.key, id?.number, keys(deleters)].join(),
+        ),
+      );
+    }),
+    RUNS,
+  );
+});
+
+test("two bursts are concurrent exactly if no chain of stamps leads from one to the other", () => {
+  fc.assert(
+    fc.property(moves, (script) => {
+      const { writers, made } = play(script);
+      const { replica } = writers[3] as Writer;
+      const seenBy = new Map<Edit, Set<Edit>>();
+      const opener = ({ author, number }: Id) =>
+        [...seenBy.keys()].findLast((edit) => edit.author === author && edit.number <= number);
+      for (const edit of made.filter(({ stamp }) => stamp)) {
+        const parents = [edit, ...(edit.stamp?.saw ?? [])].flatMap((id) => opener(id) ?? []);
+        seenBy.set(edit, new Set(parents.flatMap((each) => [each, ...(seenBy.get(each) ?? [])])));
+      }
+      const deed = ({ author, number }: Id) => ({
+        author,
+        burst: replica.history.logs.of(author).burstOf(number),
+      });
+
+      const wrong = [...seenBy].flatMap(([a, byA]) =>
+        [...seenBy].filter(
+          ([b, byB]) =>
+            replica.areConcurrent(deed(a), deed(b)) !== (a !== b && !byA.has(b) && !byB.has(a)),
+        ),
+      );
+
+      expect(wrong).toEqual([]);
+    }),
+    RUNS,
+  );
+});
+
+test("a run stays whole when somebody types after the part of it that they have", () => {
+  const [ana, ben] = [new Replica(), new Replica()];
+  ben.apply(ana.insert(ANA, 0, "Hel", 0));
+
+  const rest = ana.insert(ANA, 3, "lo", 0);
+  ana.apply(ben.insert(BEN, 3, " world", 0));
+  ben.apply(rest);
+
+  expect([ana.text(), ben.text()]).toEqual(["Hello world", "Hello world"]);
+});
+
+test("a caret sticks to the character on its left, even once that is deleted", () => {
+  const replica = new Replica();
+  replica.insert(ANA, 0, "a😀b", 0);
+  const caret = replica.caretAt(3);
+
+  replica.insert(BEN, 0, "字字", 0);
+  expect(replica.positionOf(caret)).toBe(5);
+  replica.delete(BEN, 2, 5, 0);
+  expect(replica.positionOf(caret)).toBe(2);
+  expect(new Replica().positionOf(caret)).toBeUndefined();
+});
+
+test("an edit that would leave half of a character is refused, and changes nothing", () => {
+  const replica = new Replica();
+  replica.insert(ANA, 0, "😀", 0);
+
+  expect(() => replica.insert(ANA, 0, "\ud83d", 0)).toThrow(RangeError);
+  expect(() => replica.insert(ANA, 1, "x", 0)).toThrow(RangeError);
+  expect(() => replica.insert(ANA, 3, "x", 0)).toThrow(RangeError);
+  expect(() => replica.delete(ANA, 0, 1, 0)).toThrow(RangeError);
+  expect([replica.text(), replica.history.count(ANA)]).toEqual(["😀", 1]);
+});
+
+test("a long story is right after scattered edits that make its index several levels deep", () => {
+  const [ana, ben] = [new Replica(), new Replica()];
+  let expected = "word ".repeat(20_000);
+  ana.insert(ANA, 0, expected, 0);
+
+  for (const [i, drawn] of fc
+    .sample(fc.nat(), { numRuns: 20_000, seed: 1, unbiased: true })
+    .entries()) {
+    const at = drawn % (expected.length - 300);
+    const deleted = i % 500 === 0 ? 300 : i % 3;
+    if (deleted > 0) ana.delete(BEN, at, at + deleted, i);
+    ana.insert(ANA, at, String(i), i);
+    expected = expected.slice(0, at) + i + expected.slice(at + deleted);
+  }
+  for (const edit of lacking(ben, ana)) ben.apply(edit);
+
+  ana.checkInvariants();
+  expect([ana.text(), ben.text()]).toEqual([expected, expected]);
+});
