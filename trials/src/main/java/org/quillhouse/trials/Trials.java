@@ -2,6 +2,7 @@ package org.quillhouse.trials;
 
 import org.quillhouse.trials.faults.FaultsCommand;
 import org.quillhouse.trials.simulator.SimulateCommand;
+import org.quillhouse.trials.text.TwinCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,6 +17,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       Bench.class,
       FaultsCommand.class,
+      TwinCommand.class,
       SimulateCommand.class,
     })
 public final class Trials {

@@ -1,0 +1,119 @@
+import { spawn } from "node:child_process";
+import { createInterface } from "node:readline";
+import fc from "fast-check";
+import { expect, onTestFinished, test } from "vitest";
+import {
+  type Author,
+  ByteWriter,
+  decodeBatch,
+  type Edit,
+  packBatch,
+  Replica,
+  writeVersion,
+} from "../../../src/text";
+import { LAUNCHER } from "../../browser/support/cluster";
+import { fromHex, toHex } from "../../text/support/golden";
+import {
+  AUTHORS,
+  Carets,
+  codePointsIn,
+  lacking,
+  type Move,
+  moves,
+  perform,
+} from "../../text/support/writers";
+
+/** `quillhouse twin`, which keeps a Java replica for each author. */
+class JavaReplicas {
+  readonly #process = spawn(LAUNCHER, ["twin"], { stdio: ["pipe", "pipe", "inherit"] });
+  readonly #lines = createInterface(this.#process.stdout)[Symbol.asyncIterator]();
+
+  async ask(
+    { user, nonce }: Author,
+    request: object,
+  ): Promise<{ batch: string; text: string; slug: string }> {
+    this.#process.stdin.write(`${JSON.stringify({ user, nonce, ...request })}\n`);
+    const line = await this.#lines.next();
+    if (line.done) throw new Error("The Java replicas stopped");
+    return JSON.parse(line.value);
+  }
+
+  stop(): void {
+    this.#process.stdin.end();
+  }
+}
+
+/** Each writer has a replica in both languages, and each replica hears only from the other language. */
+class TwinDesk {
+  readonly replicas = AUTHORS.map(() => new Replica());
+  readonly #carets = new Carets();
+  #seconds = 1_800_000_000;
+
+  constructor(readonly java: JavaReplicas) {}
+
+  async play(move: Move): Promise<void> {
+    if (move.does === "wait") {
+      this.#seconds += move.seconds;
+      return;
+    }
+    const [replica, author] = [this.replicas[move.who] as Replica, AUTHORS[move.who] as Author];
+    if (move.does === "receive") {
+      await this.receive(move.who, move.from, move.maxWeight);
+    } else if (move.does === "set") {
+      const edit = replica.setField(author, "slug", move.text, this.#seconds);
+      await this.#same(move.who, { does: "set", text: move.text }, [edit]);
+    } else {
+      for (const deed of this.#carets.deeds(move, () => codePointsIn(replica))) {
+        const edits = perform(replica, author, deed, this.#seconds);
+        await this.#same(move.who, { does: "text" in deed ? "insert" : "delete", ...deed }, edits);
+      }
+    }
+  }
+
+  async receive(to: number, from: number, maxWeight: number): Promise<void> {
+    const replica = this.replicas[to] as Replica;
+    const edits = lacking(replica, this.replicas[from] as Replica, maxWeight);
+    const have = toHex(writeVersion(new ByteWriter(), replica.history.version()).toBytes());
+    for (const edit of await this.#same(from, { does: "give", bytes: have, maxWeight }, edits)) {
+      expect(replica.apply(edit).kind).toBe("applied");
+    }
+    await this.#same(to, { does: "take", bytes: toHex(packBatch(edits)) }, []);
+  }
+
+  /** Has Java do the same, which must give the same edits, stamps and all, and the same story. */
+  async #same(who: number, request: object, edits: Edit[]): Promise<Edit[]> {
+    const replica = this.replicas[who] as Replica;
+    const reply = await this.java.ask(AUTHORS[who] as Author, {
+      ...request,
+      seconds: this.#seconds,
+    });
+    const javaEdits = decodeBatch(fromHex(reply.batch), Infinity);
+    expect(javaEdits).toEqual(edits);
+    // Deflate's output differs between libraries, but rows do not.
+    if (reply.batch.startsWith("01")) expect(reply.batch).toBe(toHex(packBatch(edits)));
+    expect([reply.text, reply.slug]).toEqual([
+      replica.text(),
+      replica.history.field("slug")?.value ?? "",
+    ]);
+    return javaEdits;
+  }
+}
+
+test("Java and TypeScript make the same edits, and get the same story from each other's", async () => {
+  const java = new JavaReplicas();
+  onTestFinished(() => java.stop());
+
+  await fc.assert(
+    fc.asyncProperty(moves, async (script) => {
+      await java.ask(AUTHORS[0] as Author, { does: "forget" });
+      const desk = new TwinDesk(java);
+
+      for (const move of script) await desk.play(move);
+      for (const from of AUTHORS.keys()) await desk.receive(0, from, 1 << 20);
+      for (const to of AUTHORS.keys()) await desk.receive(to, 0, 1 << 20);
+
+      expect(new Set(desk.replicas.map((replica) => replica.text())).size).toBe(1);
+    }),
+    { numRuns: Number(process.env.RUNS ?? 150) },
+  );
+});
