@@ -1,0 +1,170 @@
+import { setImmediate as turn } from "node:timers/promises";
+import fc from "fast-check";
+import { expect, test, vi } from "vitest";
+import { type Editor, Machine, type Tab, unsignedToken } from "./support/machine";
+
+const until = (check: () => void) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
+const stored = ({ story }: Editor) => until(() => expect(story.unstored).toBe(0));
+const FULL = new DOMException("", "QuotaExceededError");
+
+async function afterReload(machine: Machine): Promise<Editor> {
+  return (await machine.offlineTab()).open("budget");
+}
+
+test("what is typed offline survives a crash, and is still counted as unsaved", async () => {
+  const machine = new Machine();
+  const tab = await machine.offlineTab();
+  const editor = await tab.open("budget");
+  editor.type("\ufeffTaxes 📈 rise\r\n");
+  editor.delete(0, 2);
+  editor.story.setField("headline", "Budget day");
+  expect([editor.story.unsaved, editor.story.unstored]).toEqual([18, 18]);
+  await stored(editor);
+  await tab.crash();
+
+  const { laptop } = await machine.offlineTab();
+
+  expect(await laptop.stories()).toMatchObject([
+    { id: "budget", headline: "Budget day", opening: "axes 📈 rise\r\n", unsaved: 18 },
+  ]);
+  const story = await laptop.open("budget");
+  expect([story.text(), story.unsaved, story.unstored]).toEqual([editor.shown, 18, 0]);
+});
+
+test("a story that is only looked at leaves nothing behind", async () => {
+  const machine = new Machine();
+  const tab = await machine.offlineTab();
+  await tab.open("budget");
+  await tab.laptop.stop();
+
+  expect(await (await machine.offlineTab()).laptop.stories()).toEqual([]);
+});
+
+test("two tabs with no network see each other's typing, each under its own author", async () => {
+  const machine = new Machine();
+  const [one, other] = [await afterReload(machine), await afterReload(machine)];
+
+  one.type("guilty");
+  other.type("pending");
+
+  await until(() => expect([one.shown.length, other.shown]).toEqual([13, one.shown]));
+  expect(one.shown).toMatch(/^(guiltypending|pendingguilty)$/);
+  expect(new Set(one.story.pieces(0, 13).map(({ typed }) => typed.author)).size).toBe(2);
+  expect([one.story.unsaved, other.story.unsaved]).toEqual([13, 13]);
+});
+
+test("full storage is reported at once, and takes every edit when there is room again", async () => {
+  const machine = new Machine();
+  const { laptop, storage } = await machine.offlineTab();
+  const story = await laptop.open("budget");
+  const told = new Promise<void>((resolve) => laptop.onStatus(resolve));
+  storage.beforeWrite = () => Promise.reject(FULL);
+
+  story.insert(0, "Taxes");
+  await told;
+  story.insert(5, " rise");
+
+  expect([laptop.storageFailure, story.unstored]).toEqual(["its storage is full", 10]);
+  await turn();
+  storage.beforeWrite = async () => {};
+  await until(() => expect([laptop.storageFailure, story.unstored]).toEqual([undefined, 0]));
+  expect((await afterReload(machine)).shown).toBe("Taxes rise");
+});
+
+test("a laptop whose storage cannot be opened says so, and still takes edits", async () => {
+  const opening = vi.spyOn(indexedDB, "open").mockImplementation(() => {
+    throw new Error("not in this window");
+  });
+  const machine = new Machine();
+  const tab = await machine.offlineTab();
+  const editor = await tab.open("budget");
+
+  editor.type("Taxes");
+
+  expect(tab.laptop.storageFailure).toBe("not in this window");
+  opening.mockRestore();
+  await stored(editor);
+  expect((await afterReload(machine)).shown).toBe("Taxes");
+});
+
+test("storage that is emptied under an open tab gets the whole story back", async () => {
+  const machine = new Machine();
+  const editor = await afterReload(machine);
+  editor.type("Taxes");
+  await stored(editor);
+  await new Promise((done) => {
+    indexedDB.deleteDatabase(`quillhouse/${machine.storageName}`).onsuccess = done;
+  });
+
+  editor.type(" rise");
+  await stored(editor);
+
+  const { story } = await afterReload(machine);
+  expect([story.text(), story.unsaved]).toEqual(["Taxes rise", 10]);
+});
+
+test("an afternoon's keystrokes are compacted, while another tab follows and types", async () => {
+  const machine = new Machine();
+  const tab = await machine.offlineTab();
+  const [one, other] = [await tab.open("budget"), await afterReload(machine)];
+
+  for (let key = 0; key < 2_300; key++) {
+    const editor = key % 7 === 0 ? other : one;
+    editor.type("abc"[key % 3] as string, (key * 31) % (editor.shown.length + 1));
+    while (editor.story.unstored > 0) await turn();
+  }
+
+  await until(() => expect([one.shown.length, other.shown]).toEqual([2_300, one.shown]));
+  expect((await tab.storage.read("budget", 0)).batches.length).toBeLessThan(1_000);
+  const { story } = await afterReload(machine);
+  expect([story.text(), story.unsaved]).toEqual([one.shown, 2_300]);
+});
+
+test("whatever tabs do, fail at or die of, all that was reported stored is there", async () => {
+  const act = fc.record({
+    does: fc.constantFrom("type", "type", "type", "wait", "wait", "fail", "mend", "crash"),
+    who: fc.nat(2),
+    at: fc.nat(),
+  });
+  await fc.assert(
+    fc.asyncProperty(fc.array(act, { maxLength: 60, size: "max" }), async (acts) => {
+      const machine = new Machine();
+      const promised: string[] = [];
+      const arrive = async () => {
+        const tab = await machine.offlineTab();
+        return { tab, editor: await tab.open("budget"), typed: [] as string[] };
+      };
+      const leave = ({ tab }: { tab: Tab }) => tab.crash();
+      const seats = [await arrive(), await arrive(), await arrive()];
+
+      for (const [i, { does, who, at }] of acts.entries()) {
+        const seat = seats[who] as (typeof seats)[number];
+        const { tab, editor, typed } = seat;
+        if (does === "type") {
+          typed.push(String.fromCharCode(0x4e00 + i));
+          editor.type(typed.at(-1) as string, at % (editor.shown.length + 1));
+        }
+        if (does === "wait") for (let turns = at % 12; turns > 0; turns--) await turn();
+        if (does === "fail") tab.storage.beforeWrite = () => Promise.reject(FULL);
+        if (does === "mend") tab.storage.beforeWrite = async () => {};
+        expect(editor.shown).toBe(editor.story.text());
+        if (editor.story.unstored === 0) promised.push(...typed.splice(0), ...editor.shown);
+        if (does === "crash") seats[who] = await leave(seat).then(arrive);
+      }
+      await Promise.all(seats.map(leave));
+
+      const last = await arrive();
+      expect(last.tab.laptop.storageFailure).toBeUndefined();
+      expect(promised.filter((key) => !last.editor.shown.includes(key))).toEqual([]);
+      expect(last.editor.story.unsaved).toBe(last.editor.shown.length);
+      await leave(last);
+    }),
+    { numRuns: Number(process.env.RUNS ?? 150) },
+  );
+});
+
+test("another user's token is not taken", async () => {
+  const { laptop } = await new Machine().offlineTab();
+
+  expect(() => laptop.renew(unsignedToken("ben"))).toThrow("the token is not ana's");
+});

@@ -1,0 +1,155 @@
+import "fake-indexeddb/auto";
+import { randomUUID } from "node:crypto";
+import { onTestFinished } from "vitest";
+import { WebSocket } from "ws";
+import {
+  IndexedDbStorage,
+  Laptop,
+  type LaptopOptions,
+  type Network,
+  type Storage,
+  type Story,
+  webSockets,
+} from "../../../src/laptop";
+
+const sockets = webSockets(WebSocket as unknown as typeof globalThis.WebSocket);
+
+/** Good enough for a laptop that never meets a node. */
+export function unsignedToken(user: string): string {
+  return `x.${Buffer.from(JSON.stringify({ sub: user })).toString("base64url")}.x`;
+}
+
+/** One computer, whose tabs share its storage. */
+export class Machine {
+  readonly storageName = randomUUID();
+
+  constructor(
+    readonly token = unsignedToken("ana"),
+    readonly url = "http://nowhere.invalid",
+  ) {}
+
+  async tab(line = new Line(), options: Partial<LaptopOptions> = {}): Promise<Tab> {
+    const storage = new FallibleStorage(this.storageName);
+    const { token, url } = this;
+    const laptop = await Laptop.start({
+      token,
+      servers: [url],
+      storage,
+      network: line.network,
+      ...options,
+    });
+    const tab = new Tab(laptop, line, storage);
+    onTestFinished(() => tab.crash());
+    return tab;
+  }
+
+  offlineTab(): Promise<Tab> {
+    return this.tab(new Line(() => "refused"));
+  }
+}
+
+export class Tab {
+  constructor(
+    readonly laptop: Laptop,
+    readonly line: Line,
+    readonly storage: FallibleStorage,
+  ) {}
+
+  async open(id: string): Promise<Editor> {
+    return new Editor(await this.laptop.open(id));
+  }
+
+  /** Nothing more reaches storage or a node. */
+  crash(): Promise<void> {
+    this.line.cut();
+    this.storage.close();
+    return this.laptop.stop();
+  }
+}
+
+/** Keeps a text from a story's changes alone, as the page does. */
+export class Editor {
+  shown: string;
+
+  constructor(readonly story: Story) {
+    this.shown = story.text();
+    story.onChange((changes) => {
+      for (const { at, deleted, inserted } of changes) this.#splice(at, deleted, inserted);
+    });
+  }
+
+  type(text: string, at = this.shown.length): void {
+    this.story.insert(at, text);
+    this.#splice(at, 0, text);
+  }
+
+  delete(from: number, to: number): void {
+    this.story.delete(from, to);
+    this.#splice(from, to - from, "");
+  }
+
+  #splice(at: number, deleted: number, inserted: string): void {
+    this.shown = this.shown.slice(0, at) + inserted + this.shown.slice(at + deleted);
+  }
+}
+
+class FallibleStorage extends IndexedDbStorage {
+  /** Each write waits for this, and fails if it does. */
+  beforeWrite = async () => {};
+
+  override async write(...call: Parameters<Storage["write"]>): Promise<void> {
+    await this.beforeWrite();
+    return super.write(...call);
+  }
+}
+
+/** A tab's way to the cluster. */
+export class Line {
+  readonly dialled: string[] = [];
+  readonly #open = new Set<{ silent: boolean; drop(): void }>();
+
+  /** @param route where a dial really goes, or that it is "refused", or "lost" without a word */
+  constructor(public route: (url: string) => string = (url) => url) {}
+
+  readonly network: Network = (url, receiver) => {
+    this.dialled.push(url);
+    const target = this.route(url);
+    const state = {
+      silent: false,
+      drop: () => {
+        if (!this.#open.delete(state)) return;
+        connection?.close();
+        receiver.onClosed();
+      },
+    };
+    this.#open.add(state);
+    if (target === "refused") setTimeout(state.drop);
+    const connection = target.startsWith("http")
+      ? sockets(target, {
+          onMessage: (message) => state.silent || receiver.onMessage(message),
+          onClosed: () => state.silent || state.drop(),
+        })
+      : undefined;
+    return {
+      send: (message) => state.silent || connection?.send(message),
+      close: () => {
+        this.#open.delete(state);
+        connection?.close();
+      },
+    };
+  };
+
+  cut(): void {
+    this.route = () => "refused";
+    for (const connection of this.#open) connection.drop();
+  }
+
+  mend(): void {
+    this.route = (url) => url;
+  }
+
+  /** The connections that are open carry nothing more, and neither end is told. */
+  silence(): void {
+    for (const connection of this.#open) connection.silent = true;
+  }
+}

@@ -1,0 +1,246 @@
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { beforeEach, expect, inject, onTestFinished, test, vi } from "vitest";
+import type { Clock, Story } from "../../../src/laptop";
+import { systemClock } from "../../../src/laptop/clock";
+import { Cluster } from "../../browser/support/cluster";
+import { JavaLaptop } from "../../browser/support/java-laptop";
+import { Line, Machine } from "../support/machine";
+
+const { dir, tokens } = inject("cluster");
+const cluster = new Cluster(dir);
+const DOOR = "http://desk.invalid";
+
+let id: string;
+beforeEach(() => {
+  id = randomUUID();
+});
+
+const until = (check: () => unknown) => vi.waitFor(check, { timeout: 30_000, interval: 5 });
+const machineOf = (user: string, node = 0) => new Machine(tokens[user], cluster.node(node).url);
+const saved = ({ story }: { story: Story }) =>
+  until(() => expect([story.unsaved, story.live]).toEqual([0, true]));
+
+async function savedText(story = id): Promise<string> {
+  const headers = { authorization: `Bearer ${tokens.ana}` };
+  const response = await fetch(`${cluster.node(0).url}/api/stories/${story}/text`, { headers });
+  return Buffer.from(await response.arrayBuffer()).toString();
+}
+
+async function typing(machine: Machine, line?: Line, clock?: Clock) {
+  const tab = await machine.tab(line, { clock });
+  const editor = await tab.open(id);
+  editor.type("Markets");
+  await saved(editor);
+  return { tab, editor };
+}
+
+test("a TypeScript laptop and a Java laptop that type at once end with the same story", async () => {
+  const java = new JavaLaptop(cluster);
+  onTestFinished(() => java.stop());
+  await java.call("start", { token: tokens.ben, servers: [cluster.node(1).url] });
+  await java.call("open", { story: id });
+  const ana = await (await machineOf("ana").tab()).open(id);
+  const keys = ["\ufeff", "a", "😀", "e\u0301", "שלום", "\r\n"];
+
+  for (let i = 0; i < 300; i++) {
+    const text = keys[i % keys.length] as string;
+    ana.type(text, i % 20 === 0 ? 0 : undefined);
+    if (i % 6 === 1) ana.delete(ana.shown.length - 1, ana.shown.length);
+    await java.call("type", { story: id, text, ...(i % 30 === 0 && { at: -1 }) });
+  }
+
+  await saved(ana);
+  await until(async () => {
+    expect(await java.call("digest", { story: id })).toMatchObject({ unsaved: 0 });
+    expect((await java.call("text", { story: id })).text).toBe(ana.shown);
+  });
+  expect(await savedText()).toBe(ana.shown);
+});
+
+test("40,000 offline edits merge in slices with a long story, and a reload keeps it all", async () => {
+  const machine = machineOf("ana");
+  const { tab, editor: ana } = await typing(machine);
+  const ben = await (await machineOf("ben", 1).tab()).laptop.open(id);
+  await until(() => expect(ben.text()).toBe("Markets"));
+  tab.line.cut();
+  for (let i = 0; i < 40_000; i++) ana.story.insert((i * 7_919) % ana.story.length, "a");
+  ana.shown = ana.story.text();
+  ben.insert(7, "Prices fell again. ".repeat(50_000));
+  await saved({ story: ben });
+  const slices: number[] = [];
+  const progress: number[] = [];
+  ben.onChange((changes) => slices.push(changes.length));
+  ana.story.onStatus(() => progress.push(ana.story.progress ?? 1));
+
+  tab.line.mend();
+
+  await saved(ana);
+  await until(() => expect(ben.length).toBe(990_007));
+  expect(Math.max(...slices)).toBeLessThan(600);
+  expect(progress.some((part) => 0.3 < part && part < 0.7)).toBe(true);
+  expect(ana.shown === ben.text() && ana.shown === (await savedText())).toBe(true);
+  await tab.laptop.stop();
+  const { story } = await (await machine.offlineTab()).open(id);
+  expect([story.text() === ana.shown, story.unsaved]).toEqual([true, 0]);
+});
+
+test("an acknowledged edit is not reported saved until it is also stored", async () => {
+  const { tab, editor } = await typing(machineOf("ana"));
+  let finishWriting = () => {};
+  const writing = new Promise<void>((resolve) => {
+    finishWriting = resolve;
+  });
+  tab.storage.beforeWrite = () => writing;
+
+  editor.type(" fall");
+
+  await until(async () => expect(await savedText()).toBe("Markets fall"));
+  expect(editor.story.unsaved).toBe(5);
+  finishWriting();
+  await saved(editor);
+});
+
+test("any tab sends what a crashed tab left, without opening its stories", async () => {
+  const machine = machineOf("ana");
+  const { laptop } = await machine.tab();
+  await until(() => expect(laptop.node).toBeDefined());
+  const doomed = await machine.offlineTab();
+  const ids = Array.from({ length: 20 }, (_, i) => `${id}-${i}`);
+  for (const each of ids) {
+    const editor = await doomed.open(each);
+    editor.type(each);
+    await until(() => expect(editor.story.unstored).toBe(0));
+  }
+
+  await doomed.crash();
+
+  await until(async () =>
+    expect((await laptop.stories()).filter(({ unsaved }) => unsaved > 0)).toEqual([]),
+  );
+  expect(await Promise.all(ids.map((each) => savedText(each)))).toEqual(ids);
+});
+
+test("edits that were once acknowledged are sent again to a cluster that lacks them", async () => {
+  const machine = machineOf("ana");
+  const tab = await machine.offlineTab();
+  (await tab.open(id)).type("Markets");
+  await tab.laptop.stop();
+  await (await machine.offlineTab()).storage.write(id, (cover) => {
+    for (const tally of Object.values(cover?.tallies ?? {})) tally.acknowledged = tally.stored;
+    return cover && { cover: { ...cover, unsaved: 0 }, removeBelow: 0, entries: [] };
+  });
+
+  await (await machine.tab()).open(id);
+
+  await until(async () => expect(await savedText()).toBe("Markets"));
+});
+
+test("edits outlast a token that expires, and are saved with the next", async () => {
+  const [token] = cluster.tokens(["ana"], "--valid-for", "3s");
+  const tab = await machineOf("ana").tab(undefined, { token });
+  const editor = await tab.open(id);
+  editor.type("Markets");
+  await until(() => expect(tab.laptop.rejection).toBeDefined());
+  editor.type(" fall");
+
+  tab.laptop.renew(tokens.ana as string);
+
+  await saved(editor);
+  expect([tab.laptop.rejection, await savedText()]).toEqual([undefined, "Markets fall"]);
+});
+
+test("a reader's edits are refused and kept, and saved once she is a reporter", async () => {
+  const tab = await machineOf("rui").tab();
+  const editor = await tab.open(id);
+  editor.type("Markets");
+  await until(() => expect(editor.story.refusal).toMatchObject({ retryable: false }));
+
+  tab.laptop.renew(cluster.tokens(["rui"], "--role", "reporter")[0] as string);
+
+  await saved(editor);
+  expect([editor.story.refusal, await savedText()]).toEqual([undefined, "Markets"]);
+});
+
+test("a laptop whose node goes silent moves to another", async () => {
+  const { tab, editor } = await typing(machineOf("ana"));
+
+  tab.line.route = (url) => (url === cluster.node(0).url ? "lost" : url);
+  tab.line.silence();
+  editor.type(" fall");
+
+  await saved(editor);
+  expect(tab.laptop.node).not.toBe(cluster.node(0).name);
+  expect(await savedText()).toBe("Markets fall");
+});
+
+test("a laptop that starts while its own node is down finds those that it heard of before", async () => {
+  const machine = machineOf("ana");
+  await (await typing(machine)).tab.laptop.stop();
+
+  const tab = await machine.tab(new Line((url) => (url === machine.url ? "refused" : url)));
+
+  await saved(await tab.open(id));
+});
+
+test("behind a load balancer it dials the same address until a node answers", async () => {
+  const backends = [cluster.node(1).url, "lost", "refused", cluster.node(2).url];
+  const line = new Line((url) =>
+    url === DOOR ? (backends.shift() ?? cluster.node(2).url) : "lost",
+  );
+  const { tab, editor } = await typing(new Machine(tokens.ana, DOOR), line);
+
+  line.silence();
+  editor.type(" fall");
+
+  await saved(editor);
+  expect([tab.laptop.node, await savedText()]).toEqual([cluster.node(2).name, "Markets fall"]);
+});
+
+test("a tab whose timers sleep stays on its node, and still saves and follows", async () => {
+  const sleepy: Clock = {
+    ...systemClock,
+    schedule: (millis, task) => systemClock.schedule(millis > 0 ? 60_000 : 0, task),
+  };
+  const { tab, editor } = await typing(machineOf("ana"), undefined, sleepy);
+  const ben = await (await machineOf("ben", 1).tab()).open(id);
+  await saved(ben);
+
+  for (const key of " fall sharply today") {
+    ben.type(key);
+    await sleep(key === " " ? 1_000 : 10);
+  }
+
+  await until(() => expect(editor.shown).toBe("Markets fall sharply today"));
+  expect(tab.line.dialled).toHaveLength(1);
+});
+
+test("a tab that stands still does not blame its node", async () => {
+  const { tab, editor } = await typing(machineOf("ana"));
+
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4_000);
+  await sleep(1_000);
+
+  expect([tab.line.dialled.length, editor.story.live]).toEqual([1, true]);
+});
+
+test("others see a selection, then the caret that follows typing, and then that it has gone", async () => {
+  const { tab, editor: ana } = await typing(machineOf("ana"));
+  const { story } = await (await machineOf("ben", 1).tab()).open(id);
+  const company = () =>
+    story
+      .company()
+      .map(({ user, anchor, head }) => [user, story.positionOf(anchor), story.positionOf(head)]);
+  story.here(0, 0);
+
+  ana.story.here(1, 4);
+  await until(() => expect(company()).toEqual([["ana", 1, 4]]));
+  ana.type("😀!", 2);
+  await until(() => expect(company()).toEqual([["ana", 5, 5]]));
+  ana.delete(4, 5);
+  await until(() => expect(company()).toEqual([["ana", 4, 4]]));
+  ana.story.here(7, 7);
+  await until(() => expect(company()).toEqual([["ana", 7, 7]]));
+  await tab.laptop.stop();
+  await until(() => expect(company()).toEqual([]));
+});
