@@ -7,14 +7,14 @@ export default defineConfig({
         test: {
           name: "unit",
           include: ["test/**/*.test.ts"],
-          exclude: ["test/browser/**"],
+          exclude: ["test/browser/**", "**/with-java/**"],
           testTimeout: 120_000,
         },
       },
       {
         test: {
           name: "browser",
-          include: ["test/browser/*.test.ts"],
+          include: ["test/browser/*.test.ts", "test/laptop/with-java/*.test.ts"],
           globalSetup: "test/browser/support/start-cluster.ts",
           // They share one cluster, and some of them kill its nodes.
           fileParallelism: false,
