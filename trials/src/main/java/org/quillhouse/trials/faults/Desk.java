@@ -54,6 +54,10 @@ final class Desk implements AutoCloseable {
     robots = new FeedRobots(cluster, room, shape.readsPerSecond(), random.split());
   }
 
+  DeskShape shape() {
+    return shape;
+  }
+
   Stories stories() {
     return stories;
   }

@@ -13,10 +13,14 @@ enum Fault {
   LAPTOPS_KILLED(Kind.PROCESSES),
   LAPTOPS_RESTORED(Kind.PROCESSES),
   LAPTOPS_OFFLINE(Kind.PROCESSES),
+  FAILED_DISK(Kind.WRITES),
+  FAILED_DISKS(Kind.WRITES),
   WIPED_DISK(Kind.DISKS),
   OLD_DISK(Kind.DISKS),
   LONE_WITNESS(Kind.DISKS),
-  DEAD_NODE(Kind.DISKS),
+  TWO_DISKS_LOST(Kind.DISKS),
+  DEAD_NODE(Kind.MOVES),
+  NODE_SWAPPED(Kind.MOVES),
   NODE_CUT(Kind.PACKETS),
   ONE_WAY_CUT(Kind.PACKETS),
   PARTIAL_CUT(Kind.PACKETS),
@@ -27,7 +31,9 @@ enum Fault {
 
   private enum Kind {
     PROCESSES,
+    WRITES,
     DISKS,
+    MOVES,
     PACKETS
   }
 
@@ -45,9 +51,17 @@ enum Fault {
     return kind == Kind.PACKETS;
   }
 
+  boolean failsWrites() {
+    return kind == Kind.WRITES;
+  }
+
+  boolean movesShards() {
+    return kind == Kind.MOVES;
+  }
+
   /// Whether stories that nobody has touched for long need repair after it too.
-  boolean movesOldStories() {
-    return kind == Kind.DISKS;
+  boolean touchesOldStories() {
+    return kind == Kind.DISKS || kind == Kind.MOVES;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.Launcher;
@@ -81,10 +82,13 @@ public final class FaultsCommand implements Callable<Integer> {
       if (isolation.isPresent()) {
         return runAgainUnder(isolation.get());
       }
-      skip(rounds, rounds.stream().filter(Fault::dropsPackets).toList(), Network.NEEDS);
+      skip(rounds, Fault::dropsPackets, Network.NEEDS);
     }
-    if (nodes < 6 && rounds.contains(Fault.DEAD_NODE)) {
-      skip(rounds, List.of(Fault.DEAD_NODE), "a spare node in each rack");
+    if (!Machines.canFailDisks()) {
+      skip(rounds, Fault::failsWrites, "prlimit");
+    }
+    if (nodes < 6) {
+      skip(rounds, Fault::movesShards, "a spare node in each rack");
     }
     Path dir = keptDir == null ? Files.createTempDirectory("quillhouse-faults") : keptDir;
     Files.createDirectories(dir);
@@ -115,7 +119,8 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private void play(List<Fault> rounds, Machines machines, Desk desk, Recorder recorder) {
-    var saboteur = new Saboteur(machines, desk, recorder, shape, seconds);
+    var saboteur =
+        new Saboteur(new Scene(machines, desk, recorder, new Random(shape.seed), seconds));
     desk.open();
     desk.hush();
     new RollCall(machines.cluster(), desk, recorder, 0).run();
@@ -127,7 +132,7 @@ public final class FaultsCommand implements Callable<Integer> {
       saboteur.inflict(fault);
       desk.hush();
       machines.checkRunning(machines.all());
-      long sinceMicros = fault.movesOldStories() ? 0 : startMicros;
+      long sinceMicros = fault.touchesOldStories() ? 0 : startMicros;
       new RollCall(machines.cluster(), desk, recorder, sinceMicros).run();
     }
   }
@@ -137,7 +142,7 @@ public final class FaultsCommand implements Callable<Integer> {
         LocalCluster.of(nodes)
             .in(dir.resolve("cluster"))
             .jvmOptions(Launcher.inheritedJvmOptions())
-            .initOptions("--replace-after", Integer.toString(Saboteur.REPLACE_AFTER_SECONDS));
+            .initOptions("--replace-after", Integer.toString(Moves.REPLACE_AFTER_SECONDS));
     if (network != null) {
       options.hosts(Network::address).wrapper(network::enter);
     }
@@ -153,8 +158,11 @@ public final class FaultsCommand implements Callable<Integer> {
     return all;
   }
 
-  private static void skip(List<Fault> rounds, List<Fault> skipped, String need) {
-    System.out.println("NOT TESTED, for want of " + need + ": " + skipped);
+  private static void skip(List<Fault> rounds, Predicate<Fault> needing, String need) {
+    List<Fault> skipped = rounds.stream().filter(needing).toList();
+    if (!skipped.isEmpty()) {
+      System.out.println("NOT TESTED, for want of " + need + ": " + skipped);
+    }
     rounds.removeAll(skipped);
   }
 

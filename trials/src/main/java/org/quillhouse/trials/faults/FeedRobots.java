@@ -1,9 +1,9 @@
 package org.quillhouse.trials.faults;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
@@ -22,7 +22,7 @@ final class FeedRobots implements Runnable {
   private final Journalist.Room room;
   private final int readsPerSecond;
   private final SplittableRandom random;
-  private final Map<Node, Semaphore> waiting = new HashMap<>();
+  private final Map<Node, Semaphore> waiting = new ConcurrentHashMap<>();
   private volatile List<Node> suspects = List.of();
   private volatile boolean stopped;
 
@@ -32,7 +32,6 @@ final class FeedRobots implements Runnable {
     this.room = room;
     this.readsPerSecond = readsPerSecond;
     this.random = random;
-    cluster.nodes().forEach(node -> waiting.put(node, new Semaphore(WAITING_A_NODE)));
   }
 
   /// Reads a story's saved text and records the answer.
@@ -82,10 +81,10 @@ final class FeedRobots implements Runnable {
     List<Node> likely = suspects;
     List<Node> nodes = likely.isEmpty() || random.nextBoolean() ? cluster.nodes() : likely;
     Node node = nodes.get(random.nextInt(nodes.size()));
-    Semaphore permits = waiting.getOrDefault(node, new Semaphore(0));
+    Semaphore permits = waiting.computeIfAbsent(node, _ -> new Semaphore(WAITING_A_NODE));
     room.turn().lock();
     try {
-      if (permits.tryAcquire()) {
+      if (!stopped && permits.tryAcquire()) {
         Thread.startVirtualThread(() -> {
           try {
             read(cluster, node, story.id(), room.recorder());

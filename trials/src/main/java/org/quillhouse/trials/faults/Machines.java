@@ -1,12 +1,16 @@
 package org.quillhouse.trials.faults;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 import org.quillhouse.trials.faults.check.Promise;
 
@@ -19,10 +23,17 @@ final class Machines {
   private final @Nullable Network network;
   private final Recorder recorder;
 
+  /// Nodes that may well have stopped by themselves.
+  private final Set<Node> withFailedDisks = new HashSet<>();
+
   Machines(LocalCluster cluster, @Nullable Network network, Recorder recorder) {
     this.cluster = cluster;
     this.network = network;
     this.recorder = recorder;
+  }
+
+  static boolean canFailDisks() {
+    return Launcher.run(new ProcessBuilder("sh", "-c", "command -v prlimit")).status() == 0;
   }
 
   LocalCluster cluster() {
@@ -83,7 +94,8 @@ final class Machines {
   }
 
   void kill(List<Node> nodes) {
-    checkRunning(nodes);
+    checkRunning(nodes.stream().filter(node -> !withFailedDisks.contains(node)).toList());
+    nodes.forEach(withFailedDisks::remove);
     note("kill -9", nodes);
     cluster.kill(nodes);
   }
@@ -106,6 +118,30 @@ final class Machines {
   void wipe(Node node) {
     note("wipe", List.of(node));
     cluster.wipe(node);
+  }
+
+  /// Makes every write to a file fail until the node is restarted, by limiting files to one byte.
+  void failDisks(List<Node> nodes) {
+    note("fail the writes of", nodes);
+    withFailedDisks.addAll(nodes);
+    for (Node node : nodes) {
+      Launcher.run(
+              new ProcessBuilder("prlimit", "--fsize=1", "--pid=" + cluster.process(node).pid()))
+          .orThrow();
+    }
+  }
+
+  /// Runs `quillhouse cluster` with these arguments, to its end. Any thread may call it.
+  void operate(String... arguments) {
+    String command = "cluster " + String.join(" ", arguments);
+    recorder.note(command);
+    var all = new ArrayList<>(List.of(command.split(" ")));
+    all.add("--dir=" + cluster.dir());
+    Launcher.Result result = Launcher.run(all.toArray(String[]::new));
+    if (result.status() != 0) {
+      recorder.incident(Promise.HEALS, command + " failed: " + result.stderr());
+    }
+    recorder.note(command + " has ended");
   }
 
   /// Silently drops what goes between the two sides. Laptops and readers still reach both.
@@ -135,7 +171,7 @@ final class Machines {
   }
 
   private List<String> addresses(List<Node> nodes) {
-    return nodes.stream().map(node -> Network.address(all().indexOf(node))).toList();
+    return nodes.stream().map(node -> URI.create(node.url()).getHost()).toList();
   }
 
   private void note(String action, List<Node> nodes) {

@@ -41,6 +41,7 @@ public final class Checker {
       }
       case Entry.LastText last ->
           story(last.story()).lastText = last.text() == null ? "" : last.text();
+      case Entry.Checked checked -> findings.checked(checked.promise(), checked.cases());
       case Entry.Incident incident -> findings.broken(incident.promise(), incident.what());
     }
   }

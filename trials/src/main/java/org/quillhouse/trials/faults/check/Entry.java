@@ -53,6 +53,9 @@ public sealed interface Entry {
   /// The servers' text at the very end, with every laptop stopped; null if there is no such story.
   record LastText(String story, @Nullable String text) implements Entry {}
 
+  /// The run checked this many cases of a promise for itself. Any that failed is an [Incident].
+  record Checked(Promise promise, int cases) implements Entry {}
+
   /// A broken promise that the run saw for itself, such as a node that died unasked.
   record Incident(Promise promise, String what) implements Entry {}
 }

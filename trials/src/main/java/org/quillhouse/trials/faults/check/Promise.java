@@ -16,7 +16,7 @@ public enum Promise {
   TRUE_EVENTS("A watcher's events rebuild its text"),
   LAPTOP_DISK("A laptop keeps its edits over a restart"),
   STAYS_UP("Nodes and laptops keep running, and answer"),
-  HEALS("A dead node is replaced within its rack");
+  HEALS("Dead and retired nodes' shards find new homes");
 
   private final String words;
 

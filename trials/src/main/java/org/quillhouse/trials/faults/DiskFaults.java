@@ -1,0 +1,105 @@
+package org.quillhouse.trials.faults;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.check.Promise;
+
+/// What befalls nodes' disks: they fail, are lost, or go back in time.
+final class DiskFaults {
+  private static final int QUIET_SECONDS = 5;
+
+  private final Scene scene;
+  private final Machines machines;
+  private final Desk desk;
+  private final Recorder recorder;
+
+  DiskFaults(Scene scene) {
+    this.scene = scene;
+    machines = scene.machines();
+    desk = scene.desk();
+    recorder = scene.recorder();
+  }
+
+  /// Every write fails for a while, and then the node is restarted on what that left.
+  void fail(Node victim) {
+    List<Node> one = List.of(victim);
+    scene.letRun(0.25);
+    machines.failDisks(one);
+    scene.letRun(1);
+    machines.kill(one);
+    machines.startAndAwait(one);
+    scene.letRun(1);
+  }
+
+  void wipe(Node victim) {
+    List<Node> one = List.of(victim);
+    scene.letRun(0.25);
+    machines.kill(one);
+    machines.wipe(victim);
+    machines.startAndAwait(one);
+    scene.letRun(1);
+  }
+
+  void rollBack(Node victim) {
+    List<Node> one = List.of(victim);
+    Path backup = machines.cluster().dir().resolve("backup");
+    machines.pause(one);
+    machines.cluster().copyData(victim, backup);
+    machines.resume(one);
+    scene.letRun(1);
+    machines.kill(one);
+    recorder.note("give " + victim.name() + " the disk that it had then");
+    machines.cluster().restoreData(victim, backup);
+    machines.startAndAwait(one);
+    scene.letRun(1);
+  }
+
+  /// One rack misses some edits. Of the two homes that have them, one freezes and one loses its
+  /// disk. The two that then run agree with each other on old text, and must not serve it.
+  void loneWitness(Node victim, List<List<Node>> racks) {
+    List<Node> behind = racks.get(1);
+    List<Node> witnesses = racks.get(2);
+    machines.kill(behind);
+    scene.letRun(0.5);
+    machines.pause(witnesses);
+    machines.kill(List.of(victim));
+    machines.wipe(victim);
+    List<Node> returning = Stream.concat(Stream.of(victim), behind.stream()).toList();
+    desk.robots().suspect(returning);
+    machines.start(returning);
+    machines.awaitListening(returning);
+    scene.letRun(1);
+    machines.resume(witnesses);
+    machines.awaitReady(returning);
+    scene.letRun(1);
+  }
+
+  /// Two of the hot story's homes lose their disks, after a quiet in which the third got
+  /// everything. Nobody can know that, so the story must say "not now" until an operator has it
+  /// rebuilt.
+  void loseTwo(List<Node> homes) {
+    var lost = new ArrayList<>(homes);
+    lost.remove(scene.any(homes));
+    desk.hush();
+    recorder.sleep(QUIET_SECONDS);
+    machines.kill(lost);
+    lost.forEach(machines::wipe);
+    desk.resume();
+    desk.robots().suspect(lost);
+    machines.startAndAwait(lost);
+    scene.letRun(1);
+    for (Node home : homes) {
+      int status =
+          FeedRobots.read(machines.cluster(), home, desk.stories().hot().id(), recorder).status();
+      if (status != 503) {
+        recorder.incident(
+            Promise.FRESH_READS, home.name() + " said " + status + " with two disks lost");
+      }
+    }
+    machines.operate("recover");
+    scene.letRun(1);
+  }
+}

@@ -1,0 +1,97 @@
+package org.quillhouse.trials.faults;
+
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.check.Entry;
+import org.quillhouse.trials.faults.check.Promise;
+
+/// Changes to the cluster that make shards move while people type. Each needs a spare node in the
+/// rack.
+final class Moves {
+  /// The cluster's wait before it replaces a dead node, which the longest cut must not reach.
+  static final int REPLACE_AFTER_SECONDS = 90;
+
+  private static final int MOVE_TIMEOUT_SECONDS = 240;
+
+  private final Scene scene;
+  private final Machines machines;
+  private final Recorder recorder;
+
+  Moves(Scene scene) {
+    this.scene = scene;
+    machines = scene.machines();
+    recorder = scene.recorder();
+  }
+
+  /// A node stays dead until its shards have other homes in its rack, and then comes back for them.
+  void letItBeReplaced(Node victim) {
+    List<String> probes = storiesHomedOn(victim);
+    machines.kill(List.of(victim));
+    recorder.sleep(REPLACE_AFTER_SECONDS);
+    awaitHomes(probes, victim, false);
+    scene.letRun(1);
+    machines.startAndAwait(List.of(victim));
+    awaitHomes(probes, victim, true);
+    scene.letRun(1);
+  }
+
+  /// The operator retires a node, and adds a new one at its address.
+  void swap(Node victim) {
+    List<String> probes = storiesHomedOn(victim);
+    machines.operate("retire", victim.name());
+    machines
+        .cluster()
+        .process(victim)
+        .onExit()
+        .orTimeout(MOVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    machines.cluster().reload();
+    awaitHomes(probes, victim, false);
+    String name = victim.name() + "b";
+    String address = URI.create(victim.url()).getAuthority();
+    var adding =
+        CompletableFuture.runAsync(
+            () -> machines.operate("add", "--node", name + "," + victim.rack() + "," + address),
+            Thread::startVirtualThread);
+    while (!adding.isDone()
+        && machines.all().stream().noneMatch(node -> node.name().equals(name))) {
+      recorder.sleep(0.5);
+      machines.cluster().reload();
+    }
+    machines.startAndAwait(List.of(machines.cluster().node(name)));
+    adding.join();
+    scene.letRun(1);
+  }
+
+  private List<String> storiesHomedOn(Node victim) {
+    return IntStream.range(0, 40 * machines.all().size())
+        .mapToObj(i -> "probe-" + i)
+        .filter(story -> machines.cluster().homes(story).contains(victim))
+        .toList();
+  }
+
+  private void awaitHomes(List<String> stories, Node node, boolean among) {
+    recorder.add(new Entry.Checked(Promise.HEALS, stories.size()));
+    long deadlineMicros = recorder.after(MOVE_TIMEOUT_SECONDS);
+    for (String story : stories) {
+      List<Node> homes = machines.cluster().homes(story);
+      while (homes.contains(node) != among) {
+        if (recorder.nowMicros() > deadlineMicros) {
+          String problem = among ? " did not get its shards back" : " was not replaced";
+          recorder.incident(Promise.HEALS, node.name() + problem);
+          return;
+        }
+        recorder.sleep(0.5);
+        homes = machines.cluster().homes(story);
+      }
+      if (homes.stream().map(Node::rack).distinct().count() != 3) {
+        recorder.incident(Promise.HEALS, story + " is not in three racks: " + homes);
+      }
+    }
+    recorder.note(node.name() + (among ? " has its shards back" : " has been replaced"));
+  }
+}
