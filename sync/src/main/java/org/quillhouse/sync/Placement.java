@@ -52,7 +52,8 @@ public record Placement(int shard, int number, List<Home> homes, @Nullable Strin
   }
 
   public List<String> names() {
-    return List.of(homes.get(0).name(), homes.get(1).name(), homes.get(2).name()); }
+    return List.of(homes.get(0).name(), homes.get(1).name(), homes.get(2).name());
+  }
 
   public boolean hasHome(String node) {
     return since(node) > 0;

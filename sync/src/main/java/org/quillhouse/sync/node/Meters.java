@@ -12,8 +12,6 @@ final class Meters {
     values[meter.ordinal()] += amount;
   }
 
-  
-
   long get(Meter meter) {
     return values[meter.ordinal()];
   }

@@ -138,9 +138,17 @@ public final class Node {
   }
 
   public long meter(Meter meter) {
-    return switch (meter) { case LAPTOPS -> sessions.laptopCount(); case PEERS_REACHABLE -> peers.reachable(); case STORIES_LOADED -> stories.size(); case SHARDS_HOME -> shards.all().stream().filter(Shard::isHome).count(); case SHARDS_VOUCHED -> shards.all().stream().filter(Shard::vouches).count(); case HELD_BYTES -> sessions.heldBytes(); case REPAIRS_WAITING -> copier.backlog();
-// The rest are counted as things happen.
-default -> meters.get(meter); };
+    return switch (meter) {
+      case LAPTOPS -> sessions.laptopCount();
+      case PEERS_REACHABLE -> peers.reachable();
+      case STORIES_LOADED -> stories.size();
+      case SHARDS_HOME -> shards.all().stream().filter(Shard::isHome).count();
+      case SHARDS_VOUCHED -> shards.all().stream().filter(Shard::vouches).count();
+      case HELD_BYTES -> sessions.heldBytes();
+      case REPAIRS_WAITING -> copier.backlog();
+      // The rest are counted as things happen.
+      default -> meters.get(meter);
+    };
   }
 
   public void setMembers(List<Member> members) {
@@ -222,7 +230,8 @@ default -> meters.get(meter); };
 
     allowances.tick(elapsedMillis);
     sessions.tick(elapsedMillis);
-    shards.tick(); peers.tick(elapsedMillis);
+    shards.tick();
+    peers.tick(elapsedMillis);
     stories.tick();
     if (++ticks % TICKS_PER_SWEEP == 0) {
       stories.sweep();

@@ -72,8 +72,7 @@ final class Repair {
       compare();
     } else if (now - hurriedMillis >= HURRIED_ROUND_MILLIS) {
       hurriedMillis = now;
-      begin(
-          node.shards.catchingUp().stream().filter(this::sharesWithPeer).toList(), null);
+      begin(node.shards.catchingUp().stream().filter(this::sharesWithPeer).toList(), null);
     }
   }
 

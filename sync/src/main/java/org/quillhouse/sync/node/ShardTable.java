@@ -15,7 +15,7 @@ final class ShardTable {
   private final Node node;
   private final List<Shard> shards = new ArrayList<>();
   private final List<Shard> catchingUp = new ArrayList<>();
-private Progress foundOnDisk = Progress.NONE;
+  private Progress foundOnDisk = Progress.NONE;
 
   /// Whether the disk was lost or rolled back, and has not been refilled yet. It outlasts restarts.
   private boolean lostDisk;
@@ -50,11 +50,21 @@ private Progress foundOnDisk = Progress.NONE;
   }
 
   /// Those that this node was a home of without vouching, at the last tick. Each peer asks.
-List<Shard> catchingUp() { return catchingUp; }
+  List<Shard> catchingUp() {
+    return catchingUp;
+  }
 
-void tick() { catchingUp.clear(); for (Shard shard : shards) { shard.tick(); if (shard.isHome() && !shard.vouches()) { catchingUp.add(shard); } } }
+  void tick() {
+    catchingUp.clear();
+    for (Shard shard : shards) {
+      shard.tick();
+      if (shard.isHome() && !shard.vouches()) {
+        catchingUp.add(shard);
+      }
+    }
+  }
 
-boolean hasLostDisk() {
+  boolean hasLostDisk() {
     return lostDisk;
   }
 

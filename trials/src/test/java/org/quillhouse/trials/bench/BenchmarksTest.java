@@ -1,0 +1,87 @@
+package org.quillhouse.trials.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.cluster.PortBlock;
+import tools.jackson.databind.json.JsonMapper;
+
+/// That the benchmarks measure what they say, and can fail. No time is asserted.
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class BenchmarksTest {
+  private final LocalCluster cluster = LocalCluster.of(3).start();
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void twoPartsOfASmallDeskGiveOneReport(@TempDir Path scratch) {
+    try (var ports = PortBlock.claim()) {
+      String line =
+          "bench desk --scale 0.01 --runs 1 --seconds 3 --warm-up 1 --json"
+              + " --dir %s --scratch %s --meet 127.0.0.1:%d --part "
+                  .formatted(cluster.dir(), scratch, ports.first());
+
+      List<String> printed =
+          Waits.inParallel(
+              List.of("1/2", "2/2"), 2, part -> Launcher.run((line + part).split(" ")).orThrow());
+
+      Report report = JsonMapper.shared().readValue(printed.getFirst(), Report.class);
+      assertThat(printed.getLast()).isEmpty();
+      assertThat(report.fullSize()).isFalse();
+      assertThat(report.figures())
+          .anyMatch(row -> row.name().equals("hot story: seen p99") && row.median() > 0);
+    }
+  }
+
+  @Test
+  void theAuditCatchesASavedKeyThatIsMissing(@TempDir Path scratch) throws IOException {
+    var options = new BenchOptions();
+    options.dir = cluster.dir();
+    options.scratch = scratch;
+    try (var meeting = new Meeting("1/1", null);
+        var rig = new Rig(options, meeting, 0)) {
+      rig.signIn(List.of("ana"));
+      Story story = rig.start("ana", 0, new LaptopListener() {}).join().open("budget").join();
+      story.type("Hello");
+      Waits.until(() -> story.unsaved() == 0, 60, "it is not saved");
+      var audit = new Audit(rig);
+
+      audit.expectSaved("budget", "ana", 6);
+
+      assertThatThrownBy(audit::checkAll)
+          .hasMessageContaining("saved 6 steps of budget, which has 5");
+    }
+  }
+
+  @Test
+  void aKeyIsTimedFromWhenItWasDueToTheLastWatcherInAnyPart() {
+    var ana = new Tape.Writer("hot", "ana");
+    var typed = new Tape.Typed(ana, true, at(1_000), at(1_400), at(1_500));
+    var near =
+        new Tape(List.of(typed), List.of(new Tape.Seen(ana, at(1_600))), List.of(), 0, 0, 0, 0);
+    var far = new Tape(List.of(), List.of(new Tape.Seen(ana, at(1_900))), List.of(), 0, 0, 0, 0);
+
+    var waited = new Outcome(List.of(near, far), 0, 1, new Spread(), List.of()).of(_ -> true);
+
+    assertThat(List.of(waited.late().worst(), waited.saved().worst(), waited.seen().worst()))
+        .containsExactly(0.4, 0.5, 0.9);
+  }
+
+  private static long[] at(long micros) {
+    return new long[] {micros};
+  }
+}
