@@ -133,7 +133,9 @@ public final class FaultsCommand implements Callable<Integer> {
       desk.hush();
       machines.checkRunning(machines.all());
       long sinceMicros = fault.touchesOldStories() ? 0 : startMicros;
-      new RollCall(machines.cluster(), desk, recorder, sinceMicros).run();
+      if (!new RollCall(machines.cluster(), desk, recorder, sinceMicros).run()) {
+        throw new IllegalStateException("the desk did not settle after " + fault);
+      }
     }
   }
 

@@ -42,7 +42,7 @@ final class Moves {
   /// The operator retires a node, and adds a new one at its address.
   void swap(Node victim) {
     List<String> probes = storiesHomedOn(victim);
-    machines.operate("retire", victim.name());
+    new Handover(scene, victim).during(() -> machines.operate("retire", victim.name()));
     machines
         .cluster()
         .process(victim)

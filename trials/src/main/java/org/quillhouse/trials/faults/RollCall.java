@@ -41,6 +41,7 @@ final class RollCall {
   private final Map<Story, Entry.Look> matched = new ConcurrentHashMap<>();
   private final Semaphore lookingAgain = new Semaphore(STORIES_AT_ONCE, true);
   private final AtomicInteger turn = new AtomicInteger();
+  private final AtomicInteger confirmed = new AtomicInteger();
   private final long startMicros;
 
   /// Covers the stories that are open, and those edited since the given time.
@@ -59,7 +60,8 @@ final class RollCall {
     }
   }
 
-  void run() {
+  /// Returns whether every story came to be saved and to match.
+  boolean run() {
     recorder.add(new Entry.Quiet(startMicros));
     recorder.sleepUntil(at(FIRST_SECONDS));
     var following = new ConcurrentLinkedQueue<CompletableFuture<Void>>();
@@ -80,6 +82,7 @@ final class RollCall {
     recorder.note(
         "looked at %,d stories in %.1f s"
             .formatted(stories.size(), (recorder.nowMicros() - startMicros) / 1e6));
+    return confirmed.get() == stories.size();
   }
 
   private long at(double seconds) {
@@ -148,7 +151,9 @@ final class RollCall {
       }
       look.copies().put("read from " + read.node(), digest(read.status(), read.body()));
       recorder.add(look);
-      if (!agree(look.copies())) {
+      if (agree(look.copies())) {
+        confirmed.incrementAndGet();
+      } else {
         follow(story, recorder.nowMicros());
       }
     }
