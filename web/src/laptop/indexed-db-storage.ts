@@ -2,6 +2,8 @@ import type { Cover, Revision, Storage } from "./storage";
 import type { Member } from "./wire/reply";
 
 const FORMAT = 1;
+/** A browser's storage can also fail by never answering. */
+const TIMEOUT_MILLIS = 5_000;
 const STORES = ["covers", "batches", "notes"];
 
 /**
@@ -89,10 +91,9 @@ export class IndexedDbStorage implements Storage {
     if (this.#isClosed) throw new Error("the storage is closed");
     try {
       this.#database ??= this.#connect();
-      const transaction = (await this.#database).transaction(STORES, mode, {
-        durability: "strict",
-      });
-      return await new Promise((resolve, reject) => {
+      const database = await inTime(this.#database);
+      const transaction = database.transaction(STORES, mode, { durability: "strict" });
+      const committed = new Promise<T>((resolve, reject) => {
         const fail = (failure: unknown) => {
           reject(failure);
           transaction.abort();
@@ -101,6 +102,7 @@ export class IndexedDbStorage implements Storage {
         transaction.oncomplete = () => resolve(begun);
         transaction.onabort = () => reject(transaction.error ?? new Error("a write was abandoned"));
       });
+      return await inTime(committed);
     } catch (failure) {
       // Some browsers lose the connection for good, and a new one is all that helps.
       this.#disconnect();
@@ -133,6 +135,15 @@ export class IndexedDbStorage implements Storage {
     );
     this.#database = undefined;
   }
+}
+
+/** Work that is given up on may still be done later, so it must be harmless to repeat. */
+function inTime<T>(work: Promise<T>): Promise<T> {
+  let timer: ReturnType<typeof setTimeout>;
+  return new Promise<T>((resolve, reject) => {
+    timer = setTimeout(() => reject(new Error("its storage does not answer")), TIMEOUT_MILLIS);
+    work.then(resolve, reject);
+  }).finally(() => clearTimeout(timer));
 }
 
 function put(story: string, revision: Revision, store: (name: string) => IDBObjectStore): void {

@@ -84,7 +84,7 @@ export class Laptop {
     const laptop = new Laptop(options);
     laptop.#uplink.connect();
     laptop.#premises.storage.watch((story) => laptop.#onWrittenElsewhere(story));
-    await laptop.#recallMembers();
+    void laptop.#recallMembers();
     return laptop;
   }
 

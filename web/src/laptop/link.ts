@@ -137,6 +137,7 @@ export class Link {
     this.#deliver(0, false, () => {
       this.isLive = true;
       this.progress = undefined;
+      this.#copy.stored.onCaughtUp();
       return [];
     });
   }

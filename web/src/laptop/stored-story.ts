@@ -60,6 +60,8 @@ export class StoredStory {
   /** Of the log, as far as this tab has read and written it. */
   #logWeight = 0;
   #compaction: Compaction | undefined;
+  /** Why part of the log did not apply. It may hold unsaved edits, so it is never compacted away. */
+  #damage: string | undefined;
   #lastRead = Promise.resolve();
   #lastWrite = Promise.resolve();
   #isReadWaiting = false;
@@ -104,6 +106,13 @@ export class StoredStory {
     this.#writeWithin(LAZY_MILLIS);
   }
 
+  /** Edits that were stranded behind a damaged entry may apply, now that a node has filled the gap. */
+  onCaughtUp(): void {
+    if (!this.#damage) return;
+    this.#cursor = 0;
+    void this.read();
+  }
+
   /** Keeps a chunk as it came, which saves packing it again. It is about to be applied. */
   recordPage(batch: Uint8Array, edits: readonly Edit[], weight: number): void {
     this.#recordLooseEdits();
@@ -124,7 +133,8 @@ export class StoredStory {
 
   async #read(): Promise<void> {
     this.#isReadWaiting = false;
-    const { cover, batches } = await this.#premises.storage.read(this.#story, this.#cursor);
+    const from = this.#cursor;
+    const { cover, batches } = await this.#premises.storage.read(this.#story, from);
     if (!cover || this.#isClosed) return;
     if (this.#isAnotherEdition(cover)) {
       this.#startOver();
@@ -133,30 +143,34 @@ export class StoredStory {
     this.#edition = cover.edition;
     // Before the edits, so that nothing typed on top of them is offered without them.
     this.#ledger.onStored(cover.tallies);
-    let isWhole = true;
+    const recorded = this.#recorded;
+    let damage = from === 0 ? undefined : this.#damage;
     const onBad = (reason: string) => {
-      isWhole = false;
-      this.#fail(`part of its copy cannot be read: ${reason}`);
+      damage ??= `part of its copy cannot be read: ${reason}`;
+      // What did not apply must be recorded again when a node sends it.
+      for (const [author, count] of recorded) {
+        recorded.set(author, Math.min(count, this.#replica.history.count(author)));
+      }
     };
     const deliver = (open: () => Edit[]) =>
       this.#inbox.add({ sender: this, isLive: false, open, onBad });
-    for (const batch of batches) deliver(() => this.#replay(batch));
+    for (const batch of batches) deliver(() => this.#replay(batch, recorded));
     await new Promise<void>((resolve) =>
       deliver(() => {
         resolve();
         return [];
       }),
     );
-    // What did not apply must be recorded again when a node sends it.
-    if (!isWhole) this.#recorded = new Map();
-    else if (this.#edition === cover.edition) this.#cursor = Math.max(this.#cursor, cover.next);
+    if (recorded === this.#recorded) this.#cursor = Math.max(this.#cursor, cover.next);
+    if (damage !== this.#damage) this.#owner.onStorageFailure(damage);
+    this.#damage = damage;
     this.#owner.onStored();
   }
 
-  #replay(batch: Uint8Array): Edit[] {
+  #replay(batch: Uint8Array, recorded: Map<Author, number>): Edit[] {
     const edits = decodeBatch(batch, Infinity);
     this.#logWeight += totalWeight(edits);
-    raise(this.#recorded, edits);
+    raise(recorded, edits);
     return edits;
   }
 
@@ -211,7 +225,7 @@ export class StoredStory {
     if (batches.length > 0 && written.next === this.#cursor + 1) this.#cursor++;
     else if (written.next !== this.#cursor && !this.#isClosed) void this.read();
     this.#compactIfDue(written);
-    this.#owner.onStorageFailure(undefined);
+    this.#owner.onStorageFailure(this.#damage);
     this.#owner.onStored();
   }
 
@@ -260,11 +274,12 @@ export class StoredStory {
   }
 
   #compactIfDue(cover: Cover): void {
+    if (this.#compaction || this.#isClosed || this.#damage) return;
     const { history } = this.#replica;
     const isDue =
       cover.next - cover.compactedBelow > MAX_LOOSE_ENTRIES ||
       this.#logWeight > 2 * history.weight + SLACK_WEIGHT;
-    if (isDue && !this.#compaction && !this.#isClosed && this.#cursor > cover.compactedBelow) {
+    if (isDue && this.#cursor > cover.compactedBelow) {
       const onDone = () => this.#writeWithin(0);
       this.#compaction = new Compaction(this.#cursor, history, this.#premises.clock, onDone);
     }
@@ -283,6 +298,7 @@ export class StoredStory {
     this.#logWeight = 0;
     this.#compaction?.cancel();
     this.#compaction = undefined;
+    this.#damage = undefined;
     this.#ledger.onStorageLost((author) => this.#replica.history.count(author));
     this.#writeWithin(0);
   }

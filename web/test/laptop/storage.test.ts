@@ -87,6 +87,16 @@ test("a laptop whose storage cannot be opened says so, and still takes edits", a
   expect((await afterReload(machine)).shown).toBe("Taxes");
 });
 
+test("storage that never answers is reported, and does not keep a story from opening", async () => {
+  const opening = vi.spyOn(indexedDB, "open").mockReturnValue({} as IDBOpenDBRequest);
+  const { laptop } = await new Machine().offlineTab();
+
+  await laptop.open("budget");
+
+  opening.mockRestore();
+  expect(laptop.storageFailure).toBe("its storage does not answer");
+});
+
 test("storage that is emptied under an open tab gets the whole story back", async () => {
   const machine = new Machine();
   const editor = await afterReload(machine);

@@ -1,5 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import fc from "fast-check";
 import { beforeEach, expect, inject, onTestFinished, test, vi } from "vitest";
 import type { Clock, Story } from "../../../src/laptop";
 import { systemClock } from "../../../src/laptop/clock";
@@ -24,6 +25,7 @@ const saved = ({ story }: { story: Story }) =>
 async function savedText(story = id): Promise<string> {
   const headers = { authorization: `Bearer ${tokens.ana}` };
   const response = await fetch(`${cluster.node(0).url}/api/stories/${story}/text`, { headers });
+  if (response.status === 404) return "";
   return Buffer.from(await response.arrayBuffer()).toString();
 }
 
@@ -136,6 +138,24 @@ test("edits that were once acknowledged are sent again to a cluster that lacks t
   await until(async () => expect(await savedText()).toBe("Markets"));
 });
 
+test("unsaved edits behind a damaged entry are saved once a node has filled the gap", async () => {
+  const machine = machineOf("ana");
+  const { tab, editor } = await typing(machine);
+  tab.line.cut();
+  editor.type(" fall");
+  await tab.laptop.stop();
+  const entries = [{ number: 0, batches: [Uint8Array.of(9)] }];
+  const { storage } = await machine.offlineTab();
+  await storage.write(id, (cover) => cover && { cover, removeBelow: 0, entries });
+
+  const again = await machine.tab();
+  const reopened = await again.open(id);
+
+  await saved(reopened);
+  expect([reopened.shown, await savedText()]).toEqual(["Markets fall", "Markets fall"]);
+  expect(again.laptop.storageFailure).toContain("cannot be read");
+});
+
 test("edits outlast a token that expires, and are saved with the next", async () => {
   const [token] = cluster.tokens(["ana"], "--valid-for", "3s");
   const tab = await machineOf("ana").tab(undefined, { token });
@@ -160,6 +180,60 @@ test("a reader's edits are refused and kept, and saved once she is a reporter", 
 
   await saved(editor);
   expect([editor.story.refusal, await savedText()]).toEqual([undefined, "Markets"]);
+});
+
+test("tabs that type through cuts, silences and crashes all end with every stored key", async () => {
+  const act = fc.record({
+    does: fc.constantFrom(
+      "type",
+      "type",
+      "type",
+      "type",
+      "wait",
+      "cut",
+      "mend",
+      "silence",
+      "crash",
+    ),
+    who: fc.nat(2),
+    at: fc.nat(),
+  });
+  await fc.assert(
+    fc.asyncProperty(fc.array(act, { minLength: 60, maxLength: 120 }), async (acts) => {
+      id = randomUUID();
+      const shared = machineOf("ana");
+      const machines = [shared, shared, machineOf("ben", 1)];
+      const arrive = async (machine: Machine) => {
+        const tab = await machine.tab();
+        return { machine, tab, editor: await tab.open(id), typed: [] as string[] };
+      };
+      const seats = await Promise.all(machines.map(arrive));
+      const promised: string[] = [];
+
+      for (const [i, { does, who, at }] of acts.entries()) {
+        const { machine, tab, editor, typed } = seats[who] as (typeof seats)[number];
+        if (does === "type") {
+          typed.push(String.fromCharCode(0x4e00 + i));
+          editor.type(typed.at(-1) as string, at % (editor.shown.length + 1));
+        } else if (does === "wait") await sleep(at % 60);
+        else if (does !== "crash") tab.line[does]();
+        if (editor.story.unstored === 0) promised.push(...typed.splice(0));
+        if (does === "crash") seats[who] = await tab.crash().then(() => arrive(machine));
+      }
+      for (const { tab } of seats) tab.line.mend();
+
+      for (const { editor } of seats) await saved(editor);
+      await until(async () => {
+        const text = await savedText();
+        expect(seats.map(({ editor }) => editor.shown)).toEqual([text, text, text]);
+      });
+      const text = await savedText();
+      promised.push(...seats.flatMap(({ typed }) => typed));
+      expect(promised.filter((key) => !text.includes(key))).toEqual([]);
+      await Promise.all(seats.map(({ tab }) => tab.crash()));
+    }),
+    { numRuns: Math.ceil(Number(process.env.RUNS ?? 150) / 25), endOnFailure: true },
+  );
 });
 
 test("a laptop whose node goes silent moves to another", async () => {
