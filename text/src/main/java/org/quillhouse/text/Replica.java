@@ -8,7 +8,6 @@ import static org.quillhouse.text.PieceTree.NOWHERE;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /// One copy of a story that can be read and edited: a [History], and the order of its text.
 ///
@@ -21,10 +20,7 @@ public final class Replica {
   private final History history = new History();
   private final TextOrder order = new TextOrder(history);
 
-  // Who made the last local insert and where it ended, which holds until the history grows again.
-  private @Nullable Author typist;
-  private int typedTo;
-  private long weightWhenTyped;
+  private final RunAtCaret run = new RunAtCaret(history);
 
   public Replica() {}
 
@@ -63,10 +59,10 @@ public final class Replica {
   /// Types `text` at position `at`, and returns the edit for other replicas.
   public Edit.Insert insert(Author author, int at, String text, long epochSeconds) {
     int number = history.count(author);
+    int ownLeft = run.ownStepBefore(at, author);
     TextOrder.Anchor anchor;
-    if (at == typedTo && history.weight() == weightWhenTyped && author.equals(typist)) {
-      // R1 needs no look at the text, so a run is put in order once, and not key by key.
-      anchor = new TextOrder.Anchor(new Id(author, number - 1), Side.RIGHT);
+    if (ownLeft >= 0) {
+      anchor = new TextOrder.Anchor(new Id(author, ownLeft), Side.RIGHT);
     } else {
       checkRange(at, at);
       anchor = order.anchorAt(author, at);
@@ -77,18 +73,20 @@ public final class Replica {
       insert = new Edit.Insert(author, number, stamp, anchor.parent(), anchor.side(), text);
     }
     history.append(insert);
-    typist = author;
-    typedTo = at + insert.length();
-    weightWhenTyped = history.weight();
+    boolean lengthensRun = ownLeft >= 0 && ownLeft == number - 1;
+    run.set(at + insert.length(), author, lengthensRun ? run.from() : number, insert.end());
     return insert;
   }
 
   /// Deletes the characters from `from` up to `to`, and returns an edit for each range of ids.
   public List<Edit> delete(Author author, int from, int to, long epochSeconds) {
-    List<IdRange> targets = idsBetween(from, to);
+    IdRange known = run.before(to, to - from);
+    List<IdRange> targets = known != null ? List.of(known) : idsBetween(from, to);
     checkArgument(from < to, "there is nothing to delete");
+    IdRange first = targets.getFirst();
+    int runFrom = known != null ? run.from() : order.pieceStart(first.author(), first.from());
     int number = history.count(author);
-    boolean continues = history.lastDeletedBeside(author, targets.getFirst());
+    boolean continues = history.lastDeletedBeside(author, first);
     Stamp stamp = history.bursts.stampIfDue(author, epochSeconds, continues);
     var edits = new ArrayList<Edit>(targets.size());
     for (IdRange target : targets) {
@@ -96,6 +94,7 @@ public final class Replica {
       number += target.length();
     }
     edits.forEach(history::append);
+    run.set(from, first.author(), runFrom, first.from());
     return edits;
   }
 

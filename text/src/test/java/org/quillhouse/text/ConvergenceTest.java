@@ -47,6 +47,35 @@ class ConvergenceTest {
   }
 
   @Test
+  void typingAndBackspacingWithoutLookingGivesWhatWasMeant() {
+    Seeds.forEach(
+        300,
+        random -> {
+          var replica = new Replica();
+          Model model = Model.of(List.of());
+          var meant = new StringBuilder();
+          for (int key = 0, caret = 0; key < 300; key++) {
+            var author = new Author("ana", random.nextInt(20) == 0 ? 1 : 0);
+            caret = random.nextInt(8) == 0 ? random.nextInt(meant.length() + 1) : caret;
+            int count = 1 + random.nextInt(3);
+            if (random.nextInt(3) == 0 && count <= caret) {
+              caret -= count;
+              replica.delete(author, caret, caret + count, 0).forEach(model::apply);
+              meant.delete(caret, caret + count);
+            } else {
+              String text = Integer.toString(1000 + key).substring(4 - count);
+              Edit.Insert made = replica.insert(author, caret, text, 0);
+              assertThat(made.parent()).isEqualTo(model.insert(author, caret, text).parent());
+              model.apply(made);
+              meant.insert(caret, text);
+              caret += count;
+            }
+          }
+          assertThat(replica.text()).isEqualTo(meant.toString());
+        });
+  }
+
+  @Test
   void earlierVersionsReadAsTheyDidAndCaretsKeepTheirCharacter() {
     Seeds.forEach(
         200,
