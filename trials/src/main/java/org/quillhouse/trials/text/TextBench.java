@@ -129,8 +129,13 @@ public final class TextBench implements Callable<Integer> {
   }
 
   private void hardOrders(List<Splice> keys) throws IOException, InterruptedException {
+    Trial.OneByOne tally = Workloads.tally(seed);
     add(
-        time("tally: 150 authors, 20 rounds of 20 keys in one gap", Workloads.tally(seed))
+        time("tally: 150 authors, 20 rounds of 20 keys in one gap", tally)
+            .beside(peer("forward tally, 60,000 updates"))
+            .timesFaster(10));
+    add(
+        time("the same on one stream, each name sent once", tally.onOneStream())
             .beside(peer("forward tally, 60,000 updates"))
             .timesFaster(10));
     add(

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.quillhouse.cli.Trace;
 import org.quillhouse.text.Admission;
 import org.quillhouse.text.Author;
+import org.quillhouse.text.AuthorTable;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Budget;
 import org.quillhouse.text.Edit;
@@ -61,16 +62,33 @@ sealed interface Trial extends Serializable {
 
   /// Decodes batches into an open story, holding back what comes early, and reads the text. Each
   /// edit is put in order and reported by position before the next, as an editor needs.
-  record OneByOne(byte[] snapshot, List<byte[]> batches, String expectedText) implements Trial {
+  record OneByOne(byte[] snapshot, List<byte[]> batches, boolean oneStream, String expectedText)
+      implements Trial {
     private static final long HELD_BYTES = 64 << 20;
+
+    OneByOne(byte[] snapshot, List<byte[]> batches, String expectedText) {
+      this(snapshot, batches, false, expectedText);
+    }
+
+    /// The same with each author spelled out only once, as on a laptop's connection.
+    OneByOne onOneStream() {
+      var table = new AuthorTable();
+      List<byte[]> stream =
+          batches.stream()
+              .map(batch -> Batch.encode(Batch.decode(batch, Integer.MAX_VALUE), table))
+              .toList();
+      return new OneByOne(snapshot, stream, true, expectedText);
+    }
 
     @Override
     public Supplier<Outcome> prepare() {
       Replica replica = open(snapshot);
       var holdBack = new HoldBack(new Budget(HELD_BYTES));
+      var stream = new AuthorTable();
       return () -> {
         for (byte[] batch : batches) {
-          for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
+          AuthorTable table = oneStream ? stream : new AuthorTable();
+          for (Edit edit : Batch.decode(batch, table, Integer.MAX_VALUE)) {
             Admission admission = show(replica, edit);
             if (admission instanceof Admission.Missing missing) {
               holdBack.hold(edit, missing.id());

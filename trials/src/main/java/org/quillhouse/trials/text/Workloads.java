@@ -52,7 +52,7 @@ final class Workloads {
   }
 
   /// Everyone types a run into the same gap, a key each in turn, and all catch up between rounds.
-  static Trial tally(long seed) {
+  static Trial.OneByOne tally(long seed) {
     var random = new Random(seed);
     Replica start = brackets();
     byte[] snapshot = start.snapshot();
