@@ -53,6 +53,19 @@ test("two tabs with no network see each other's typing, each under its own autho
   expect([one.story.unsaved, other.story.unsaved]).toEqual([13, 13]);
 });
 
+test("a tab that missed word of another's write finds it at its own next write", async () => {
+  const machine = new Machine();
+  const [one, other] = [await afterReload(machine), await afterReload(machine)];
+  const telling = vi.spyOn(BroadcastChannel.prototype, "postMessage").mockReturnValue();
+  one.type("guilty");
+  await stored(one);
+  telling.mockRestore();
+
+  other.type("pending");
+
+  await until(() => expect([one.shown.length, other.shown]).toEqual([13, one.shown]));
+});
+
 test("full storage is reported at once, and takes every edit when there is room again", async () => {
   const machine = new Machine();
   const { laptop, storage } = await machine.offlineTab();
