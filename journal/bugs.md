@@ -14,3 +14,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | One id was saved with two contents. | A newcomer took one home's unsaved forgery, and by counting steps believed that it had also copied the other content from the home that it replaced. Now it takes that home's edits first, and what a source has saved must be saved here too. | The simulator's first version, seed 1737 |
 | Homes never agreed again after a three-way forgery. | A home that had barred an author named a step that had since been saved, so its objection was ignored. | The simulator's second version, seed 1437 |
 | One wiped disk during a second move needed an operator. | A replaced home that had missed one placement gave up its fit mark, and so was no source for the newcomer. | The simulator's second version, seed 2657 |
+| A background tab showed others' typing up to a minute late. | It waited for a timer, which such a tab runs once a minute. The node's messages now wake the timers. | The twin's cluster test, with a clock that sleeps |
+| One damaged entry in a browser's storage made every later write append the whole story, and compaction could have removed unsaved edits behind it. | A read that failed forgot all that was recorded, and never moved on. Storage that never answered also kept the page blank. | Reading the code again |

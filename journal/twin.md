@@ -1,0 +1,95 @@
+# The twin: the text and the laptop, again, in a browser
+
+The editor needs its own replica and its own laptop. They follow the Java file for file where they can. This is where they could not.
+
+Figures are from headless Chromium, with no editor attached, on a shared 32-core machine. They were taken with throwaway scripts;
+`./quillhouse bench browser` is the repeatable measure. Options marked "not built" were only reasoned about.
+
+## Positions, and the index
+
+CodeMirror counts UTF-16 units and the wire counts code points. The Java replica converts in O(n), which no keystroke can afford. Here a
+piece never mixes one-unit and two-unit characters, so the tree sums units, and a position within a piece is a multiplication.
+
+Java packs a piece in a `long`, which JavaScript has only as a `BigInt`. Pieces are objects, and each level of the tree is one linked list, so
+an insert moves no array. The price is memory: 54 to 62 MB of heap for the big story, and four bytes a step outside it. Nonces are hex strings
+and authors are interned, so comparing two is `===`.
+
+The big story, 73 pages, in a new tab each time. Four runs a row, the last of them with the profiler on while it loaded from IndexedDB:
+
+| Load average | Decode, ms | Apply, ms | From IndexedDB to `text()`, ms | Longest wait for a timer, ms |
+| --- | --- | --- | --- | --- |
+| 28 | 117-149 | 336-369 | 573-645 | 29-36 |
+| 85 (three runs, no profiler) | 178-226 | 533-554 | 737-992 | 30-60 |
+| 44, just after a tab with two copies closed (no profiler) | | | 932-1,359 | 40-93 |
+| 113 to 162 | 380-411 | 799-1,086 | 1,243-2,091 | 56-93 |
+
+So it opens within the second on a machine with a core to spare, and not on one without.
+
+**A wrong guess.** Finding a character's piece is the top of the profile (68 ms of 645), so shorter blocks in the index should have helped.
+At a load of 85, applying took 533-554 ms with blocks of 64 steps, 567-775 with 32 and 487-560 with 16. That is noise, and 16 makes 37% more pieces. It stays at 64.
+
+With a listener, the whole story merges in about 290 slices: median 4 to 5 ms, worst 29 to 35 ms. A remote keystroke, decoded and
+turned into a change, costs 4 to 5 µs, so 700 a second are a third of a percent of a core.
+
+## Who had seen what
+
+The review asks of every two neighbouring pieces whether their bursts were concurrent: 228,777 questions in the big story.
+
+| Option | Why, or why not |
+| --- | --- |
+| Walk the stamps, as Java does | O(spans between the two), and neighbours in the text are far apart in time. Not built. |
+| A vector clock for each burst | 185,000 × 150 × 4 bytes is 111 MB. Not built. |
+| Clocks at checkpoints, and a walk between | Two mechanisms, and a walk of thousands of spans is left. Not built. |
+| **Keep what a burst had *not* seen** | Nearly always nothing or little, and an offline afternoon shares one list. |
+
+All 228,777 take 68 to 75 ms, of which 19 to 21 are at the first question. That story has no concurrency, so it is the best case;
+the answers are checked on tangled histories against the transitive closure. Beyond 512 authors unseen at once, a clash can go unmarked.
+
+## Tabs
+
+| Option | Why, or why not |
+| --- | --- |
+| One tab leads, by a Web Lock | Locks are missing on plain HTTP, and a frozen leader stops the others from saving. Not built. |
+| A shared worker holds the replica | An editor needs its replica in the same turn as the key. Not built. |
+| A log for each tab | One tab's edit refers to another's, so the logs must be merged to be read. Not built. |
+| **One log that every tab appends to** | Each appends all that it has and does not know to be there, so the log always replays in order. |
+
+Duplicates are harmless, and compaction removes them. Any tab offers any unacknowledged step that it finds, so nobody has to know whether
+the tab that typed it is alive. Two tabs therefore sometimes send the same key. A story gets a new author each time it is loaded, since
+storage can be emptied under a page.
+
+## Sleeping timers
+
+A background tab's timers may run once a minute, while its messages come on time. Failover looks at when the node was last heard, so lateness
+alone never moves it. But the first version showed others' typing only when its 50 ms timer fired, which a test with a sleeping clock caught. Now
+every message from the node, heartbeats included, runs the timers that are overdue. That test uses a clock made to sleep, not a really hidden tab.
+
+## Chromium slows a page that keeps dialling
+
+After some dozens of failed WebSockets, Chromium delays each new one by seconds. After a cut of 45 s, twelve tabs were connected again in:
+
+| Three nodes | 0.4, 0.7, 1.1, 1.5, 1.5 and 4.2 s |
+| --- | --- |
+| One load balancer | 1.1, 2.4, 2.6, 2.6, 2.6 and 3.4 s |
+
+The laptop dials each second, so the rest is the browser's. **This is not fixed**, and can take most of the five seconds that copies have to match.
+Knocking with `fetch` before dialling should avoid it, but the page's security policy lets it fetch only from its own node. Knocking there alone
+would make a page whose own node has died much slower to find another.
+
+## How the two languages are held together
+
+Both read the same golden files, for batches and for messages. The differential fuzzer gives each of seven writers a replica in each language.
+Every move must give the same edit in both, stamp and all, and each replica hears only the other language's bytes. It passed 2,000 scripts
+of up to 200 moves (`RUNS=2000`), and found no difference.
+
+Seven bugs were planted to see whether the tests would notice:
+
+| Planted | Caught by |
+| --- | --- |
+| The decoder drops a leading BOM | The differential fuzzer |
+| Authors sort by UTF-16 unit | The differential fuzzer |
+| R1 without its own-author case | The naive model |
+| A blind spot starts one burst late | The transitive closure |
+| Saved once acknowledged, though not stored | The cluster tests |
+| No excuse for a tab that stood still | The cluster tests |
+| A tab skips entries that came just before its own | **Nothing.** A test was added, and catches it. |
