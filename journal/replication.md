@@ -42,8 +42,8 @@ three, and drops the repeats by comparing two integers. Only a long backlog come
 ## Who sends an edit to whom
 
 If each home forwarded what it received, each would get every edit three times. Instead the node that the laptop reached sends it to all three, and
-anyone who finds it still unsaved 150 ms later relays it. When that node dies halfway, the laptop offers the edit again elsewhere. It may reach a home that has
-it already, and a plain duplicate would stop there and wait out the 150 ms; so a laptop's duplicate is passed on as if it were new.
+anyone who finds it still unsaved a moment later relays it. When that node dies halfway, the laptop offers the edit again elsewhere. It may reach a home that has
+it already, and a plain duplicate would stop there and wait for that relay; so a laptop's duplicate is passed on as if it were new.
 
 ## The log does not say what is saved
 

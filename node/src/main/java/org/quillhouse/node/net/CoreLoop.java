@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Connection;
 
 /// The one thread on which the core runs. The sockets to other nodes are on it too, so a keystroke
 /// crosses no thread between nodes.
@@ -25,7 +26,6 @@ import org.quillhouse.sync.Clock;
 ///
 /// Whatever escapes the core is a broken invariant. It goes to `onBroken`, which must not return.
 public final class CoreLoop implements Clock, Executor {
-  private static final int UNHURRIED_MILLIS = 20;
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
 
   private final Loop loop = new Loop();
@@ -130,7 +130,7 @@ public final class CoreLoop implements Clock, Executor {
 
   void flushEventually(Outlet outlet) {
     if (unhurried.isEmpty()) {
-      schedule(UNHURRIED_MILLIS, this::hurryUp);
+      schedule(Connection.UNHURRIED_MILLIS, this::hurryUp);
     }
     unhurried.add(outlet);
   }

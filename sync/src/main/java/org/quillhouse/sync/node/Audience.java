@@ -47,6 +47,10 @@ final class Audience {
     return !laptops.isEmpty() || nodes.stream().anyMatch(link -> !link.isFromHome());
   }
 
+  boolean isWaiting() {
+    return !laptops.isEmpty() || nodes.stream().anyMatch(Link::isAwaited);
+  }
+
   void add(Link link) {
     if (link.isLaptop()) {
       laptops.add(link);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.text.Admission;
 import org.quillhouse.text.Author;
@@ -18,7 +19,8 @@ import org.quillhouse.text.Known;
 /// home hears of an edit once. If that node dies halfway, whoever has the edit finds it still
 /// unsaved a moment later, and relays it.
 final class Intake {
-  private static final int RELAY_AFTER_MILLIS = 150;
+  /// A vote may be as late as this without anything being wrong.
+  private static final int RELAY_AFTER_MILLIS = Connection.UNHURRIED_MILLIS + 150;
 
   private static final long MAX_STORY_UNSAVED_BYTES = 24L << 20;
   private static final long MAX_NODE_UNSAVED_BYTES = 64L << 20;

@@ -36,6 +36,7 @@ final class Link {
   private Gate.@Nullable Ticket ticket;
   private @Nullable CatchUp catchUp;
   private int credit = CHUNKS_IN_FLIGHT;
+  private boolean hurried;
   private boolean retrying;
   private long probe;
   private boolean closed;
@@ -46,6 +47,7 @@ final class Link {
     this.node = node;
     this.held = new HoldBack(session.holdBudget);
     this.openedMillis = node.clock.nowMillis();
+    this.hurried = isLaptop();
   }
 
   boolean isLaptop() {
@@ -64,6 +66,11 @@ final class Link {
   /// Whether the other end may have edits on its disk that this node must have too.
   boolean isFromStorer() {
     return isFromHome() || (!isLaptop() && story != null && story.shard.wasHome(caller()));
+  }
+
+  /// Whether a person is waiting at the other end. Another home counts votes for its own people.
+  boolean isAwaited() {
+    return hurried && !isFromHome();
   }
 
   /// How long the story has been loading, or 0 once it has loaded.
@@ -110,6 +117,7 @@ final class Link {
         pump();
       }
       case Request.Probe asked -> onProbe(story, asked);
+      case Request.Pace pace -> onPace(story, pace.hurried());
       case Request.Here here -> story.room().onHere(this, here.whereabouts());
       case Request.Announce announce -> story.room().onAnnounce(this, announce.presences());
       case Request.Open _, Request.Close _ -> throw new IllegalStateException("for the session");
@@ -125,13 +133,12 @@ final class Link {
     if (session.isBehind()) {
       return false;
     }
-    if (isFromHome()) {
-      // It has normally counted the votes and knows already.
-      session.sendUnhurried(new Reply.Edits(id, batch));
-    } else {
-      send(new Reply.Edits(id, batch));
-    }
+    session.send(new Reply.Edits(id, batch), isAwaited());
     return true;
+  }
+
+  void tellVotes(long placement, List<Reply.Vote> votes) {
+    session.send(new Reply.Durable(id, placement, votes), hurried);
   }
 
   void refuse(boolean retryable, String reason) {
@@ -206,6 +213,17 @@ final class Link {
     }
     if (session.mayOffer(this, edits)) {
       story.intake.offer(this, edits);
+    }
+  }
+
+  private void onPace(Story story, boolean nowHurried) {
+    hurried = nowHurried;
+    if (hurried) {
+      // Any message takes with it those that were waiting for company.
+      send(new Reply.Pong(0));
+      if (isAwaited()) {
+        story.upstreams.pace(true);
+      }
     }
   }
 

@@ -88,13 +88,16 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
   }
 
   final void send(Reply reply) {
-    if (mayQueue()) {
-      connection.send(Replies.encode(reply));
-    }
+    send(reply, true);
   }
 
-  final void sendUnhurried(Reply reply) {
-    if (mayQueue()) {
+  final void send(Reply reply, boolean hurried) {
+    if (!mayQueue()) {
+      return;
+    }
+    if (hurried) {
+      connection.send(Replies.encode(reply));
+    } else {
       connection.sendUnhurried(Replies.encode(reply));
     }
   }

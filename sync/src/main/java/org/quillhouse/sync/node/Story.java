@@ -102,6 +102,7 @@ final class Story implements Copy.Listener {
   /// Runs `onPass` once the saved copy has all that was acknowledged anywhere before now.
   Gate.Ticket whenCurrent(Runnable onPass) {
     use();
+    upstreams.pace(true);
     return gate.await(upstreams.probeAll(), onPass);
   }
 
@@ -231,6 +232,7 @@ final class Story implements Copy.Listener {
   /// three homes would keep each other busy for ever.
   void sweep(boolean memoryIsShort) {
     withRoom(Room::sweep);
+    upstreams.pace(audience.isWaiting() || !gate.isEmpty());
     boolean lingers = !memoryIsShort && node.clock.nowMillis() < usedUntilMillis;
     if (lingers || audience.hasVisitors() || !gate.isEmpty() || upstreams.isCopying()) {
       return;

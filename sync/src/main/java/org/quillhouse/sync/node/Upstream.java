@@ -71,6 +71,9 @@ final class Upstream {
   void onConnected() {
     link = peer.newLink(this);
     peer.send(new Request.Open(link, story.id, story.copy.saved().version()));
+    if (story.upstreams.isHurried()) {
+      tellPace();
+    }
     story.upstreams.probe(this);
     relay(story.copy.unsaved(_ -> true));
     story.withRoom(Room::announceAgain);
@@ -136,6 +139,12 @@ final class Upstream {
   void announce(List<Presence> presences) {
     if (isHome() && link != NO_LINK) {
       peer.send(new Request.Announce(link, presences));
+    }
+  }
+
+  void tellPace() {
+    if (link != NO_LINK) {
+      peer.send(new Request.Pace(link, story.upstreams.isHurried()));
     }
   }
 

@@ -25,6 +25,7 @@ final class Upstreams {
   private final List<Upstream> links = new ArrayList<>(3);
   private final Alarm probing;
   private boolean open;
+  private boolean hurried;
   private long probe;
   private boolean probeIsSent = true;
   private long askedMillis;
@@ -59,6 +60,19 @@ final class Upstreams {
     open = false;
     bulkSource = null;
     closing.forEach(Upstream::close);
+  }
+
+  boolean isHurried() {
+    return hurried;
+  }
+
+  /// Tells the homes whether anybody is waiting here. Most of a keystroke's messages are for nodes
+  /// where nobody is, and those can share a packet with the next pulse.
+  void pace(boolean nowHurried) {
+    if (hurried != nowHurried) {
+      hurried = nowHurried;
+      links.forEach(Upstream::tellPace);
+    }
   }
 
   /// Tells `done` when this node's disk has all that `peer` now has of the story, or that it gave

@@ -3,7 +3,6 @@ package org.quillhouse.sync.node;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Reply.Report;
 import org.quillhouse.sync.wire.Reply.Vote;
 import org.quillhouse.text.Author;
@@ -143,7 +142,7 @@ final class Voice {
 
   private void tell(Link link, List<Vote> votes) {
     if (link.isFromHome() && !votes.isEmpty()) {
-      link.send(new Reply.Durable(link.id, shard.fingerprint(), votes));
+      link.tellVotes(shard.fingerprint(), votes);
     }
   }
 }

@@ -47,6 +47,9 @@ public sealed interface Request {
   ///   yet should catch up on it before the rest of its shard
   record Probe(int link, long id, boolean urgent) implements OnLink, FromNode {}
 
+  /// Says whether anybody is waiting at the asker. Until it says so, votes and edits may come late.
+  record Pace(int link, boolean hurried) implements OnLink, FromNode {}
+
   /// Passes on the [Here] of the asker's laptops.
   record Announce(int link, List<Presence> presences) implements OnLink, FromNode {}
 

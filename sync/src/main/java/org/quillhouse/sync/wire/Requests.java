@@ -16,6 +16,7 @@ import org.quillhouse.sync.wire.Request.ListBucket;
 import org.quillhouse.sync.wire.Request.More;
 import org.quillhouse.sync.wire.Request.Offer;
 import org.quillhouse.sync.wire.Request.Open;
+import org.quillhouse.sync.wire.Request.Pace;
 import org.quillhouse.sync.wire.Request.Ping;
 import org.quillhouse.sync.wire.Request.Probe;
 import org.quillhouse.sync.wire.Request.ShardDigest;
@@ -61,6 +62,10 @@ public final class Requests {
         out.writeVarint(id);
         out.writeBoolean(urgent);
       }
+      case Pace(int link, boolean hurried) -> {
+        begin(out, 38, link);
+        out.writeBoolean(hurried);
+      }
       case Announce(int link, var presences) -> {
         begin(out, 34, link);
         writeList(out, presences, Parts::writePresence);
@@ -100,6 +105,7 @@ public final class Requests {
           case 35 -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
           case 36 -> new ListBucket(readShard(in), Parts.readBelow(in, Shards.BUCKETS));
           case 37 -> new Handover(readShard(in), in.readLong());
+          case 38 -> new Pace(in.readInt(), in.readBoolean());
           default -> throw new MalformedException("unknown kind of request: " + kind);
         };
     in.expectEnd();

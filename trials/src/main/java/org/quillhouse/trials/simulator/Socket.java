@@ -17,7 +17,6 @@ final class Socket implements Connection {
   private static final long FIRST_RETRY_MICROS = 200 * Timeline.MILLI;
   private static final long LONGEST_RETRY_MICROS = 30 * Timeline.SECOND;
   private static final long BRIEF_TRY_MICROS = Timeline.SECOND;
-  private static final long UNHURRIED_MICROS = 20 * Timeline.MILLI;
   private static final int PART_BYTES = 16 << 10;
 
   private sealed interface Packet {}
@@ -37,6 +36,7 @@ final class Socket implements Connection {
   private final Life life;
   private final Host remote;
   private final Deque<Flight> outgoing = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> unhurried = new ArrayDeque<>();
   private @Nullable Socket other;
   private @Nullable Receiver receiver;
   private @Nullable Tap tap;
@@ -59,7 +59,7 @@ final class Socket implements Connection {
   static Socket dial(Wires wires, Life life, Host remote, Receiver receiver) {
     var socket = new Socket(wires, life, remote);
     socket.receiver = receiver;
-    socket.queue(new Dial(), 0, 0);
+    socket.queue(new Dial(), 0);
     socket.lineFreeMicros += 2 * wires.delayMicros(life.host, remote);
     return socket;
   }
@@ -74,12 +74,18 @@ final class Socket implements Connection {
 
   @Override
   public void send(byte[] message) {
-    send(message, 0);
+    sendWaiting();
+    transmit(message);
   }
 
   @Override
   public void sendUnhurried(byte[] message) {
-    send(message, UNHURRIED_MICROS);
+    if (unhurried.isEmpty()) {
+      time.after(
+          wires.dice.nextLong(UNHURRIED_MILLIS * Timeline.MILLI),
+          () -> life.run(this::sendWaiting));
+    }
+    unhurried.add(message);
   }
 
   @Override
@@ -90,7 +96,8 @@ final class Socket implements Connection {
   @Override
   public void close() {
     if (!closed) {
-      queue(new Finish(), 0, 0);
+      sendWaiting();
+      queue(new Finish(), 0);
       giveUpMicros = time.nowMicros() + BRIEF_TRY_MICROS;
       shut();
     }
@@ -98,6 +105,7 @@ final class Socket implements Connection {
 
   /// The process has died, and the last things that it sent may never have left.
   void abandon(boolean powerCut) {
+    unhurried.clear();
     for (int lost = wires.dice.nextInt(outgoing.size() + 1); lost > 0; lost--) {
       outgoingBytes -= outgoing.removeLast().bytes();
     }
@@ -129,7 +137,13 @@ final class Socket implements Connection {
     life.host.sockets.remove(this);
   }
 
-  private void send(byte[] message, long mayWaitMicros) {
+  private void sendWaiting() {
+    while (!unhurried.isEmpty()) {
+      transmit(unhurried.remove());
+    }
+  }
+
+  private void transmit(byte[] message) {
     if (closed) {
       return;
     }
@@ -139,12 +153,12 @@ final class Socket implements Connection {
     }
     int rest = message.length;
     for (; rest > PART_BYTES; rest -= PART_BYTES) {
-      queue(new Part(), PART_BYTES, 0);
+      queue(new Part(), PART_BYTES);
     }
-    queue(new Message(message), rest, mayWaitMicros == 0 ? 0 : wires.dice.nextLong(mayWaitMicros));
+    queue(new Message(message), rest);
   }
 
-  private void queue(Packet packet, int bytes, long waitMicros) {
+  private void queue(Packet packet, int bytes) {
     long now = time.nowMicros();
     int bytesPerMilli = Math.min(life.host.bytesPerMilli, remote.bytesPerMilli);
     lineFreeMicros = Math.max(lineFreeMicros, now) + bytes * Timeline.MILLI / bytesPerMilli;
@@ -158,7 +172,7 @@ final class Socket implements Connection {
     long dueMicros =
         last != null && together
             ? last.dueMicros()
-            : lineFreeMicros + waitMicros + wires.delayMicros(life.host, remote);
+            : lineFreeMicros + wires.delayMicros(life.host, remote);
     outgoing.add(new Flight(packet, bytes, now, dueMicros));
     outgoingBytes += bytes;
     if (!sending) {
@@ -224,7 +238,7 @@ final class Socket implements Connection {
           && other.sending
           && !other.outgoing.isEmpty()
           && other.retryMicros == FIRST_RETRY_MICROS) {
-        other.queue(new Finish(), 0, 0);
+        other.queue(new Finish(), 0);
       } else {
         time.after(wires.delayMicros(remote, life.host), this::reset);
       }
