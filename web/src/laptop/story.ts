@@ -133,6 +133,11 @@ export class Story {
     return this.#copy.replica.wereUnaware(a, b);
   }
 
+  /** In a long story `concurrent` is quick only once this, which is brief, has returned false. */
+  prepareConcurrency(): boolean {
+    return this.#copy.replica.prepareConcurrency();
+  }
+
   /** What this copy has now. Later edits do not change the answer. */
   version(): { has(deed: Deed): boolean } {
     const version = this.#copy.replica.history.version();

@@ -4,6 +4,8 @@ import type { Bursts } from "./bursts";
 /** With more authors than this unseen at once, the later ones are taken to have been seen. */
 const MAX_UNSEEN_AUTHORS = 512;
 
+const WORKED_AT_ONCE = 32;
+
 const NOTHING: readonly number[] = [];
 
 /**
@@ -18,17 +20,30 @@ const NOTHING: readonly number[] = [];
 export class BlindSpots {
   readonly #bursts: Bursts;
   readonly #unseen: (readonly number[])[] = [];
+  /** For each burst, the earliest in its blind spot: it has seen all before that. */
+  readonly #earliest: number[] = [];
   /** For each burst, the same author's next one, as far as is worked out. */
   readonly #following: number[] = [];
+  /** By author, the blind spot that is being compared with another; otherwise all `NO_BURST`. */
+  readonly #spread: number[] = [];
 
   constructor(bursts: Bursts) {
     this.#bursts = bursts;
+  }
+
+  /** Works out a few more blind spots, so that no one answer takes long. False if none is left. */
+  workAhead(): boolean {
+    const end = Math.min(this.#bursts.count, this.#unseen.length + WORKED_AT_ONCE);
+    const any = this.#unseen.length < end;
+    while (this.#unseen.length < end) this.#workOut(this.#unseen.length);
+    return any;
   }
 
   /** Whether stamps lead from the burst `later` back to the burst `earlier`, or they are one. */
   hadSeen(later: number, earlier: number): boolean {
     if (earlier >= later || earlier === NO_BURST) return earlier <= later;
     while (this.#unseen.length <= later) this.#workOut(this.#unseen.length);
+    if (earlier < (this.#earliest[later] as number)) return true;
     const author = this.#bursts.authorOf(earlier);
     for (const first of this.#unseen[later] as number[]) {
       if (this.#bursts.authorOf(first) === author) return earlier < first;
@@ -40,21 +55,43 @@ export class BlindSpots {
   #workOut(burst: number): void {
     const previous = this.#bursts.previous(burst);
     const parents = this.#bursts.named(burst);
-    const latest = Math.max(previous, ...parents);
-    const inherited = this.#unseenBy(latest, burst);
     parents.push(previous);
+    const latest = Math.max(...parents);
+    while (this.#spread.length <= this.#bursts.authorOf(burst)) this.#spread.push(NO_BURST);
 
-    const unseen: number[] = [];
-    for (let first of inherited) {
-      while (first !== NO_BURST && parents.some((parent) => this.hadSeen(parent, first))) {
-        first = this.#following[first] as number;
-      }
-      if (first !== NO_BURST) unseen.push(first);
+    const inherited = this.#unseenBy(latest, burst);
+    const narrowed = inherited.slice();
+    let changed = false;
+    for (const parent of parents) {
+      if (parent !== latest && parent !== NO_BURST && this.#narrow(narrowed, parent))
+        changed = true;
     }
-    const same = unseen.length === inherited.length && unseen.every((x, i) => x === inherited[i]);
-    this.#unseen.push(same ? inherited : unseen.length === 0 ? NOTHING : unseen.slice());
+    const unseen = !changed ? inherited : narrowed.length === 0 ? NOTHING : narrowed.slice();
+    this.#unseen.push(unseen);
+    this.#earliest.push(Math.min(burst, ...unseen));
     this.#following.push(NO_BURST);
     if (previous !== NO_BURST) this.#following[previous] = burst;
+  }
+
+  /** Takes out of `unseen` all that `parent` had seen, and says if that was anything. */
+  #narrow(unseen: number[], parent: number): boolean {
+    const bursts = this.#bursts;
+    const spread = this.#spread;
+    const its = this.#unseen[parent] as number[];
+    for (const first of its) spread[bursts.authorOf(first)] = first;
+    let kept = 0;
+    let changed = false;
+    for (const old of unseen) {
+      let first = Math.max(old, spread[bursts.authorOf(old)] as number);
+      if (spread[bursts.authorOf(old)] === NO_BURST) {
+        while (first !== NO_BURST && first <= parent) first = this.#following[first] as number;
+      }
+      changed ||= first !== old;
+      if (first !== NO_BURST) unseen[kept++] = first;
+    }
+    unseen.length = kept;
+    for (const first of its) spread[bursts.authorOf(first)] = NO_BURST;
+    return changed;
   }
 
   /** The blind spot of `parent`, widened by all that arrived after it and before `end`. */

@@ -33,6 +33,10 @@ export class Bursts {
     this.#logs = logs;
   }
 
+  get count(): number {
+    return this.#authors.length;
+  }
+
   /** Opens a burst at `log`'s next step. */
   open(log: AuthorLog, stamp: Stamp): void {
     let lamport = this.lamport(log.lastBurst);

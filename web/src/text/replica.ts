@@ -154,6 +154,11 @@ export class Replica {
     );
   }
 
+  /** Does a little of the work that those two would do when first asked. False if none is left. */
+  prepareConcurrency(): boolean {
+    return this.#blindSpots.workAhead();
+  }
+
   /** For tests. O(story). */
   checkInvariants(): void {
     this.#order.tree.checkInvariants();

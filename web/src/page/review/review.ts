@@ -15,8 +15,8 @@ import { Stepper } from "./stepper";
 import { type Place, Survey } from "./survey";
 
 /** The surveys work this long, then rest this long, so that a key never waits for them. */
-const WORK_MILLIS = 3;
-const REST_MILLIS = 12;
+const WORK_MILLIS = 4;
+const REST_MILLIS = 8;
 
 /**
  * Review after a merge: the places where two people changed the same words, and what changed
@@ -41,6 +41,7 @@ export class Review implements Pane {
   readonly #absences: Absences;
   readonly #clashStepper: Stepper;
   readonly #missedStepper: Stepper;
+  readonly #story: Story;
   readonly #notices: Notices;
   readonly #panel: SidePanel;
   readonly #workSoon = throttle(REST_MILLIS, () => this.#work());
@@ -50,6 +51,7 @@ export class Review implements Pane {
   #returned = false;
 
   constructor(user: string, story: Story, notices: Notices, panel: SidePanel) {
+    this.#story = story;
     this.#notices = notices;
     this.#panel = panel;
     this.#reviewed = new Reviewed(user, story.id);
@@ -87,7 +89,7 @@ export class Review implements Pane {
       onStep: (place) => this.#goTo(place, this.#missedStepper),
     });
     this.element = element("div", {}, this.#clashStepper.element, this.#missedStepper.element);
-    this.extension = this.#inEditor(story);
+    this.extension = this.#inEditor();
     panel.add(this);
   }
 
@@ -103,7 +105,7 @@ export class Review implements Pane {
     this.#view?.dispatch();
   }
 
-  #inEditor(story: Story): Extension {
+  #inEditor(): Extension {
     const stepBy = (by: number) => () => {
       const first = this.#lastUsed !== this.#clashStepper || !this.element.isConnected;
       this.#clashStepper.step(first ? 0 : by);
@@ -114,7 +116,7 @@ export class Review implements Pane {
         this.#view = view;
         this.clashes.sweep();
         this.#workSoon();
-        story.onChange((changes) => {
+        this.#story.onChange((changes) => {
           this.clashes.received(changes);
           this.#workSoon();
         });
@@ -136,11 +138,14 @@ export class Review implements Pane {
     const doc = this.#view?.state.doc;
     if (!doc) return;
     const deadline = performance.now() + WORK_MILLIS;
-    const unfinished = () => [this.#missed, this.clashes].filter((survey) => !survey.finished);
-    while (unfinished().length > 0 && performance.now() < deadline) {
-      for (const survey of unfinished()) survey.step(doc);
+    while (!this.#missed.finished || !this.clashes.finished) {
+      if (performance.now() >= deadline) {
+        this.#workSoon();
+        break;
+      }
+      this.#missed.step(doc);
+      if (!this.#story.prepareConcurrency()) this.clashes.step(doc);
     }
-    if (unfinished().length > 0) this.#workSoon();
     this.#refreshSoon();
   }
 
