@@ -54,7 +54,7 @@ async function open(page: Page, url: string): Promise<object> {
   await page.goto("about:blank");
   await page.goto(url);
   await page.waitForFunction(() => probe.openedMillis, undefined, { polling: 100 });
-  await page.locator(".scroller").evaluate((scroller) => {
+  await page.locator(".cm-scroller").evaluate((scroller) => {
     scroller.scrollTop = scroller.scrollHeight / 2;
   });
   await sleep(500);

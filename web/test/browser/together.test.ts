@@ -76,6 +76,8 @@ test("my caret and my place on the page stay put while others type", async () =>
   const line = ana.page.locator(".cm-line", { hasText: "Ward 150." });
   await ana.says("Saved");
   const before = await line.boundingBox();
+  // She is reading, with the keyboard somewhere else.
+  await ana.button("Review").focus();
 
   await ben.press("ControlOrMeta+Home");
   await ben.paste("A new top.\n".repeat(40));
@@ -84,6 +86,7 @@ test("my caret and my place on the page stay put while others type", async () =>
   await expect.poll(() => line.textContent()).toBe("Ward 150. Recount.");
 
   await expect.poll(async () => (await line.boundingBox())?.y).toBeCloseTo(before?.y ?? 0, -1);
+  await ana.button("Skip to the text").press("Enter");
   await ana.type(" Held.");
   await expect.poll(() => line.textContent()).toBe("Ward 150. Held. Recount.");
 });

@@ -12,7 +12,7 @@ export interface EditorOptions {
   onRefused(reason: string): void;
 }
 
-/** Puts CodeMirror, set up for prose and bound to the story, inside `host`. */
+/** Puts CodeMirror, set up for prose and bound to the story, inside `host`, under its children. */
 export function mountEditor(host: HTMLElement, story: Story, options: EditorOptions): EditorView {
   // In a shadow root CodeMirror builds its style sheet through the CSSOM. Anywhere else it writes
   // a <style> element, which the content security policy forbids.
@@ -29,6 +29,9 @@ export function mountEditor(host: HTMLElement, story: Story, options: EditorOpti
     extensions: [options.extensions, prose(options.readOnly)],
     dispatchTransactions: (transactions, view) => binding.dispatch(transactions, view),
   });
+  // CodeMirror holds the text still for a reader only if it does the scrolling itself. So what
+  // scrolls with the text is shown inside its scroller.
+  view.scrollDOM.prepend(document.createElement("slot"));
   story.onChange((changes) => binding.receive(changes, view));
   story.here(0, 0);
   return view;

@@ -15,8 +15,9 @@ import { StatusLine } from "./status-line";
 import { storyHeader } from "./story-header";
 import { toolbar } from "./toolbar";
 
-/** How long a first open may keep the user from typing. */
-const FIRST_COPY_MILLIS = 1_500;
+/** How long a first open may keep the user from typing: for the node to answer, and in all. */
+const FIRST_WORD_MILLIS = 1_000;
+const FIRST_COPY_MILLIS = 4_000;
 
 /** Lays out one story's page, and introduces its parts to each other. */
 export async function showStory(laptop: Laptop, story: Story): Promise<void> {
@@ -27,12 +28,10 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   const review = new Review(laptop.user, story, notices, panel);
   const title = element("h1", { class: "unseen" });
   const tools = element("div", { class: "tools" });
-  const text = element("div");
   const sheet = element("div", { class: "sheet" }, element("p", { class: "opening" }, "Opening…"));
   const skip = button({ class: "button skip" }, () => view.focus(), "Skip to the text");
   const bar = masthead(...new SaveIndicator(laptop, story).elements, tools);
-  const scroller = element("div", { class: "scroller" }, sheet);
-  const main = element("main", {}, title, scroller, notices.element);
+  const main = element("main", {}, title, sheet, notices.element);
   document.body.replaceChildren(
     bar,
     element("div", { class: "workspace" }, main, panel.element),
@@ -42,8 +41,8 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   guardUnsavedWork(laptop, story, notices);
 
   await firstCopy(story);
-  fill(sheet, storyHeader(story, readOnly), text);
-  const view = mountEditor(text, story, {
+  fill(sheet, storyHeader(story, readOnly));
+  const view = mountEditor(sheet, story, {
     readOnly,
     extensions: [carets(story), authorship(story), review.extension, status.extension],
     onRefused: (detail) =>
@@ -67,6 +66,7 @@ function firstCopy(story: Story): Promise<void> {
   return new Promise((resolve) => {
     const check = () => story.live && resolve();
     story.onStatus(check);
+    setTimeout(() => story.progress === undefined && resolve(), FIRST_WORD_MILLIS);
     setTimeout(resolve, FIRST_COPY_MILLIS);
     check();
   });
