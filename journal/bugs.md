@@ -16,3 +16,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | One wiped disk during a second move needed an operator. | A replaced home that had missed one placement gave up its fit mark, and so was no source for the newcomer. | The simulator's second version, seed 2657 |
 | A background tab showed others' typing up to a minute late. | It waited for a timer, which such a tab runs once a minute. The node's messages now wake the timers. | The twin's cluster test, with a clock that sleeps |
 | One damaged entry in a browser's storage made every later write append the whole story, and compaction could have removed unsaved edits behind it. | A read that failed forgot all that was recorded, and never moved on. Storage that never answered also kept the page blank. | Reading the code again |
+| A forger could take honest, acknowledged edits off a home's disk. | A home applied and voted for an edit that built on a forger's id while it had another, unsaved content under that id, and set both aside later. Now an unsaved edit builds only on what is saved of other users, on every link. | The simulator's second version, seeds 4558 and 7111 |

@@ -2,6 +2,7 @@ package org.quillhouse.sync.node;
 
 import static java.util.Comparator.comparingLong;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import org.quillhouse.text.Author;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.History;
+import org.quillhouse.text.Id;
 import org.quillhouse.text.Known;
 import org.quillhouse.text.Prerequisites;
 import org.quillhouse.text.Version;
@@ -105,9 +107,9 @@ final class Copy implements Known {
             .allMatch(entry -> entry.edit() instanceof Edit.Insert);
   }
 
-  /// What a laptop of `user` may build on: its own user's edits, and only the saved ones of others.
-  /// An honest laptop has no more than that, and a hostile one cannot tie others' fate to a
-  /// dispute.
+  /// What an unsaved edit of `user` may build on: that user's edits, and only the saved ones of
+  /// others. An honest laptop has no more than that. So a dispute never takes another user's edits
+  /// with it.
   Known openTo(String user) {
     return new Known() {
       @Override
@@ -122,9 +124,9 @@ final class Copy implements Known {
     };
   }
 
-  /// Applies an edit that nobody has said is saved, if all that it refers to is `known`.
-  Admission addUnsaved(Edit edit, Known known, long nowMillis, boolean fromLaptop) {
-    Admission admission = Prerequisites.check(edit, known);
+  /// Applies an edit that nobody has said is saved, if all that it refers to is [#openTo] its user.
+  Admission addUnsaved(Edit edit, long nowMillis, boolean fromLaptop) {
+    Admission admission = Prerequisites.check(edit, openTo(edit.author().user()));
     if (admission instanceof Admission.Applied(Edit fresh)) {
       append(fresh, arrivals++, nowMillis, fromLaptop);
       if (listener != null) {
@@ -132,6 +134,18 @@ final class Copy implements Known {
       }
     }
     return admission;
+  }
+
+  /// Applies an edit from this node's own log. It was taken when all that it needs of other users
+  /// was saved, so it is proof of that.
+  ///
+  /// @return false if it cannot be applied, which means that the log is damaged
+  boolean addLogged(Edit edit, long nowMillis) {
+    Admission admission = addUnsaved(edit, nowMillis, false);
+    while (admission instanceof Admission.Missing(Id needed) && saveThrough(needed)) {
+      admission = addUnsaved(edit, nowMillis, false);
+    }
+    return admission instanceof Admission.Applied;
   }
 
   /// Applies an edit that a home says is saved. It wins over any other content that is unsaved
@@ -147,8 +161,9 @@ final class Copy implements Known {
       return false;
     }
     Edit rest = from(edit, track.saved());
-    if (firstDifference(rest) >= 0) {
-      setAside(edit.author(), track.saved());
+    int different = firstDifference(rest);
+    if (different >= 0) {
+      setAside(edit.author(), different);
     }
     int shared = Math.min(rest.end(), track.applied());
     if (!save(track, shared)) {
@@ -264,6 +279,26 @@ final class Copy implements Known {
   boolean hasSaved(Version version) {
     return version.counts().entrySet().stream()
         .allMatch(wanted -> saved.count(wanted.getKey()) >= wanted.getValue());
+  }
+
+  /// Saves `step`, and first all that it builds on. Returns false if it has not been applied.
+  private boolean saveThrough(Id step) {
+    if (step.number() >= count(step.author())) {
+      return false;
+    }
+    var wanted = new ArrayDeque<>(List.of(step));
+    while (!wanted.isEmpty()) {
+      Track track = track(wanted.element().author());
+      int end = wanted.element().number() + 1;
+      if (save(track, end)) {
+        wanted.pop();
+      } else {
+        Edit next = track.next().edit();
+        Edit part = next.slice(next.number(), Math.min(end, next.end()));
+        wanted.push(((Admission.Missing) Prerequisites.check(part, saved)).id());
+      }
+    }
+    return true;
   }
 
   private Track track(Author author) {

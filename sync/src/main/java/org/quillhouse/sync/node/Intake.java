@@ -163,7 +163,7 @@ final class Intake {
       link.refuse(false, "this user has written in the story from too many laptops");
       return false;
     }
-    return switch (copy.addUnsaved(edit, knownTo(link), node.clock.nowMillis(), link.isLaptop())) {
+    return switch (copy.addUnsaved(edit, node.clock.nowMillis(), link.isLaptop())) {
       // A duplicate goes on too: the node that first took it may have died before telling all
       // homes.
       case Admission.Applied _, Admission.Duplicate _ -> {
@@ -199,6 +199,7 @@ final class Intake {
     return authors >= MAX_AUTHORS_PER_USER;
   }
 
+  /// A node passes on the edits of many users, so its held edits are tried again at any progress.
   private Known knownTo(Link link) {
     return link.isLaptop() ? copy.openTo(link.caller()) : copy;
   }

@@ -3,15 +3,15 @@ package org.quillhouse.sync.node;
 import java.util.Iterator;
 import java.util.List;
 import org.quillhouse.sync.node.Layout.Section;
-import org.quillhouse.text.Admission;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Edit;
 
 /// A story as it comes off the disk, rebuilt off the node's thread.
 ///
-/// The log does not say which of its edits were saved. They all come back unsaved, and the homes
-/// find out again, which spares the disk a second write for each keystroke.
+/// The log does not say which of its edits were saved. Those that no other user has built on come
+/// back unsaved, and the homes find out again, which spares the disk a second write for each
+/// keystroke.
 record Stored(Copy copy, Pages pages, int logRecords) {
   static Stored read(Iterator<Disk.Entry> entries, Checksum checksum, long nowMillis) {
     var copy = new Copy(checksum);
@@ -23,9 +23,7 @@ record Stored(Copy copy, Pages pages, int logRecords) {
       List<Edit> edits = Batch.decode(entry.value(), Integer.MAX_VALUE);
       for (Edit edit : edits) {
         boolean applied =
-            section == Section.LOG
-                ? copy.addUnsaved(edit, copy, nowMillis, false) instanceof Admission.Applied
-                : copy.addSaved(edit);
+            section == Section.LOG ? copy.addLogged(edit, nowMillis) : copy.addSaved(edit);
         if (!applied) {
           throw new IllegalStateException("a stored story has an edit that does not apply");
         }
