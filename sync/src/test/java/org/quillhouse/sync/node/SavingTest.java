@@ -96,7 +96,7 @@ class SavingTest {
   void nobodyBuildsOnAnotherUsersUnsavedWords() {
     offer(type(ANA, "Verdict: "));
 
-    Admission admission = copy.addUnsaved(type(BEN, "guilty"),  0, true);
+    Admission admission = copy.addUnsaved(type(BEN, "guilty"), 0, true);
 
     assertThat(admission).isInstanceOf(Admission.Missing.class);
   }
@@ -130,15 +130,15 @@ class SavingTest {
   }
 
   @Test
-void aLogProvesThatWhatAnotherUserBuiltOnWasSaved() {
-assertThat(copy.addLogged(type(ANA, "Verdict: "), 0)).isTrue();
-assertThat(copy.addLogged(type(BEN, "guilty"), 0)).isTrue();
+  void aLogProvesThatWhatAnotherUserBuiltOnWasSaved() {
+    assertThat(copy.addLogged(type(ANA, "Verdict: "), 0)).isTrue();
+    assertThat(copy.addLogged(type(BEN, "guilty"), 0)).isTrue();
 
-assertThat(copy.saved().count(ANA)).isEqualTo("Verdict: ".length());
-assertThat(copy.saved().count(BEN)).isZero();
-}
+    assertThat(copy.saved().count(ANA)).isEqualTo("Verdict: ".length());
+    assertThat(copy.saved().count(BEN)).isZero();
+  }
 
-private Edit offer(Edit edit) {
+  private Edit offer(Edit edit) {
     assertThat(copy.addUnsaved(edit, 0, false)).isInstanceOf(Admission.Applied.class);
     tally.onProgress(edit.author());
     tally.settle();
