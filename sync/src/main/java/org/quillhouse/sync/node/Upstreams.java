@@ -228,6 +228,9 @@ final class Upstreams {
 
   private void sendProbes() {
     probeIsSent = true;
+    if (!open) {
+      return;
+    }
     boolean urgent = !story.gate.isEmpty() || story.audience.hasVisitors();
     links.forEach(link -> link.sendProbeIfWanted(probe, urgent));
     story.voice.reportToOwnGate(probe);
