@@ -18,3 +18,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | One damaged entry in a browser's storage made every later write append the whole story, and compaction could have removed unsaved edits behind it. | A read that failed forgot all that was recorded, and never moved on. Storage that never answered also kept the page blank. | Reading the code again |
 | A forger could take honest, acknowledged edits off a home's disk. | A home applied and voted for an edit that built on a forger's id while it had another, unsaved content under that id, and set both aside later. Now an unsaved edit builds only on what is saved of other users, on every link. | The simulator's second version, seeds 4558 and 7111 |
 | A node crashed when a shard moved away during a read. | A story that had been dropped still sent the probe that it had planned, and reported from a seat that it no longer had. | The simulator's second version, seed 9241 |
+| A home kept a hopeless forgery for ever. | The second objection to it had been to a step that was since saved, and it never asked again. | The simulator's second version, seed 3238 |

@@ -63,6 +63,9 @@ final class Intake {
 
   /// The copy has applied or saved more of `author`.
   void wake(Author author) {
+    if (!disputes.partings(author).isEmpty()) {
+      pressDispute(author);
+    }
     if (holding.isEmpty()) {
       return;
     }
@@ -109,6 +112,14 @@ final class Intake {
 
   boolean isDisputed(Author author) {
     return disputes.involves(author.user());
+  }
+
+  /// Objections to steps that have since been saved no longer count, so the homes are asked afresh.
+  private void pressDispute(Author author) {
+    Track track = copy.find(author);
+    if (track != null && track.saved() < track.applied()) {
+      story.upstreams.relay(List.of(track.next().edit().slice(track.saved(), track.saved() + 1)));
+    }
   }
 
   /// A newcomer takes over a seat, and with it the votes cast from that seat. So it takes the
