@@ -19,3 +19,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A forger could take honest, acknowledged edits off a home's disk. | A home applied and voted for an edit that built on a forger's id while it had another, unsaved content under that id, and set both aside later. Now an unsaved edit builds only on what is saved of other users, on every link. | The simulator's second version, seeds 4558 and 7111 |
 | A node crashed when a shard moved away during a read. | A story that had been dropped still sent the probe that it had planned, and reported from a seat that it no longer had. | The simulator's second version, seed 9241 |
 | A home kept a hopeless forgery for ever. | The second objection to it had been to a step that was since saved, and it never asked again. | The simulator's second version, seed 3238 |
+| A laptop with one server stayed unsaved for half a minute after a cut. | TCP had resumed towards the laptop but not from it, and a laptop never redialled a node that it could hear. Now an unanswered ping is reason enough. | The simulator's second version, seed 8541 |

@@ -42,6 +42,7 @@ final class Session implements Receiver {
   private long sampledAtMillis;
   private long pingId;
   private long pingedAtMillis;
+  private boolean awaitsPong;
 
   Session(String url, Clock clock, Network network, Uplink uplink) {
     this.url = url;
@@ -122,9 +123,12 @@ final class Session implements Receiver {
     sampledAtMillis = clock.nowMillis();
   }
 
-  void pingIfDue() {
+  /// One ping at a time. In trouble they come often, to find out whether the node still hears.
+  void pingIfDue(boolean troubled) {
     long now = clock.nowMillis();
-    if (pingId == 0 || now - pingedAtMillis >= PING_EVERY_MILLIS) {
+    long gapMillis = troubled ? Wire.HEARTBEAT_MILLIS : PING_EVERY_MILLIS;
+    if (pingId == 0 || (!awaitsPong && now - pingedAtMillis >= gapMillis)) {
+      awaitsPong = true;
       pingedAtMillis = now;
       send(new Request.Ping(++pingId));
     }
@@ -132,6 +136,18 @@ final class Session implements Receiver {
 
   long silentAtMillis() {
     return heardAtMillis + SILENCE_MILLIS + 2 * uplink.roundTrip().usualMillis();
+  }
+
+  /// When the connection will look dead in one direction or the other. After a cut, TCP may resume
+  /// one of them half a minute before the other.
+  long brokenAtMillis() {
+    if (!awaitsPong) {
+      return silentAtMillis();
+    }
+    long allowedMillis =
+        Wire.HEARTBEAT_MILLIS + 2 * uplink.roundTrip().usualMillis() + uploadMillis();
+    return Math.min(
+        silentAtMillis(), Math.max(pingedAtMillis, downloadingAtMillis) + allowedMillis);
   }
 
   /// When the node will have been silent, or have kept a story waiting, for too long.
@@ -209,6 +225,7 @@ final class Session implements Receiver {
   }
 
   private void onPong(long id) {
+    awaitsPong &= id != pingId;
     // Acknowledgements say more than pings, since they include the disks.
     boolean stale = heardAtMillis - sampledAtMillis >= PING_EVERY_MILLIS;
     if (id != 0 && id == pingId && (stale || !uplink.roundTrip().isKnown())) {

@@ -220,8 +220,8 @@ final class Uplink {
   private void review(long now) {
     if (current != null) {
       Session session = current;
-      session.pingIfDue();
       long troubleAt = Math.max(session.troubleAtMillis(patienceMillis()), excusedUntilMillis);
+      session.pingIfDue(now >= troubleAt);
       if (now < troubleAt) {
         calmDown(session);
         reviewBy(troubleAt);
@@ -252,9 +252,10 @@ final class Uplink {
       // The oldest is spared: on a slow line it is the nearest to being done.
       dials.remove(1).close();
     }
-    // A node that is heard gains nothing from a new connection. A silent one may: TCP can take half
-    // a minute to notice that a cut has healed.
-    boolean heard = current != null && now < current.silentAtMillis();
+    // A node that hears and is heard gains nothing from a new connection. Any other may: TCP can
+    // take
+    // half a minute to notice that a cut has healed.
+    boolean heard = current != null && now < current.brokenAtMillis();
     String url = routes.choose(homes, current != null && heard ? current.url() : null, now);
     long gap = LONGEST_GAP_MILLIS;
     if (url != null) {
@@ -265,7 +266,7 @@ final class Uplink {
     }
     dialAtMillis = now + gap - random.nextLong(gap / 4);
     if (current != null && heard) {
-      dialAtMillis = Math.min(dialAtMillis, current.silentAtMillis());
+      dialAtMillis = Math.min(dialAtMillis, current.brokenAtMillis());
     }
   }
 
