@@ -17,6 +17,7 @@ final class Campaign {
   private long seeds;
   private long steps;
   private long micros;
+  private long fingerprint;
 
   /// @param listener hears of each run, on any thread, but of one at a time
   Campaign(int maxFailures, Consumer<Simulation.Outcome> listener) {
@@ -60,11 +61,12 @@ final class Campaign {
   synchronized String summary() {
     return String.format(
         Locale.ROOT,
-        "%,d seeds, %,d failed; %,d steps in %.1f simulated hours",
+        "%,d seeds, %,d failed; %,d steps in %.1f simulated hours; fingerprint %016x",
         seeds,
         failures.size(),
         steps,
-        micros / 3.6e9);
+        micros / 3.6e9,
+        fingerprint);
   }
 
   private synchronized boolean hasFailedEnough() {
@@ -75,6 +77,7 @@ final class Campaign {
     seeds++;
     steps += outcome.steps();
     micros += outcome.micros();
+    fingerprint += outcome.fingerprint();
     outcome.sightings().keySet().forEach(what -> seedsWith.merge(what, 1L, Long::sum));
     if (outcome.failure() != null) {
       failures.put(outcome.seed(), outcome);

@@ -36,11 +36,13 @@ final class Journalist {
   private final World world;
   private final Dice dice;
   private final Settings settings;
+  private final int diskMicros;
   private final List<String> stories;
   private final Map<String, Notebook> notebooks = new LinkedHashMap<>();
   private final Map<String, OpenStory> open = new LinkedHashMap<>();
   private LaptopFolder folder;
   private @Nullable Running running;
+  private @Nullable Runnable afterNextSave;
   private boolean started;
   private boolean working = true;
   private boolean gone;
@@ -52,6 +54,7 @@ final class Journalist {
     dice = world.dice.fork();
     host = world.newLaptop(name);
     folder = new LaptopFolder(dice.fork());
+    diskMicros = dice.scaled(200, 300_000);
     var urls = new ArrayList<>(world.cluster.members().stream().map(Member::url).toList());
     Collections.shuffle(urls, dice);
     // One that keeps to a single node would be stranded if that node went for good.
@@ -84,7 +87,7 @@ final class Journalist {
     }
     world.time.note(() -> host + " starts");
     var life = new Life(host, world.time, dice);
-    Storage storage = folder.openFor(life, 2 * world.mix.diskMicros());
+    Storage storage = folder.openFor(life, diskMicros);
     var machine =
         new LaptopMachine(
             settings, life, dice.fork(), world.wires.networkOf(life), storage, new Listener());
@@ -113,6 +116,10 @@ final class Journalist {
         folder.cutPower();
       }
     }
+  }
+
+  void afterNextSave(Runnable task) {
+    afterNextSave = task;
   }
 
   void restart() {
@@ -262,6 +269,10 @@ final class Journalist {
     public void onSaved(String story, long edit) {
       world.time.note(() -> host + " reports edit " + edit + " of " + story + " saved");
       notebook(story).onSaved(edit);
+      if (afterNextSave != null) {
+        world.time.after(0, afterNextSave);
+        afterNextSave = null;
+      }
     }
 
     @Override

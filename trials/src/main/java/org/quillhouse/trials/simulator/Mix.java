@@ -35,7 +35,11 @@ record Mix(
           List.of(Trouble.MOVED_SHARD, Trouble.MOVED_SHARD, Trouble.WIPED_DISK, Trouble.OLD_DISK),
           List.of(Trouble.FORGERY, Trouble.FORGERY),
           List.of(Trouble.FORGERY, Trouble.MOVED_SHARD),
-          List.of(Trouble.LAPTOP_CRASH, Trouble.LAPTOP_RESTORED, Trouble.LAPTOP_OFFLINE));
+          List.of(
+              Trouble.LAPTOP_CRASH,
+              Trouble.LAPTOP_CRASH_AFTER_SAVE,
+              Trouble.LAPTOP_RESTORED,
+              Trouble.LAPTOP_OFFLINE));
 
   private static final List<Trouble> HARDSHIPS =
       List.of(

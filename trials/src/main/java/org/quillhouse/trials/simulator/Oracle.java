@@ -100,10 +100,9 @@ final class Oracle {
   /// `node` says that `author` is saved this far.
   void onAcknowledged(String story, Author author, int count, String node) {
     Script script = script(story);
-    if (count > script.published.getOrDefault(author, 0)) {
-      if (Intruder.isForger(author)) {
-        learnForgery(script, author, count);
-      }
+    if (Intruder.isForger(author) && count > script.count(author)) {
+      checkTwoDisksAgree(script, author, count, node);
+    } else if (count > script.published.getOrDefault(author, 0)) {
       checkSaved(script, author, count, "when " + node + " calls it saved");
       script.published.put(author, count);
     }
@@ -112,6 +111,10 @@ final class Oracle {
   /// `node` gives these edits out as saved.
   void onPublished(String story, List<Edit> edits, String node) {
     for (Edit edit : edits) {
+      if (Intruder.isForger(edit.author()) && edit.end() > script(story).count(edit.author())) {
+        // The first content to be given out is the only one from then on.
+        script(story).add(edit, null, null);
+      }
       onAcknowledged(story, edit.author(), edit.end(), node);
       Violation.unless(
           script(story).agrees(edit, edit.end()),
@@ -141,8 +144,8 @@ final class Oracle {
         .toString();
   }
 
-  /// Which of a forger's contents is the story's is decided by the first two disks that agree.
-  private void learnForgery(Script script, Author author, int count) {
+  /// An acknowledgement does not say which of a forger's contents it is for.
+  private void checkTwoDisksAgree(Script script, Author author, int count, String node) {
     var candidates = new ArrayList<>(disks);
     if (lost != null) {
       candidates.add(lost);
@@ -150,14 +153,17 @@ final class Oracle {
     var seen = new HashSet<List<Edit>>();
     for (Platter disk : candidates) {
       Holding holding = disk.holding(script.prefix);
-      if (holding.count(author) >= count) {
-        var content = holding.steps(author, count);
-        if (!seen.add(content)) {
-          content.forEach(step -> script.add(step, null, null));
-          return;
-        }
+      if (holding.count(author) >= count && !seen.add(holding.steps(author, count))) {
+        return;
       }
     }
+    throw new Violation(
+        node
+            + " calls "
+            + count
+            + " steps of "
+            + author
+            + " saved, and no two disks agree on them");
   }
 
   private void checkSaved(Script script, Author author, int count, String when) {

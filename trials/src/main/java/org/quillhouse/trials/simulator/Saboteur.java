@@ -184,10 +184,8 @@ final class Saboteur {
         var backup = new TreeMap<>(cluster.registry.entries());
         later(() -> cluster.registry.restore(backup));
       }
-      case LAPTOP_CRASH -> {
-        person.crash(dice.nextBoolean());
-        later(person::start);
-      }
+      case LAPTOP_CRASH -> crash(person);
+      case LAPTOP_CRASH_AFTER_SAVE -> person.afterNextSave(() -> crash(person));
       case LAPTOP_RESTART -> person.restart();
       case LAPTOP_PAUSE -> person.life().ifPresent(this::pause);
       case LAPTOP_CUT -> separate(List.of(laptop), nodes());
@@ -229,6 +227,13 @@ final class Saboteur {
     if (!over) {
       server.crash(dice.nextBoolean());
       later(server::start);
+    }
+  }
+
+  private void crash(Journalist person) {
+    if (!over) {
+      person.crash(!dice.oneIn(3));
+      later(person::start);
     }
   }
 

@@ -133,7 +133,7 @@ final class Server {
     gone = true;
   }
 
-  void afterNextWrite(@Nullable Runnable task) {
+  void afterNextWrite(Runnable task) {
     afterNextWrite = task;
   }
 

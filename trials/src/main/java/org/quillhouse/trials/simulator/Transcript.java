@@ -10,7 +10,7 @@ import org.quillhouse.text.Edit;
 
 /// Puts a message into words for the trace, leaving out those that only say that all is well.
 final class Transcript {
-  private static final int MAX_LINE = 400;
+  private static final int MAX_LINE = 2_000;
 
   private Transcript() {}
 

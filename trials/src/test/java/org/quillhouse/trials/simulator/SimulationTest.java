@@ -1,0 +1,83 @@
+package org.quillhouse.trials.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.trials.Trials;
+
+class SimulationTest {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int SEEDS = Math.clamp(250L * CORES, 1_000, 5_000);
+
+  @BeforeAll
+  static void silenceLogs() {
+    Simulation.silenceLogs();
+  }
+
+  @Test
+  void everyPromiseIsKeptWhateverGoesWrong() throws InterruptedException {
+    var campaign = new Campaign(1, _ -> {});
+
+    campaign.run(0, SEEDS, CORES);
+
+    assertThat(campaign.failures()).map(Simulation.Outcome::report).isEmpty();
+    // A run that passes shows nothing about the paths that it never took.
+    assertThat(campaign.seedsWith())
+        .containsKeys(
+            "checked: nodes fall idle",
+            "checked: two lost disks",
+            "disk: a node stops for its disk",
+            "disk: a shard is deleted",
+            "disk: gone with its node",
+            "disk: rolled back",
+            "disk: wiped",
+            "meter: disputes_total",
+            "meter: old_disks_total",
+            "meter: slow_readers_total",
+            "meter: stories_repaired_total",
+            "sent: a page",
+            "sent: company",
+            "sent: go elsewhere",
+            "sent: not now",
+            "sent: try again");
+    for (Trouble trouble : Trouble.values()) {
+      assertThat(campaign.seedsWith())
+          .containsKey("trouble: " + trouble.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  @Test
+  void aSeedGivesTheSameRunInAnotherProcess() throws IOException, InterruptedException {
+    int seeds = 60;
+    var campaign = new Campaign(1, _ -> {});
+    campaign.run(0, seeds, CORES);
+
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Trials.class.getName()));
+    command.addAll(List.of("simulate", "--seeds", Integer.toString(seeds)));
+    Process other = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+    assertThat(new String(other.getInputStream().readAllBytes(), UTF_8))
+        .contains(campaign.summary());
+    assertThat(other.waitFor()).isZero();
+  }
+
+  @Test
+  void tracingARunDoesNotChangeIt() {
+    for (long seed = 0; seed < 10; seed++) {
+      var trace = new ArrayList<String>();
+
+      assertThat(Simulation.run(seed, trace::add).fingerprint())
+          .isEqualTo(Simulation.run(seed, null).fingerprint());
+      assertThat(trace).isNotEmpty();
+    }
+  }
+}
