@@ -20,3 +20,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A node crashed when a shard moved away during a read. | A story that had been dropped still sent the probe that it had planned, and reported from a seat that it no longer had. | The simulator's second version, seed 9241 |
 | A home kept a hopeless forgery for ever. | The second objection to it had been to a step that was since saved, and it never asked again. | The simulator's second version, seed 3238 |
 | A laptop with one server stayed unsaved for half a minute after a cut. | TCP had resumed towards the laptop but not from it, and a laptop never redialled a node that it could hear. Now an unanswered ping is reason enough. | The simulator's second version, seed 8541 |
+| A forged step was called saved while it was on one disk. | A home set it aside on the objection of a home that had since been replaced by one that voted for it. Objections now go with their link, as votes do. | The simulator's second version, seed 2752 |

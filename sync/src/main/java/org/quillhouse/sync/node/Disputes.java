@@ -34,10 +34,20 @@ final class Disputes {
     return OptionalInt.of(barredFrom.merge(author, Collections.max(homes.values()), Math::min));
   }
 
+  /// A home's objections go with its link, as its votes do. Whoever comes back may not keep to
+  /// them.
+  void forget(int seat) {
+    contradicted.values().removeIf(homes -> homes.remove(seat) != null && homes.isEmpty());
+  }
+
   /// The first step of `edit` that this node will not take unsaved, or -1.
   int firstBarred(Edit edit, int saved) {
     Integer from = barredFrom.get(edit.author());
-    return from == null || edit.end() <= Math.max(from, saved) ? -1 : Math.max(from, saved);
+    if (from == null) {
+      return -1;
+    }
+    int first = Math.max(from, Math.max(saved, edit.number()));
+    return first < edit.end() ? first : -1;
   }
 
   /// The steps from which other homes have other content. What comes before may be common ground.

@@ -106,6 +106,10 @@ final class Intake {
     story.settle();
   }
 
+  void forgetObjections(int seat) {
+    disputes.forget(seat);
+  }
+
   List<Integer> partings(Author author) {
     return disputes.partings(author);
   }

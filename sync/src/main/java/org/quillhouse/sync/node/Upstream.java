@@ -294,6 +294,7 @@ final class Upstream {
     story.upstreams.releaseBulk(this);
     if (isHome()) {
       story.tally.forget(seat);
+      story.intake.forgetObjections(seat);
     }
   }
 }
