@@ -100,23 +100,21 @@ final class Inquest {
         .forEach(story -> before.put(story, ask(dice.pick(cluster.servers()), story)));
     present().forEach(Journalist::openAll);
     boolean opened =
-        time.runUntil(() -> present().stream().allMatch(Journalist::hasAllLive), CONVERGE_MICROS);
+        time.runUntil(() -> present().stream().allMatch(Journalist::hasCaughtUp), CONVERGE_MICROS);
     Violation.unless(opened, () -> "a laptop cannot catch up with a healthy cluster");
     for (Journalist person : present()) {
       for (OpenStory story : person.openStories()) {
         person.check(story);
         Version version = story.replica().history().version();
         Violation.unless(
-            story.unsaved() == 0 && Objects.equals(version, before.get(story.id())),
+            Objects.equals(version, before.get(story.id())),
             () ->
                 person.host
                     + " has "
                     + version
                     + " of "
                     + story.id()
-                    + " with "
-                    + story.unsaved()
-                    + " unsaved, and the cluster had "
+                    + ", and the cluster had "
                     + before.get(story.id()));
       }
     }

@@ -170,8 +170,9 @@ final class Journalist {
     tell(machine -> machine.renew(user));
   }
 
-  boolean hasAllLive() {
-    return open.size() == stories.size() && open.values().stream().allMatch(OpenStory::isLive);
+  boolean hasCaughtUp() {
+    return open.size() == stories.size()
+        && open.values().stream().allMatch(story -> story.isLive() && story.unsaved() == 0);
   }
 
   void stopWorking() {
