@@ -56,6 +56,11 @@ public final class Replica {
     return admission;
   }
 
+  /// Does now what the next read would have to.
+  public void putInOrder() {
+    order.catchUp(null);
+  }
+
   /// Types `text` at position `at`, and returns the edit for other replicas.
   public Edit.Insert insert(Author author, int at, String text, long epochSeconds) {
     int number = history.count(author);

@@ -138,8 +138,10 @@ final class Copy {
 
   void onChunk(byte[] batch) {
     apply(stored.takePage(batch, Wire.MAX_BATCH_WEIGHT));
-    // Asking for the length puts this chunk's text in order, so that no one step has it all to do.
-    replica.length();
+    if (stored.isWhole()) {
+      // Somebody may be reading. A first download is far cheaper to put in order once, at its end.
+      replica.putInOrder();
+    }
   }
 
   void onEdits(byte[] batch, AuthorTable table) {
@@ -148,6 +150,7 @@ final class Copy {
 
   void onLive(long downloadedBytes) {
     stored.recordCaughtUp(downloadedBytes);
+    replica.putInOrder();
     if (watcher != null) {
       watcher.onLive();
     }

@@ -185,14 +185,15 @@ final class StoredStory {
       failed.accept(String.valueOf(e.getMessage()));
       return;
     }
-    // Asking for the length puts this slice's text in order.
-    replica.length();
     if (in.hasMore() || frames.hasNext()) {
       ByteReader rest = in;
       premises.clock().schedule(0, () -> replay(frames, rest, done, failed));
       return;
     }
     recordedTable = null;
+    if (whole) {
+      replica.putInOrder();
+    }
     if (ledger.unsavedCount() > 0) {
       // What could be read may still be only in the kernel's memory.
       logbook.commit(ledger.last());
