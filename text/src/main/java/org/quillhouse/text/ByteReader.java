@@ -98,7 +98,7 @@ public final class ByteReader {
     if (length == 0 || length > Author.MAX_USER_BYTES) {
       throw new MalformedException("a user's name is 1 to 128 bytes of UTF-8");
     }
-    return new Author(readUtf8(length), readLong());
+    return KnownAuthors.shared(new Author(readUtf8(length), readLong()));
   }
 
   public boolean hasMore() {
