@@ -8,6 +8,8 @@ import { type Id, id } from "./id";
 const LONGEST_SECONDS = 10;
 /** After this long, an edit in a new place is worth a new time even if nobody else has typed. */
 const PAUSE_SECONDS = 3;
+/** A frontier that is too long for a stamp cannot be told exactly, so it is told cheaply. */
+const SAW_IN_A_CROWD = 4;
 
 /**
  * One story's stamps, and the Lamport times that follow from them. Bursts are numbered in the
@@ -103,8 +105,8 @@ export class Bursts {
     const log = this.#logs.find(author);
     if (log && log.lastBurst !== NO_BURST) {
       const age = Math.abs(epochSeconds - this.epochSeconds(log.lastBurst));
-      const alone = this.#frontier.size === 1 && this.#frontier.has(log);
-      if (continuesLastEdit ? age < LONGEST_SECONDS : alone && age < PAUSE_SECONDS)
+      const nothingSince = log.lastBurst === this.#authors.length - 1;
+      if (continuesLastEdit ? age < LONGEST_SECONDS : nothingSince && age < PAUSE_SECONDS)
         return undefined;
     }
     return this.newStamp(author, epochSeconds);
@@ -114,9 +116,9 @@ export class Bursts {
   newStamp(author: Author, epochSeconds: number, rival?: Author): Stamp {
     const named = new Set(rival ? [this.#logs.of(rival)] : []);
     for (const log of [...this.#frontier].reverse()) named.add(log);
-    const saw: Id[] = [...named]
-      .filter((log) => log.author !== author)
-      .slice(0, MAX_SAW)
+    const others = [...named].filter((log) => log.author !== author);
+    const saw: Id[] = others
+      .slice(0, others.length > MAX_SAW ? SAW_IN_A_CROWD : MAX_SAW)
       .map((log) => id(log.author, log.count - 1));
     return { epochSeconds, saw };
   }

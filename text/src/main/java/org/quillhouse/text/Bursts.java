@@ -24,6 +24,9 @@ final class Bursts {
   /// After this long, an edit in a new place is worth a new time even if nobody else has typed.
   private static final int PAUSE_SECONDS = 3;
 
+  /// A frontier that is too long for a stamp cannot be told exactly, so it is told cheaply.
+  private static final int SAW_IN_A_CROWD = 4;
+
   // What is kept for each author: the latest burst, and the links of the frontier.
   private static final int START = 0;
   private static final int LAMPORT = 1;
@@ -104,8 +107,8 @@ final class Bursts {
     AuthorLog log = logs.find(author);
     if (log != null && log.lastBurst() != NONE) {
       long age = Math.abs(epochSeconds - epochSeconds(log.lastBurst()));
-      boolean alone = newest == log.index && latest[newest * STRIDE + OLDER] == END;
-      if (continuesLastEdit ? age < LONGEST_SECONDS : alone && age < PAUSE_SECONDS) {
+      boolean nothingSince = newest == log.index;
+      if (continuesLastEdit ? age < LONGEST_SECONDS : nothingSince && age < PAUSE_SECONDS) {
         return null;
       }
     }
@@ -118,13 +121,14 @@ final class Bursts {
     if (rival != null && !rival.equals(author)) {
       saw.add(new Id(rival, logs.of(rival).count() - 1));
     }
-    for (int i = newest; i != END && saw.size() < Stamp.MAX_SAW; i = latest[i * STRIDE + OLDER]) {
+    for (int i = newest; i != END && saw.size() <= Stamp.MAX_SAW; i = latest[i * STRIDE + OLDER]) {
       AuthorLog other = logs.get(i);
       if (!other.author.equals(author) && !other.author.equals(rival)) {
         saw.add(new Id(other.author, other.count() - 1));
       }
     }
-    return new Stamp(epochSeconds, saw);
+    return new Stamp(
+        epochSeconds, saw.size() > Stamp.MAX_SAW ? saw.subList(0, SAW_IN_A_CROWD) : saw);
   }
 
   /// Whether stamps lead from the burst of `later` back to the burst of `earlier`. It costs O(spans

@@ -1,5 +1,6 @@
 package org.quillhouse.text;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -63,6 +64,16 @@ class BurstsTest {
     ana.setField("slug", "new");
 
     assertThat(ana.replica.history().fields()).containsEntry("slug", "new");
+  }
+
+  @Test
+  void aCrowdIsNamedAFewAtATime() {
+    for (int other = 0; other < 2 * Stamp.MAX_SAW; other++) {
+      ana.replica.apply(desk.person("reporter-" + other).type(0, "x"));
+    }
+
+    assertThat(requireNonNull(ana.type(0, "a").stamp()).saw()).hasSize(4);
+    assertThat(ana.type(5, "b").stamp()).isNull();
   }
 
   @Test
