@@ -13,7 +13,6 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.LaptopOptions;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
-import org.quillhouse.sync.laptop.Watcher;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -112,14 +111,7 @@ final class HostedLaptop implements LaptopListener {
 
   private CompletableFuture<ObjectNode> open(Order order) {
     String id = order.string("story");
-    Watcher printer =
-        (at, deleted, inserted) ->
-            output.print(
-                event("changed")
-                    .put("story", id)
-                    .put("at", at)
-                    .put("deleted", deleted)
-                    .put("inserted", inserted));
+    var printer = new ChangePrinter(output, running().thread(), event("changed").put("story", id));
     return running()
         .open(id, order.flag("watch") ? printer : null)
         .thenApply(story -> {

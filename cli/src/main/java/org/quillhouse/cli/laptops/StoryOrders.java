@@ -11,6 +11,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// The requests that read or edit an open story. Each runs in one task on the laptop's thread, and
 /// changes nothing, not even the caret, until all its checks have passed.
 final class StoryOrders {
+  private static final int SEARCH_CHARACTERS = 8 << 10;
+
   private StoryOrders() {}
 
   static ObjectNode type(Story story, Order order) {
@@ -81,13 +83,7 @@ final class StoryOrders {
       if (order.has("at")) {
         throw new IllegalArgumentException("give \"at\" or \"after\", not both");
       }
-      String wanted = order.text("after");
-      String text = story.text();
-      int found = text.indexOf(wanted);
-      if (found < 0) {
-        throw new IllegalArgumentException("the text of \"after\" is not in the story");
-      }
-      return text.codePointCount(0, found + wanted.length());
+      return endOf(order.text("after"), story);
     }
     int at = order.has("at") ? order.number("at") : story.caret();
     if (at < -1 || at > story.length()) {
@@ -95,6 +91,19 @@ final class StoryOrders {
           "position " + at + " is outside a text of length " + story.length());
     }
     return at == -1 ? story.length() : at;
+  }
+
+  /// Reads no further into the story than the first occurrence.
+  private static int endOf(String wanted, Story story) {
+    int stride = Math.max(SEARCH_CHARACTERS, wanted.length());
+    for (int from = 0; from <= story.length(); from += stride) {
+      String part = story.text(from, Math.min(story.length(), from + stride + wanted.length()));
+      int found = part.indexOf(wanted);
+      if (found >= 0) {
+        return from + part.codePointCount(0, found + wanted.length());
+      }
+    }
+    throw new IllegalArgumentException("the text of \"after\" is not in the story");
   }
 
   private static String sha256(String text) {

@@ -1,0 +1,34 @@
+package org.quillhouse.cli.laptops;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import org.quillhouse.sync.laptop.Watcher;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/// Prints the `changed` events of one story on one laptop. They outnumber all other lines by
+/// hundreds to one, so what they have in common is turned into JSON only once.
+final class ChangePrinter implements Watcher {
+  private final Output output;
+  private final Executor loop;
+  private final byte[] start;
+
+  /// @param shared the fields that every event has
+  ChangePrinter(Output output, Executor loop, ObjectNode shared) {
+    this.output = output;
+    this.loop = loop;
+    byte[] json = JsonMapper.shared().writeValueAsBytes(shared);
+    start = Arrays.copyOf(json, json.length - "}".length());
+  }
+
+  @Override
+  public void changed(int at, int deleted, String inserted) {
+    var rest = new StringBuilder(64);
+    rest.append(",\"at\":").append(at).append(",\"deleted\":").append(deleted);
+    JsonStringEncoder.getInstance().quoteAsString(inserted, rest.append(",\"inserted\":\""));
+    output.printSoon(loop, start, rest.append("\"}\n").toString().getBytes(UTF_8));
+  }
+}
