@@ -132,8 +132,8 @@ final class LaptopSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
     if (!closing) {
       closing = true;
       writer.flush();
-      visit.write(new CloseWebSocketFrame(status), MESSAGE_COST, () -> {});
       visit.linger();
+      visit.write(new CloseWebSocketFrame(status), MESSAGE_COST, visit::finish);
     }
   }
 }

@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.Launcher;
-import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -105,8 +104,8 @@ final class CommandsTest {
 
   @Test
   void aNodeThatCannotStartSaysWhyInOneLine() throws IOException {
-    try (var cluster = LocalCluster.of(3).init();
-        var other = LocalCluster.of(3).init()) {
+    try (var cluster = Desk.briefCluster(3).init();
+        var other = Desk.briefCluster(3).init()) {
       Node n1 = cluster.node("n1");
       Node n2 = cluster.node("n2");
       int port = URI.create(n1.url()).getPort();
@@ -141,7 +140,7 @@ final class CommandsTest {
   @Test
   void statusShowsWhatIsDownAndInspectReadsItsDiskWithoutChangingIt() throws Exception {
     String text = "\uFEFFZażółć 🗞\r\nno newline after this";
-    try (var cluster = LocalCluster.of(3).start();
+    try (var cluster = Desk.briefCluster(3).start();
         var desk = new Desk(cluster, dir.resolve("laptops"))) {
       Node n2 = cluster.node("n2");
       desk.seat("ana", n2, "budget");

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
-import org.quillhouse.trials.cluster.LocalCluster;
 
 final class CrashTest {
   private static final String STORY = "verdict";
@@ -30,7 +29,7 @@ final class CrashTest {
   @Test
   void everyAcknowledgedEditIsOnTwoDisksAfterEverythingIsKilledInMidWord() throws Exception {
     int keys = 5000;
-    try (var cluster = LocalCluster.of(3).start();
+    try (var cluster = Desk.briefCluster(3).start();
         var desk = new Desk(cluster, dir.resolve("laptops"))) {
       List<String> typists = desk.seatTypists(6, STORY);
       Thread typing =
@@ -76,7 +75,7 @@ final class CrashTest {
 
   @Test
   void aNodeThatReachesNoOtherAcknowledgesNothing() throws Exception {
-    try (var cluster = LocalCluster.of(3).start();
+    try (var cluster = Desk.briefCluster(3).start();
         var desk = new Desk(cluster, dir.resolve("laptops"))) {
       Node alone = cluster.node("n1");
       desk.seat("ana", alone, STORY);
@@ -101,7 +100,7 @@ final class CrashTest {
   @ParameterizedTest
   @EnumSource
   void aNodeWithABadDiskRefillsByItselfAndNeverAnswersWithOldText(Mishap disk) throws Exception {
-    try (var cluster = LocalCluster.of(3).start()) {
+    try (var cluster = Desk.briefCluster(3).start()) {
       Node victim = cluster.node("n3");
       try (var desk = new Desk(cluster, dir.resolve("laptops"))) {
         desk.seat("ana", cluster.node("n1"), STORY, "unread");
@@ -139,7 +138,7 @@ final class CrashTest {
 
   @Test
   void storiesOpenAndSaveAndANodeRestartsWithZooKeeperDown() throws Exception {
-    try (var cluster = LocalCluster.of(6).start();
+    try (var cluster = Desk.briefCluster(6).start();
         var desk = new Desk(cluster, dir.resolve("laptops"))) {
       // The first node of each rack runs ZooKeeper.
       List<Node> keepers = cluster.nodes().subList(0, 3);

@@ -7,11 +7,16 @@ import static org.quillhouse.trials.newsroom.Eventually.eventually;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.sync.Role;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Laptops;
@@ -19,17 +24,24 @@ import org.quillhouse.trials.cluster.LocalCluster;
 
 /// People at laptops, all in one `quillhouse laptops` process, in front of a real cluster.
 final class Desk implements AutoCloseable {
+  static final String QUICK_START = "-XX:TieredStopAtLevel=1";
+
   final Laptops laptops;
   private final LocalCluster cluster;
 
   Desk(LocalCluster cluster, Path dir) {
     this.cluster = cluster;
-    this.laptops = new Laptops(cluster, dir);
+    this.laptops = new Laptops(dir, cluster.ca(), List.of(QUICK_START), _ -> {});
+  }
+
+  /// Nodes that live for seconds, in which the optimising compiler would only double their cost.
+  static LocalCluster.Options briefCluster(int nodes) {
+    return LocalCluster.of(nodes).jvmOptions(QUICK_START);
   }
 
   /// Starts a laptop that will use no other node, and opens stories on it.
   void seat(String name, Node node, String... stories) {
-    start(name, cluster.token(name, "editor"), node);
+    start(name, token(name), node);
     for (String story : stories) {
       laptops.call(name, "open", "story", story);
     }
@@ -38,9 +50,9 @@ final class Desk implements AutoCloseable {
   /// Seats `count` typists, each at the next node, and returns their names.
   List<String> seatTypists(int count, String story) {
     List<String> names = IntStream.range(0, count).mapToObj(i -> "typist" + i).toList();
-    List<String> tokens = cluster.tokens(names, "reporter");
+
     for (int i = 0; i < count; i++) {
-      start(names.get(i), tokens.get(i), cluster.nodes().get(i % cluster.nodes().size()));
+      start(names.get(i), token(names.get(i)), cluster.nodes().get(i % cluster.nodes().size()));
     }
     names.forEach(name -> laptops.call(name, "open", "story", story));
     return names;
@@ -115,6 +127,11 @@ final class Desk implements AutoCloseable {
   @Override
   public void close() {
     laptops.close();
+  }
+
+  private String token(String user) {
+    return new Tokens(new ClusterFolder(cluster.dir()).secret(), InstantSource.system())
+        .issue(user, Role.REPORTER, Duration.ofHours(1));
   }
 
   private void start(String name, String token, Node node) {
