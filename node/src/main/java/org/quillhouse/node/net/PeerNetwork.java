@@ -2,7 +2,6 @@ package org.quillhouse.node.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
@@ -85,11 +84,11 @@ public final class PeerNetwork implements Network {
       socket.pipeline().addLast(tls.toNode(address));
     }
     register(peer, new Introduction(Introduction.Side.CALLER, key, url, peer::onProven), url);
-    hostNames.resolve(address, host -> connect(socket, host, address.peerPort()));
+    hostNames.resolve(address, host -> connect(socket, url, host, address.peerPort()));
     return peer;
   }
 
-  private void connect(Channel socket, @Nullable InetAddress host, int port) {
+  private void connect(Channel socket, String url, @Nullable InetAddress host, int port) {
     if (host == null) {
       socket.close();
       return;
@@ -106,7 +105,13 @@ public final class PeerNetwork implements Network {
             .orElse(null);
     socket
         .connect(new InetSocketAddress(host, port), from)
-        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        .addListener(connected -> {
+          if (connected.isSuccess()) {
+            watchHandshake(socket, url);
+          } else {
+            socket.close();
+          }
+        });
   }
 
   private void onAccepted(Channel socket, Function<Connection, Receiver> accept) {
@@ -125,10 +130,12 @@ public final class PeerNetwork implements Network {
             core.guard(() -> peer.setReceiver(accept.apply(peer)));
           }
         };
+    String who = "a caller at " + socket.remoteAddress();
+    watchHandshake(socket, who);
     register(
         peer,
         new Introduction(Introduction.Side.LISTENER, key, config.self().url(), whenProven),
-        "a caller at " + socket.remoteAddress());
+        who);
     if (!sweeping) {
       sweeping = true;
       sweep(Set.copyOf(unproven));
@@ -154,6 +161,18 @@ public final class PeerNetwork implements Network {
     Channel socket = peer.channel();
     Transport.tune(socket, MAX_READ_BYTES, READS_IN_A_ROW);
     socket.pipeline().addLast(introduction, peer.newDecoder(cause -> onError(who, cause)));
+    open.add(peer);
+    socket
+        .closeFuture()
+        .addListener(_ -> {
+          open.remove(peer);
+          unproven.remove(peer);
+        });
+    core.eventLoop().register(socket);
+  }
+
+  // Only for a socket that has connected: one that never did fails its handshake too.
+  private void watchHandshake(Channel socket, String who) {
     SslHandler secure = socket.pipeline().get(SslHandler.class);
     if (secure != null) {
       secure
@@ -165,14 +184,6 @@ public final class PeerNetwork implements Network {
             }
           });
     }
-    open.add(peer);
-    socket
-        .closeFuture()
-        .addListener(_ -> {
-          open.remove(peer);
-          unproven.remove(peer);
-        });
-    core.eventLoop().register(socket);
   }
 
   // A reset or a refusal is everyday, and the core reports whom it cannot reach.

@@ -27,6 +27,7 @@ final class PeerNetworkTest {
 
   private final List<Throwable> broken = new CopyOnWriteArrayList<>();
   private final CoreLoop core = new CoreLoop(broken::add);
+  private final Dismissals dismissals = new Dismissals();
   private final Ear caller = new Ear();
   private final Ear listener = new Ear();
   private final CompletableFuture<Connection> accepted = new CompletableFuture<>();
@@ -105,10 +106,11 @@ final class PeerNetworkTest {
   }
 
   @Test
-  void aCallToNobodyEndsAsAClose() throws Exception {
-    List<NodeConfig> nodes = Configs.found(dir, false);
+  void aCallToNobodyEndsAsACloseAndRaisesNoSuspicion() throws Exception {
+    List<NodeConfig> nodes = Configs.found(dir, true);
 
     assertTurnedAway(nodes.get(0), nodes.get(1).self().url());
+    assertThat(core.ask(() -> dismissals.count(Dismissal.UNPROVEN))).isZero();
   }
 
   @Test
@@ -148,6 +150,6 @@ final class PeerNetworkTest {
 
   private PeerNetwork network(NodeConfig config) {
     return new PeerNetwork(
-        core, config, config.tls() == null ? null : new Tls(config.tls()), new Dismissals());
+        core, config, config.tls() == null ? null : new Tls(config.tls()), dismissals);
   }
 }
