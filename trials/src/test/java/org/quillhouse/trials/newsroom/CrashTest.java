@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,37 @@ final class CrashTest {
 
       assertThat(Desk.savedText(cluster, cluster.node("n6"), story))
           .isEqualTo("Polls close at ten");
+    }
+  }
+
+  @Test
+  void aNodeWhoseDiskFillsStopsRatherThanAcknowledge() throws Exception {
+    // While this file exists, n2 may grow no file past a megabyte.
+    Path full = Files.createFile(dir.resolve("full"));
+    List<String> limit =
+        List.of("bash", "-c", "[ -e \"$0\" ] && ulimit -f 1024; exec \"$@\"", full.toString());
+    var options = Desk.briefCluster(3).wrapper(n -> n.name().equals("n2") ? limit : List.of());
+    try (var cluster = options.start();
+        var desk = new Desk(cluster, dir.resolve("laptops"))) {
+      Node n2 = cluster.node("n2");
+      desk.seat("ana", cluster.node("n1"), STORY);
+      desk.appendAndSave("ana", STORY, "Transcript: ");
+      cluster.kill(cluster.node("n3"));
+      int[] keys = new Random(1).ints(800_000, 0x20000, 0x30000).toArray();
+      String transcript = new String(keys, 0, keys.length);
+
+      long edit = desk.append("ana", STORY, transcript);
+
+      eventually(() -> assertThat(cluster.isRunning(n2)).isFalse());
+      assertThat(cluster.process(n2).exitValue()).isEqualTo(1);
+      assertThat(cluster.log(n2)).content().contains("so that the cluster replaces this node");
+      assertThat(desk.laptops.savedEdit("ana", STORY)).isLessThan(edit);
+
+      Files.delete(full);
+      cluster.start(n2);
+      desk.laptops.awaitSaved("ana", STORY, edit);
+      assertThat(Desk.sha256(Desk.savedText(cluster, n2, STORY)))
+          .isEqualTo(Desk.sha256("Transcript: " + transcript));
     }
   }
 

@@ -7,6 +7,7 @@ import static org.quillhouse.trials.newsroom.RawSocket.BINARY;
 import static org.quillhouse.trials.newsroom.RawSocket.LINK;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -124,6 +125,29 @@ final class HostileInputTest {
         raw.readToEnd();
       }
     }
+  }
+
+  @Test
+  void garbageOnZooKeepersPortsLeavesTheClusterWhole() throws IOException {
+    Runnable allJoined =
+        () ->
+            assertThat(cluster.nodes()).allMatch(n -> cluster.metric(n, "quillhouse_joined") == 1);
+    eventually(allJoined);
+    int reached = 0;
+    for (int round = 0; round < 20; round++) {
+      for (Node node : cluster.nodes()) {
+        for (int offset = 2; offset < 5; offset++) {
+          try (var raw = new RawSocket(node, offset)) {
+            raw.write(noise(1 << random.nextInt(2, 15)));
+            reached++;
+          } catch (ConnectException onlyTheLeaderListensThere) {
+            // Nothing to attack.
+          }
+        }
+      }
+    }
+    assertThat(reached).isGreaterThanOrEqualTo(100);
+    eventually(allJoined);
   }
 
   @Test
