@@ -21,3 +21,6 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A home kept a hopeless forgery for ever. | The second objection to it had been to a step that was since saved, and it never asked again. | The simulator's second version, seed 3238 |
 | A laptop with one server stayed unsaved for half a minute after a cut. | TCP had resumed towards the laptop but not from it, and a laptop never redialled a node that it could hear. Now an unanswered ping is reason enough. | The simulator's second version, seed 8541 |
 | A forged step was called saved while it was on one disk. | A home set it aside on the objection of a home that had since been replaced by one that voted for it. Objections now go with their link, as votes do. | The simulator's second version, seed 2752 |
+| A node with the wrong certificate was kept out, but no log or metric said so. | With the handshake on another thread, its failure never reached the handler that reports errors. | `TlsTest` |
+| A flood that had been hung up on went on costing a thread, 800 MB of it. | A socket is drained before it closes, so that its last message is not lost to a reset. That was bounded in time and not in bytes. | `HostileInputTest` |
+| A reader that stalled could cost many times the bytes counted for it. | Each turn's few bytes waited in a buffer of their own, with a promise and a listener. | Reading the code |
