@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.quillhouse.node.config.NodeConfig;
@@ -106,8 +107,9 @@ final class Keeper implements Runnable {
 
   private void complain(Exception trouble) {
     log.debug("ZooKeeper failed", trouble);
-    if (!trouble.toString().equals(lastComplaint)) {
-      lastComplaint = trouble.toString();
+    String complaint = Objects.requireNonNullElse(trouble.getCause(), trouble).toString();
+    if (!complaint.equals(lastComplaint)) {
+      lastComplaint = complaint;
       log.warn(
           "Cannot run this node's member of ZooKeeper at {}, and will keep trying: {}",
           ZooKeeperSettings.clientAddress(config.self()),

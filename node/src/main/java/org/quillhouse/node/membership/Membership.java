@@ -20,6 +20,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.sync.Member;
@@ -72,6 +73,8 @@ public final class Membership implements Register {
 
   private List<Member> toldMembers = List.of();
   private long lastJoinedMillis = nowMillis();
+  private long askedMillis = nowMillis();
+  private @Nullable Member lastKeeper;
   private String trouble = "no member of it answers";
   private boolean announced;
   private boolean warned;
@@ -127,7 +130,8 @@ public final class Membership implements Register {
         Optional<Session> session = connect();
         if (session.isPresent()) {
           serve(node, session.get());
-        } else if (nowMillis() - lastJoinedMillis > ASK_AROUND_MILLIS) {
+        } else if (nowMillis() - Math.max(lastJoinedMillis, askedMillis) > ASK_AROUND_MILLIS) {
+          askedMillis = nowMillis();
           askAround(node);
         }
       } catch (Exception e) {
@@ -146,11 +150,12 @@ public final class Membership implements Register {
     }
   }
 
-  /// Tries the keepers, nearest first.
+  /// Tries the keepers, nearest first, but last the one with which a session has just broken.
   private Optional<Session> connect() throws InterruptedException {
     var candidates = new ArrayList<>(roster.get().keepers());
     Collections.shuffle(candidates);
     candidates.sort(Comparator.comparing(keeper -> !keeper.rack().equals(config.self().rack())));
+    candidates.sort(Comparator.comparing(keeper -> keeper.equals(lastKeeper)));
     for (Member candidate : candidates) {
       Optional<Session> session =
           Session.open(
@@ -158,6 +163,7 @@ public final class Membership implements Register {
               ZooKeeperSettings.sessionMillis(config),
               this::wake);
       if (session.isPresent()) {
+        lastKeeper = candidate;
         return session;
       }
     }

@@ -158,8 +158,13 @@ final class Session implements AutoCloseable {
     }
   }
 
+  /// Does not wait: saying goodbye to a server that is paused takes a whole timeout.
   @Override
   public void close() {
+    Thread.ofPlatform().name("goodbye").daemon().start(this::sayGoodbye);
+  }
+
+  private void sayGoodbye() {
     try {
       client.close();
     } catch (InterruptedException _) {
