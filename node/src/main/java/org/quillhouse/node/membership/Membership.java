@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +72,6 @@ public final class Membership implements Register {
   private volatile boolean hasSession;
   private volatile boolean rosterChanged;
 
-  private List<Member> toldMembers = List.of();
   private long lastJoinedMillis = nowMillis();
   private long askedMillis = nowMillis();
   private @Nullable Member lastKeeper;
@@ -266,9 +266,8 @@ public final class Membership implements Register {
     }
     List<Member> members = known.members();
     // Without a session, the roster may be only what `init` wrote, and older than the node's list.
-    if (hasSession && !members.equals(toldMembers)) {
-      toldMembers = members;
-      nodeThread.execute(() -> node.setMembers(members));
+    if (hasSession) {
+      nodeThread.execute(() -> tellMembers(node, known));
     }
     Mover.View view =
         ask(() ->
@@ -288,10 +287,21 @@ public final class Membership implements Register {
     return view;
   }
 
+  /// A node that has greeted this one, and is not on the roster yet, stays. A retired one does not.
+  private static void tellMembers(Node node, Roster known) {
+    var members = new ArrayList<>(known.members());
+    node.members().stream().filter(it -> known.find(it.name()).isEmpty()).forEach(members::add);
+    if (!Set.copyOf(members).equals(Set.copyOf(node.members()))) {
+      node.setMembers(members);
+    }
+  }
+
   private void noteJoined() {
     lastJoinedMillis = nowMillis();
     if (!announced || warned) {
-      log.info("Joined the cluster through ZooKeeper, as one of {} nodes", toldMembers.size());
+      log.info(
+          "Joined the cluster through ZooKeeper, as one of {} nodes",
+          roster.get().members().size());
     }
     announced = true;
     warned = false;
