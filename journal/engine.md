@@ -1,0 +1,93 @@
+# The engine: Helix runs the cluster, and edits need no leader
+
+## The problem
+
+Thirty nodes must agree on who is alive, where each shard belongs, and what moves when a node dies, joins or leaves. That has been
+solved many times, and we did not want to solve it again. But a hot story cannot wait for an election, and most engines that would
+store the edits for us make it wait.
+
+## What was tried for the edits
+
+These are earlier trials, made before any of this code: six nodes in three racks, fsync on two before the acknowledgement,
+10,000 edits a second, one run each on a shared machine.
+
+| | Save p50 / p99, ms | Worst on kill / pause, ms | All copies complete after a 30 s silent cut |
+| --- | --- | --- | --- |
+| Kafka 4.4 | 15 / 35 | 3,400 / 2,300 | 0.9 s |
+| Ratis 3.3, 12 groups | 7 / 13 | 540 / 750 | over 20 s; 0.5 s with a watchdog |
+| Cassandra 5.0 | 7 / 17 | 65 / 151 | 13 s; 6.9 s with a hack |
+| BookKeeper 4.18 | 2.7 / 7.2 | 260 / 80 | not in 10.8 s |
+| Leaderless on Pekko and RocksDB | 1.9 / 4.0 | 111 / 38 | 24 s or more |
+| **Leaderless on Netty and RocksDB** | **1.3 / 2.9** | **27 / 29** | **0.8 s** |
+
+The leaderless trials did less than the others: no digests and no moves. Still, the reason for the gap is not tuning. Edits commute,
+so putting them in order buys nothing and costs a failover. So the edits have no leader, and an engine is kept for the one thing that
+does need agreement: membership and placement. Helix does that and stores no data. A roster in Ratis, with liveness and delays of
+our own, was the alternative, and was not built.
+
+## How Helix is used
+
+Helix keeps the live instances, waits before it gives up on a dead one, evacuates a retiring one, and publishes an assignment.
+ZooKeeper also puts changes of placement in order. Each node compares the assignment with the shards on its own disk, and asks to join
+those that it lacks. Whether that is safe is for the nodes to decide (R13, R14), never for Helix.
+
+### State transitions lost
+
+The plan was Helix's usual way: OFFLINE, CATCHING_UP, HOME, with a message for each step. Commit `dc72810` has it, with steps that do
+nothing and no throttle, which is the least that it could cost. The commit after it has a model with one state, and so no messages.
+Three processes with only this package in them, pinned to two cores, for their first 35 seconds; two runs each:
+
+| | Processor time, all three | Last work of the start done at | Largest process |
+| --- | --- | --- | --- |
+| Transitions | 39.7 s, 35.1 s | 20.1 s, 17.1 s | 189 MB, 201 MB |
+| **Assignment only** | **20.5 s, 20.5 s** | **9.3 s, 10.3 s** | **138 MB, 131 MB** |
+
+Transitions would be paid again with every new session. They are also a second account of what a node has, which a rolled-back
+ZooKeeper makes wrong; and a step that waits for a shard that cannot move holds a place in the throttle. What we gave up is Helix's
+throttle and its external view. `Mover` has its own throttle, of 32 shards, and `quillhouse status` asks the nodes.
+
+### One way to recover
+
+With no state to replay, joining is cheap, so a session is never resumed. After any break a node starts a new one, and it and
+ZooKeeper each take what is newer from the other. A first start, a wiped ZooKeeper and a rolled-back one are then the same code,
+which runs every day. For that, everything must merge: placements by their number, and the `Roster` by only ever growing.
+
+ZooKeeper is therefore not trusted with anything that cannot be had again, and that is why one of its members may vote with an empty
+disk, or be emptied when it is damaged. The same goes for replacing a member. ZooKeeper's `reconfig` needs a majority, which is
+just what is missing when it matters; so the roster names the members, and they restart when it changes. For a moment the old and
+the new list could each have a majority. The worst that does is to give a placement's number out twice, which R13 allows for.
+
+## What it costs
+
+Thirty real nodes on one 32-core machine whose load average, from other work, was between 100 and 140. One run.
+
+| | |
+| --- | --- |
+| The last node takes laptops | 14 s after all were started |
+| The first and the last node are in Helix | 30 s, 44 s. Nothing waits for this, and nothing moved |
+| Resident, idle | 141 to 162 MB; the three with ZooKeeper 167, 173 and 229 MB |
+| Processor time of membership's threads, idle for 30 s | 53 ms; about 350 ms with ZooKeeper's leader and the controller |
+| A paused node's empty shards have new homes, with a wait of 20 s | the first move after 28 s, the last after 37 s |
+
+## Traps
+
+1. **Helix does not work with ZooKeeper's password login.** It takes the state `SaslAuthenticated` for "not connected" unless the login
+   module's name contains `Krb5LoginModule`. ZooKeeper's servers, for their part, insist on the exact name `DigestLoginModule`.
+   Hence `NotKrb5LoginModule`, for clients alone.
+2. **That login broke TLS.** It looks the server's address up in DNS, the name is remembered, and the certificate for `127.0.0.1` was
+   then checked against `localhost`. Setting `zookeeper.server.principal` skips the look-up.
+3. **A member that outlived a wipe of the other two never rejoins**, since its epoch is higher than their leader's. It is emptied after
+   20 seconds of being shut out while its own node finds ZooKeeper working.
+4. **After a night's shutdown Helix's wait has run out for everybody** (read in its source, not seen), so it would give the first node back its whole rack. A node
+   stands in for others only when it has itself been in the cluster for the wait.
+5. From the earlier trials, and guarded against without being seen again: the controller can stamp a live node as offline; a
+   restarted node sleeps until its old presence expires; and TCP's back-off keeps a member out of elections after a silent cut.
+
+## Wrong guesses
+
+- *A founder has started once it answers.* It answers seconds before it is in Helix, and lost its shards in between. Nobody stands in
+  for a node that answers now.
+- *The roster can travel through ZooKeeper alone.* Two members lost their disks, one of them an heir whose configuration did not say
+  so. Without it there was no majority, and without a majority it could not be told. Now a node asks its neighbours.
+- *Closing a session is quick.* With its server paused, a node spent over 30 s saying goodbye and then dialling the same one. After
+  the fix, sampled every 5 s, one node of 29 was seen out of Helix once.
