@@ -101,6 +101,9 @@ export class Link {
         this.#elsewhereUntilMillis = this.#premises.clock.nowMillis() + ELSEWHERE_MILLIS;
         this.#session.uplink.reviewBy(this.#premises.clock.nowMillis());
         break;
+      case "nearer":
+        this.#session.onNearer(reply.node);
+        break;
       case "company":
         this.#copy.company.hear(reply.presences);
         break;

@@ -72,6 +72,14 @@ export class Routes {
       .at(0)?.url;
   }
 
+  /** The URL of the node with this name, unless its rack is in doubt or the way in is a door. */
+  ifTrusted(node: string, nowMillis: number): string | undefined {
+    const member = [...this.#members.values()].find(({ name }) => name === node);
+    const doubtedAt = this.#rackDoubtedAt.get(member?.rack ?? "") ?? -Infinity;
+    const isDirect = this.#members.has(this.first);
+    return isDirect && nowMillis - doubtedAt > MEMORY_MILLIS ? member?.url : undefined;
+  }
+
   #rackOf(url: string): string {
     return this.#members.get(url)?.rack ?? url;
   }

@@ -70,6 +70,11 @@ export class Session implements Receiver {
     this.#links.delete(number);
   }
 
+  /** What is better for one story may be worse for another, so only a laptop with one listens. */
+  onNearer(home: string): void {
+    if (this.#links.size === 1) this.uplink.steerTo(home);
+  }
+
   /** How long all that awaits an acknowledgement could take to go up a thin line. */
   get uploadMillis(): number {
     let bytes = 0;

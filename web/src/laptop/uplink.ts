@@ -47,6 +47,8 @@ export class Uplink {
   readonly #owner: UplinkOwner;
   readonly #reviewing: Alarm;
   #dials: Session[] = [];
+  /** A dial made on the current node's advice. It is tried once, and nothing waits for it. */
+  #advised: Session | undefined;
   #token: string;
   #wanted = false;
   #homes: readonly string[] = [];
@@ -97,6 +99,7 @@ export class Uplink {
   /** The network may be another one now, so dials that are under way say nothing about it. */
   dialAfresh(): void {
     if (!this.#wanted) return;
+    this.#hangUpAdvised();
     this.#hangUpDials();
     this.#failures = 0;
     this.#dialAt(this.#now);
@@ -107,6 +110,20 @@ export class Uplink {
     if (this.#wanted && !this.current && this.#dials.length === 0 && this.#failures === 0) {
       this.#dialAt(this.#now);
     }
+  }
+
+  /** Moves to `node` if that can be reached, unless there is trouble to see to. */
+  steerTo(node: string): void {
+    const url = this.routes.ifTrusted(node, this.#now);
+    if (url === undefined || this.#troubled) return;
+    this.#hangUpAdvised();
+    const session = new Session(url, this.#premises, this);
+    this.#advised = session;
+    this.#sayHello(session);
+    // A browser makes one connection at a time to an address, so this must not hang for long.
+    this.#premises.clock.schedule(LONGEST_GAP_MILLIS, () => {
+      if (this.#advised === session) this.#hangUpAdvised();
+    });
   }
 
   reviewBy(atMillis: number): void {
@@ -128,7 +145,9 @@ export class Uplink {
     this.#owner.onWelcome(welcome);
     if (session === this.current) return;
     const now = this.#now;
-    if (this.current) {
+    if (session === this.#advised) {
+      this.#advised = undefined;
+    } else if (this.current) {
       if (now < this.current.troubleAtMillis(this.patienceMillis)) {
         this.#calmDown(this.current);
         return;
@@ -156,7 +175,9 @@ export class Uplink {
   onClosed(session: Session): void {
     const now = this.#now;
     this.routes.doubt(session.url, now);
-    if (session === this.current) {
+    if (session === this.#advised) {
+      this.#advised = undefined;
+    } else if (session === this.current) {
       const { awaitsAnswer, welcomedAtMillis } = session;
       this.#homes = session.homesOfLongestWait;
       this.#failures = now - welcomedAtMillis < LONGEST_GAP_MILLIS ? this.#failures + 1 : 0;
@@ -286,7 +307,13 @@ export class Uplink {
     this.#redials = 0;
   }
 
+  #hangUpAdvised(): void {
+    this.#advised?.close();
+    this.#advised = undefined;
+  }
+
   #replaceCurrent(next: Session | undefined): void {
+    this.#hangUpAdvised();
     this.#troubled = false;
     this.#excusedUntilMillis = undefined;
     if (this.current === next) return;

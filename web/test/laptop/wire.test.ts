@@ -46,6 +46,7 @@ test("replies are read as Java means them", () => {
     { kind: "reopen", link: 1 },
     { kind: "elsewhere", link: 1 },
     { kind: "company", link: 1, presences },
+    { kind: "nearer", link: 1, node: "n2" },
   ];
 
   expect(golden("sync", "replies.hex").map(decodeReply)).toEqual(replies);

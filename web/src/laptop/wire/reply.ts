@@ -46,6 +46,7 @@ export type LinkReply =
   | ({ kind: "refused" } & Refusal)
   | { kind: "reopen" }
   | { kind: "elsewhere" }
+  | { kind: "nearer"; node: string }
   | { kind: "company"; presences: Presence[] };
 
 /** @throws MalformedError if `bytes` are not exactly one reply that is meant for a laptop */
@@ -97,6 +98,8 @@ function readLinkReply(kind: number, input: ByteReader): LinkReply {
       return { kind: "elsewhere" };
     case 12:
       return { kind: "company", presences: input.readList(() => readPresence(input)) };
+    case 13:
+      return { kind: "nearer", node: input.readString() };
     default:
       throw new MalformedError(`unknown kind of reply: ${kind}`);
   }

@@ -183,6 +183,7 @@ final class Link {
         elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
         session.uplink().reviewBy(clock.nowMillis());
       }
+      case Reply.Nearer(_, String node) -> session.onNearer(node);
       case Reply.Company(_, var presences) -> copy.onCompany(presences);
       case Reply.Report _, Reply.Durable _, Reply.Differs _ ->
           throw new MalformedException("a reply that is meant for nodes");

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
@@ -88,6 +89,14 @@ final class Routes {
       }
     }
     return best.isEmpty() ? null : best.get(random.nextInt(best.size()));
+  }
+
+  /// The URL of the node with this name, if it may be dialled and its rack is not in doubt.
+  Optional<String> ifTrusted(String node, long nowMillis) {
+    return urls.stream()
+        .filter(url -> memberAt.containsKey(url) && memberAt.get(url).name().equals(node))
+        .filter(url -> lately(rackDoubtedAt.get(rackOf(url)), nowMillis) == NEVER)
+        .findFirst();
   }
 
   private String rackOf(String url) {

@@ -105,6 +105,13 @@ final class Session implements Receiver {
     lastHeardLink = null;
   }
 
+  /// What is better for one story may be worse for another, so only a laptop with one listens.
+  void onNearer(String home) {
+    if (links.size() == 1) {
+      uplink.steerTo(home);
+    }
+  }
+
   boolean isFull() {
     return links.size() >= Wire.MAX_LINKS_PER_LAPTOP;
   }

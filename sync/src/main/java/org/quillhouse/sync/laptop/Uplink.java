@@ -60,6 +60,10 @@ final class Uplink {
   private String token;
   private boolean wanted;
   private @Nullable Session current;
+
+  /// A dial made on the current node's advice. It is tried once, and nothing waits for it.
+  private @Nullable Session advised;
+
   private List<String> homes = List.of();
   private boolean troubled;
   private boolean excused;
@@ -104,6 +108,7 @@ final class Uplink {
     }
     if (wanted) {
       // Their answer would be about the old token.
+      hangUpAdvised();
       hangUpDials();
       dialAtMillis = clock.nowMillis();
       reviewBy(dialAtMillis);
@@ -115,6 +120,13 @@ final class Uplink {
     if (wanted && current == null && dials.isEmpty() && failures == 0) {
       dialAtMillis = clock.nowMillis();
       reviewBy(dialAtMillis);
+    }
+  }
+
+  /// Moves to `node` if that can be reached, unless there is trouble to see to.
+  void steerTo(String node) {
+    if (!troubled) {
+      routes.ifTrusted(node, clock.nowMillis()).ifPresent(this::dialAdvised);
     }
   }
 
@@ -151,7 +163,9 @@ final class Uplink {
       return;
     }
     long now = clock.nowMillis();
-    if (current != null) {
+    if (session == advised) {
+      advised = null;
+    } else if (current != null) {
       if (now < current.troubleAtMillis(patienceMillis())) {
         calmDown(current);
         return;
@@ -181,6 +195,10 @@ final class Uplink {
   void onClosed(Session session) {
     long now = clock.nowMillis();
     routes.doubt(session.url(), now);
+    if (session == advised) {
+      advised = null;
+      return;
+    }
     if (session == current) {
       boolean waiting = session.awaitsAnswer();
       homes = session.homesOfLongestWait();
@@ -277,6 +295,27 @@ final class Uplink {
     session.greet(token);
   }
 
+  private void dialAdvised(String url) {
+    hangUpAdvised();
+    var session = new Session(url, clock, network, this);
+    advised = session;
+    session.greet(token);
+    clock.schedule(
+        DIAL_TIMEOUT_MILLIS,
+        () -> {
+          if (advised == session) {
+            hangUpAdvised();
+          }
+        });
+  }
+
+  private void hangUpAdvised() {
+    if (advised != null) {
+      advised.close();
+      advised = null;
+    }
+  }
+
   private long backoffMillis() {
     long most = Math.min(LONGEST_GAP_MILLIS, 2L << Math.min(failures, 9));
     return most - random.nextLong(most / 2);
@@ -298,6 +337,7 @@ final class Uplink {
 
   private void replaceCurrent(@Nullable Session next) {
     troubled = false;
+    hangUpAdvised();
     if (current != next) {
       if (current != null) {
         current.close();

@@ -246,6 +246,11 @@ final class Link {
       if (catchUp.isDone()) {
         catchUp = null;
         story.audience.goLive(this);
+        if (isLaptop()) {
+          // At a random moment, so that those who fled a rack together do not move on together.
+          node.clock.schedule(
+              node.random.nextLong(Steering.AFTER_MILLIS, 2L * Steering.AFTER_MILLIS), this::steer);
+        }
       } else if (credit == 0) {
         return;
       } else if (session.isBehind() || session.isOverdrawn()) {
@@ -256,6 +261,12 @@ final class Link {
         send(catchUp.next(id));
         session.charge(catchUp.packedWeight());
       }
+    }
+  }
+
+  private void steer() {
+    if (!closed && story != null) {
+      Steering.nearerHome(story).ifPresent(home -> send(new Reply.Nearer(id, home)));
     }
   }
 

@@ -38,6 +38,7 @@ final class Upstream {
   private int link = NO_LINK;
   private boolean parked;
   private boolean vouches;
+  private int laptops;
   private boolean wantsReport;
   private boolean refused;
   private long lastChunkMillis;
@@ -56,6 +57,11 @@ final class Upstream {
 
   boolean vouches() {
     return vouches;
+  }
+
+  /// How many had the story open on the peer when it last reported.
+  int laptops() {
+    return laptops;
   }
 
   void start() {
@@ -117,7 +123,7 @@ final class Upstream {
         story.watchClosely();
       }
       case Reply.Reopen _ -> reopen();
-      case Reply.Homes _, Reply.Saved _, Reply.Elsewhere _ ->
+      case Reply.Homes _, Reply.Saved _, Reply.Elsewhere _, Reply.Nearer _ ->
           throw new MalformedException("a reply that is meant for laptops");
     }
   }
@@ -235,6 +241,7 @@ final class Upstream {
   private void onReport(Reply.Report report) {
     boolean current = report.placement() == story.shard.fingerprint();
     vouches = current && isHome() && report.vouches();
+    laptops = report.laptops();
     if (vouches) {
       story.gate.hear(seat, report);
       story.gate.check();

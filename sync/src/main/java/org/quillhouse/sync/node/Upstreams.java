@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.wire.Presence;
@@ -103,6 +104,13 @@ final class Upstreams {
       link.copiedStanding().ifPresent(standing -> sources.put(link.peer.name, standing));
     }
     return sources;
+  }
+
+  /// The link to `home`, if that vouches for the story and answers.
+  Optional<Upstream> ifSound(String home) {
+    return links.stream()
+        .filter(link -> link.peer.name.equals(home) && link.vouches() && link.peer.isAnswering())
+        .findFirst();
   }
 
   /// Returns the number of a probe that goes to every home after this call.

@@ -90,6 +90,7 @@ final class Voice {
         shard.fingerprint(),
         shard.standing(),
         vouches,
+        story.audience.laptops().size(),
         story.copy.saved().version(),
         Version.of(unsaved),
         Version.of(disputed));

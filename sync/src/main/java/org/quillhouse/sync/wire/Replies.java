@@ -21,6 +21,7 @@ import org.quillhouse.sync.wire.Reply.Homes;
 import org.quillhouse.sync.wire.Reply.Listing;
 import org.quillhouse.sync.wire.Reply.Live;
 import org.quillhouse.sync.wire.Reply.Moved;
+import org.quillhouse.sync.wire.Reply.Nearer;
 import org.quillhouse.sync.wire.Reply.Pong;
 import org.quillhouse.sync.wire.Reply.Pulse;
 import org.quillhouse.sync.wire.Reply.Refused;
@@ -87,6 +88,10 @@ public final class Replies {
       }
       case Reopen(int link) -> begin(out, 10, link);
       case Elsewhere(int link) -> begin(out, 11, link);
+      case Nearer(int link, String node) -> {
+        begin(out, 13, link);
+        out.writeString(node);
+      }
       case Company(int link, var presences) -> {
         begin(out, 12, link);
         writeList(out, presences, Parts::writePresence);
@@ -110,6 +115,7 @@ public final class Replies {
         out.writeLong(report.placement());
         out.writeVarint(report.standing().ordinal());
         out.writeBoolean(report.vouches());
+        out.writeVarint(report.laptops());
         report.saved().write(out);
         report.unsaved().write(out);
         report.disputed().write(out);
@@ -166,6 +172,7 @@ public final class Replies {
           case 10 -> new Reopen(in.readInt());
           case 11 -> new Elsewhere(in.readInt());
           case 12 -> new Company(in.readInt(), readList(in, Parts::readPresence));
+          case 13 -> new Nearer(in.readInt(), in.readString());
           case 32 -> new Greeted(Parts.readProgress(in), readList(in, Parts::readPlacement));
           case 33 -> new Pulse(Parts.readProgress(in));
           case 34 -> new Moved(readList(in, Parts::readPlacement));
@@ -176,6 +183,7 @@ public final class Replies {
                   in.readLong(),
                   readEnum(in, Standing.values()),
                   in.readBoolean(),
+                  in.readInt(),
                   Version.read(in),
                   Version.read(in),
                   Version.read(in));

@@ -55,6 +55,9 @@ public sealed interface Reply {
   /// The node cannot reach two homes of the story. The link stays, but another node may do better.
   record Elsewhere(int link) implements OnLink {}
 
+  /// The story would be saved and seen sooner, and at less cost, on this node. It is only advice.
+  record Nearer(int link, String node) implements OnLink {}
+
   /// Who has come, moved or gone.
   record Company(int link, List<Presence> presences) implements OnLink {}
 
@@ -72,6 +75,7 @@ public sealed interface Reply {
   ///
   /// @param probe the latest [Request.Probe] on the link. A report is also sent unasked when the
   ///   node starts or stops vouching.
+  /// @param laptops how many have the story open on this node
   /// @param unsaved the authors that it has further on its disk than it knows to be saved
   /// @param disputed the same, for authors whose edits may never be saved
   record Report(
@@ -80,6 +84,7 @@ public sealed interface Reply {
       long placement,
       Standing standing,
       boolean vouches,
+      int laptops,
       Version saved,
       Version unsaved,
       Version disputed)

@@ -59,7 +59,8 @@ class GoldenMessagesTest {
             new Reply.Refused(1, true, "busy"),
             new Reply.Reopen(1),
             new Reply.Elsewhere(1),
-            new Reply.Company(1, company));
+            new Reply.Company(1, company),
+            new Reply.Nearer(1, "n2"));
     List<byte[]> golden = read("replies.hex");
 
     assertThat(replies.stream().map(Replies::encode)).containsExactlyElementsOf(golden);

@@ -1,0 +1,45 @@
+package org.quillhouse.sync.node;
+
+import java.util.List;
+import java.util.Optional;
+import org.quillhouse.sync.Shards;
+
+/// Gathers a small audience on one of its story's homes, and leaves a large one spread over guests.
+///
+/// A keystroke that enters at the home where all its readers are costs four packets between nodes.
+/// Through a guest it costs twelve, and one more hop. But a thousand readers on one home would cost
+/// it more than that saves.
+final class Steering {
+  /// Long enough for the slowest home to have reported, and for a robot to have come and gone.
+  static final int AFTER_MILLIS = 1_000;
+
+  private static final int HOME_CROWD = 64;
+
+  /// Nodes decide apart and on old reports, so each sends only a few. A crowd that comes at once
+  /// stays.
+  private static final int LOCAL_CROWD = 3;
+
+  private Steering() {}
+
+  /// A better node than this one for a laptop that has the story open.
+  static Optional<String> nearerHome(Story story) {
+    if (story.audience.laptops().size() > LOCAL_CROWD) {
+      return Optional.empty();
+    }
+    List<String> homes = story.shard.placement().names();
+    // Every node tries them in the same order, and each home comes first for a third of its
+    // stories.
+    int first = Shards.bucketOf(story.id);
+    for (int i = 0; i < homes.size(); i++) {
+      int seat = (first + i) % homes.size();
+      if (seat == story.shard.seat() && story.voice.vouches()) {
+        return Optional.empty();
+      }
+      Optional<Upstream> home = story.upstreams.ifSound(homes.get(seat));
+      if (home.isPresent()) {
+        return home.filter(link -> link.laptops() < HOME_CROWD).map(link -> link.peer.name);
+      }
+    }
+    return Optional.empty();
+  }
+}
