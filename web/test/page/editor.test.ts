@@ -1,7 +1,8 @@
-import { EditorState, Text } from "@codemirror/state";
+import { EditorState, Text, Transaction } from "@codemirror/state";
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { composed } from "../../src/page/editor/binding";
+import { dividerIfDue, myHistory, redoMine, undoMine } from "../../src/page/editor/undo";
 import { wordCount } from "../../src/page/editor/word-count";
 
 const prose = fc.string({ unit: fc.constantFrom("a", "b", " ", "\n", "\r"), maxLength: 8 });
@@ -32,4 +33,27 @@ test("others' changes, shown all at once, give the text and word count of each i
     }),
     { numRuns: 2_000 },
   );
+});
+
+test("after a great deal of others' typing, one undo takes back my last edit and one redo restores it", () => {
+  let state = EditorState.create({ doc: "-".repeat(30_000), extensions: myHistory });
+  const dispatch = (transaction: Transaction) => {
+    state = transaction.state;
+  };
+  dispatch(state.update({ changes: { from: 100, insert: "mine" } }));
+  for (let round = 0; round < 3; round++) {
+    const changes = Array.from({ length: 25_000 }, (_, at) => ({ from: 200 + at, insert: "x" }));
+    const annotations = [Transaction.remote.of(true), Transaction.addToHistory.of(false)];
+    dispatch(state.update({ changes, annotations }));
+    const divider = dividerIfDue(state);
+    expect(divider).toBeDefined();
+    dispatch(state.update(divider ?? {}));
+  }
+  const before = state.doc.toString();
+
+  undoMine({ state, dispatch });
+  expect(state.doc.toString() === before.replace("mine", "")).toBe(true);
+
+  redoMine({ state, dispatch });
+  expect(state.doc.toString() === before).toBe(true);
 });

@@ -1,10 +1,11 @@
-import { history, historyKeymap, standardKeymap } from "@codemirror/commands";
+import { standardKeymap } from "@codemirror/commands";
 import { search, searchKeymap } from "@codemirror/search";
 import { EditorState, type Extension } from "@codemirror/state";
 import { EditorView, highlightSpecialChars, keymap, placeholder } from "@codemirror/view";
 import type { Story } from "../../laptop";
 import { Binding } from "./binding";
 import styles from "./editor.css?inline";
+import { myHistory } from "./undo";
 
 export interface EditorOptions {
   readOnly: boolean;
@@ -67,13 +68,12 @@ function prose(readOnly: boolean): Extension {
     highlightSpecialChars({
       specialChars: /[^\P{Cc}\t\n]|[\u2028\u2029\u202d\u202e\ufeff]/gu,
     }),
-    history(),
+    myHistory,
     search({ top: true, scrollToMatch: (at) => EditorView.scrollIntoView(at, { y: "center" }) }),
     keymap.of([
       // The standard Enter indents, and trims the spaces around the caret.
       { key: "Enter", run: breakLine, shift: breakLine },
       ...standardKeymap,
-      ...historyKeymap,
       ...searchKeymap,
     ]),
   ];

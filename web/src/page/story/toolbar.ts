@@ -1,8 +1,8 @@
-import { redo, undo } from "@codemirror/commands";
 import { openSearchPanel } from "@codemirror/search";
 import type { Command, EditorView } from "@codemirror/view";
 import type { Story } from "../../laptop";
 import { colourByAuthor, colouredByAuthor } from "../editor/authorship";
+import { redoMine, undoMine } from "../editor/undo";
 import { iconButton } from "../icons";
 import { themeButton } from "../theme";
 import { download } from "./download";
@@ -20,8 +20,8 @@ export function toolbar(story: Story, view: EditorView): HTMLElement[] {
   });
   authors.setAttribute("aria-pressed", "false");
   const editing = [
-    iconButton("undo", "Undo my last edit", inText(undo)),
-    iconButton("redo", "Redo", inText(redo)),
+    iconButton("undo", "Undo my last edit", inText(undoMine)),
+    iconButton("redo", "Redo", inText(redoMine)),
   ];
   return [
     ...(view.state.readOnly ? [] : editing),

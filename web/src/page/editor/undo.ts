@@ -1,0 +1,84 @@
+import {
+  history,
+  invertedEffects,
+  isolateHistory,
+  redo,
+  redoDepth,
+  undo,
+  undoDepth,
+} from "@codemirror/commands";
+import {
+  type EditorState,
+  type Extension,
+  type StateCommand,
+  StateEffect,
+  StateField,
+  Transaction,
+  type TransactionSpec,
+} from "@codemirror/state";
+import { keymap, ViewPlugin } from "@codemirror/view";
+
+/** About half a minute of the busiest story. */
+const CHANGES_BETWEEN_DIVIDERS = 20_000;
+const MAX_STEPS = 1_000;
+
+/**
+ * An empty step in the history. CodeMirror adds all that others do to a record on the newest step,
+ * at a cost that grows with the record; a divider begins a new one. It ends what can be redone.
+ */
+const divider = StateEffect.define<null>();
+
+const changesSinceDivider = StateField.define<number>({
+  create: () => 0,
+  update(count, transaction) {
+    if (transaction.effects.some((effect) => effect.is(divider))) return 0;
+    let sum = count;
+    if (transaction.annotation(Transaction.remote)) {
+      transaction.changes.iterChangedRanges(() => sum++);
+    }
+    return sum;
+  },
+});
+
+export function dividerIfDue(state: EditorState): TransactionSpec | undefined {
+  const due = state.field(changesSinceDivider) >= CHANGES_BETWEEN_DIVIDERS;
+  if (!due || undoDepth(state) + redoDepth(state) === 0) return undefined;
+  return { effects: divider.of(null), annotations: isolateHistory.of("full") };
+}
+
+/** Repeats a command until it has changed the text, or has nothing left to do. */
+function pastDividers(command: StateCommand): StateCommand {
+  return ({ state, dispatch }) => {
+    let current = state;
+    const follow = (transaction: Transaction) => {
+      current = transaction.state;
+      dispatch(transaction);
+    };
+    while (current.doc === state.doc) {
+      if (!command({ state: current, dispatch: follow })) break;
+    }
+    return true;
+  };
+}
+
+export const undoMine = pastDividers(undo);
+export const redoMine = pastDividers(redo);
+
+/** Undo and redo. Others' changes are never steps; the steps are moved past them. */
+export const myHistory: Extension = [
+  history({ minDepth: MAX_STEPS }),
+  changesSinceDivider,
+  invertedEffects.of(({ effects }) => effects.filter((effect) => effect.is(divider))),
+  ViewPlugin.define((view) => {
+    setInterval(() => {
+      const due = dividerIfDue(view.state);
+      if (due) view.dispatch(due);
+    }, 1_000);
+    return {};
+  }),
+  keymap.of([
+    { key: "Mod-z", run: undoMine },
+    { key: "Mod-Shift-z", run: redoMine },
+    { key: "Ctrl-y", run: redoMine },
+  ]),
+];
