@@ -11,6 +11,8 @@ import { themeButton } from "./theme";
 import { throttle } from "./throttle";
 import { keepToken } from "./token";
 
+const FIRST_DIAL_MILLIS = 2_000;
+
 /** The front page: the stories on this laptop, and the ways to start or open another. */
 export async function showHome(laptop: Laptop): Promise<void> {
   const notices = new Notices();
@@ -23,10 +25,13 @@ export async function showHome(laptop: Laptop): Promise<void> {
     "New story",
   );
 
+  let dialling = true;
   let listed = "";
   const refresh = async () => {
-    link.dataset.kind = laptop.node === undefined ? "offline" : "saved";
-    say(link, laptop.node === undefined ? "Offline" : "Connected");
+    const absent = dialling ? ["busy", "Connecting"] : ["offline", "Offline"];
+    const [kind, words = ""] = laptop.node === undefined ? absent : ["saved", "Connected"];
+    link.dataset.kind = kind;
+    say(link, words);
     const stories = (await laptop.stories()).toSorted(
       (a, b) => b.changedAtMillis - a.changedAtMillis,
     );
@@ -38,6 +43,10 @@ export async function showHome(laptop: Laptop): Promise<void> {
   };
   await refresh();
   laptop.onStatus(throttle(100, refresh));
+  setTimeout(() => {
+    dialling = false;
+    void refresh();
+  }, FIRST_DIAL_MILLIS);
   reportLaptopTrouble(laptop, notices, {});
 
   document.body.replaceChildren(

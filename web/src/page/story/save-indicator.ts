@@ -5,8 +5,10 @@ import { type SaveState, saveState } from "./save-state";
 /** "Saving" stays this long, or it would flicker at every key. "Saved" is never shown early. */
 const SETTLE_MILLIS = 350;
 const OVERDUE_MILLIS = 3_000;
-/** A catch-up shorter than this gets no progress bar, and a first dial is not called offline. */
+/** A catch-up shorter than this gets no progress bar. */
 const PATIENCE_MILLIS = 400;
+/** A page that has just opened is not called offline while it dials. */
+const FIRST_DIAL_MILLIS = 1_500;
 
 /** Shows the save state and a catch-up's progress, and tells a screen reader when it matters. */
 export class SaveIndicator {
@@ -50,7 +52,7 @@ export class SaveIndicator {
     const state = saveState({
       unsaved: this.#story.unsaved,
       unstored: this.#story.unstored,
-      connected: node !== undefined || now - this.#startedAt < PATIENCE_MILLIS,
+      connected: node !== undefined || now - this.#startedAt < FIRST_DIAL_MILLIS,
       signedOut: rejection !== undefined,
       storageFailed: storageFailure !== undefined,
       live: this.#story.live,
