@@ -113,3 +113,28 @@ test("when storage is full the page says so, and the work can be downloaded", as
   await ana.says(/in this tab only$/);
   expect(await ana.download()).toBe(notes);
 });
+
+test("a long catch-up shows its progress, and typing goes on meanwhile", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.type("Results:");
+  await ben.shows("Results:");
+  ana.line.cut();
+  const results = Array.from({ length: 15_000 }, () => `\n${crypto.randomUUID()}`).join("");
+  await ben.press("End");
+  await ben.paste(results);
+  await ben.says("Saved");
+  const network = await ana.machine.context.newCDPSession(ana.page);
+  const train = { offline: false, latency: 0, downloadThroughput: 60_000, uploadThroughput: -1 };
+  await network.send("Network.enable");
+  await network.send("Network.emulateNetworkConditions", train);
+
+  ana.line.mend();
+  await ana.page.getByRole("progressbar").waitFor();
+  await ana.type(" so far");
+
+  await ana.editor.getByText("Results: so far").waitFor();
+  expect(await ana.page.getByRole("progressbar").isVisible()).toBe(true);
+  await network.send("Network.emulateNetworkConditions", { ...train, downloadThroughput: -1 });
+  await ana.says("Saved");
+  expect((await ana.download()) === `Results: so far${results}`).toBe(true);
+});
