@@ -24,3 +24,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A node with the wrong certificate was kept out, but no log or metric said so. | With the handshake on another thread, its failure never reached the handler that reports errors. | `TlsTest` |
 | A flood that had been hung up on went on costing a thread, 800 MB of it. | A socket is drained before it closes, so that its last message is not lost to a reset. That was bounded in time and not in bytes. | `HostileInputTest` |
 | A reader that stalled could cost many times the bytes counted for it. | Each turn's few bytes waited in a buffer of their own, with a promise and a listener. | Reading the code |
+| A vote could outlive the disk that it was for. | A home that lost power left its connection half open, so its vote still counted for up to two seconds, in which it could be wiped and refilled. A greeting from a new run now ends that connection. | Reading the code while writing the simulator. No seed has hit it. |

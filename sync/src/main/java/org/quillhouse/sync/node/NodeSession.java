@@ -70,7 +70,7 @@ final class NodeSession extends Session {
     }
     node.sessions.closeThoseOf(greet.from().name());
     name = greet.from().name();
-    Peer peer = node.peers.onGreetedBy(greet.from());
+    Peer peer = node.peers.onGreetedBy(greet.from(), greet.run());
     // Before the first pulse, which makes the peer forget what it remembered of this disk.
     node.shards.checkDisk(name, greet.remembered());
     send(new Reply.Greeted(peer.remembered(), node.shards.moved()));

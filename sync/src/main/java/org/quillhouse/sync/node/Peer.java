@@ -34,6 +34,7 @@ final class Peer {
   private static final int SILENT_MILLIS = 1_000;
   private static final int HANG_UP_MILLIS = 2_000;
   private static final long MAX_QUEUED_BYTES = 64L << 20;
+  private static final long NO_RUN = -1;
 
   final String name;
   final Repair repair;
@@ -47,6 +48,7 @@ final class Peer {
   private boolean hasGreeted;
   private boolean answering;
   private int lastLink;
+  private long connectedRun = NO_RUN;
 
   /// Since the last pulse; and since any message, dial or hang-up.
   private long silentMillis;
@@ -109,8 +111,12 @@ final class Peer {
     }
   }
 
-  /// It has just reached this node, so a dial that is hanging was made while it could not.
-  void dialSoon() {
+  /// It has just reached this node, so a dial that is hanging was made while it could not. And a
+  /// connection to another run of it is half open, with votes on it that its disk may have lost.
+  void onGreeting(long run) {
+    if (connected && connectedRun != NO_RUN && connectedRun != run) {
+      hangUp("it has started again");
+    }
     if (!connected && (connection == null || idleMillis >= SILENT_MILLIS)) {
       hangUp("");
       dial();
@@ -195,7 +201,9 @@ final class Peer {
                 hangUp("the connection was closed");
               }
             });
-    connection.send(Requests.encode(new Request.Greet(Wire.PROTOCOL, node.self, remembered)));
+    connection.send(
+        Requests.encode(
+            new Request.Greet(Wire.PROTOCOL, node.self, node.commit.run(), remembered)));
   }
 
   private void hangUp(String why) {
@@ -209,6 +217,7 @@ final class Peer {
     if (connected) {
       LOG.log(Level.INFO, "Lost {0}: {1}", name, why);
       connected = false;
+      connectedRun = NO_RUN;
       answering = false;
       links.clear();
       lastLink = 0;
@@ -264,6 +273,7 @@ final class Peer {
   private void onPulse(Progress progress) {
     silentMillis = 0;
     answering = true;
+    connectedRun = progress.run();
     if (progress.compareTo(remembered) > 0) {
       remembered = progress;
     }

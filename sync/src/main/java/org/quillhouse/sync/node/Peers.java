@@ -45,12 +45,12 @@ final class Peers {
   }
 
   /// A node that has proved itself is a member, even if the register has not said so yet.
-  Peer onGreetedBy(Member member) {
+  Peer onGreetedBy(Member member, long run) {
     if (!members.contains(member)) {
       setMembers(with(members, member));
     }
     Peer peer = get(member.name());
-    peer.dialSoon();
+    peer.onGreeting(run);
     return peer;
   }
 

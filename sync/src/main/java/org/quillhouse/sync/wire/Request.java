@@ -38,8 +38,9 @@ public sealed interface Request {
 
   /// A node's first message.
   ///
+  /// @param run of the sender, as in its [Progress]
   /// @param remembered how far the greeted node's disk had got, as the sender remembers
-  record Greet(int protocol, Member from, Progress remembered) implements FromNode {}
+  record Greet(int protocol, Member from, long run, Progress remembered) implements FromNode {}
 
   /// Asks for a [Reply.Report].
   ///

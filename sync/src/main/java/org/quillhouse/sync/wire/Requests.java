@@ -52,9 +52,10 @@ public final class Requests {
         begin(out, 8, link);
         out.writeBytes(whereabouts);
       }
-      case Greet(int protocol, var from, var remembered) -> {
+      case Greet(int protocol, var from, long run, var remembered) -> {
         begin(out, 32, protocol);
         Parts.writeMember(out, from);
+        out.writeVarint(run);
         Parts.writeProgress(out, remembered);
       }
       case Probe(int link, long id, boolean urgent) -> {
@@ -99,7 +100,9 @@ public final class Requests {
           case 5 -> new More(in.readInt());
           case 6, 7 -> new Offer(in.readInt(), kind == 7, in.readBytes());
           case 8 -> new Here(in.readInt(), in.readBytes());
-          case 32 -> new Greet(in.readInt(), Parts.readMember(in), Parts.readProgress(in));
+          case 32 ->
+              new Greet(
+                  in.readInt(), Parts.readMember(in), in.readVarint(), Parts.readProgress(in));
           case 33 -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());
           case 34 -> new Announce(in.readInt(), readList(in, Parts::readPresence));
           case 35 -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));

@@ -257,7 +257,7 @@ final class HostileInputTest {
   void aLaptopCannotPassForANode() throws IOException {
     var greet =
         new Request.Greet(
-            Wire.PROTOCOL, new Member("n2", "r2", cluster.node("n2").url()), Progress.NONE);
+            Wire.PROTOCOL, new Member("n2", "r2", cluster.node("n2").url()), 0, Progress.NONE);
     try (var raw = RawSocket.signedIn(target, token("mallory", Role.ADMIN))) {
       raw.send(greet);
       assertThat(raw.await(Reply.Rejected.class).reason()).contains("only nodes");
