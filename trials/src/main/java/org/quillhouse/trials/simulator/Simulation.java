@@ -1,10 +1,13 @@
 package org.quillhouse.trials.simulator;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /// One run, which follows from its seed alone: a storm of typing and troubles, the healing, and the
 /// [Inquest]. All the while the [Oracle] checks each word of a node and each change to a disk.
@@ -72,9 +75,7 @@ final class Simulation {
 
   /// Thousands of nodes that lose their peers on purpose would drown the verdict.
   static void silenceLogs() {
-    ((ch.qos.logback.classic.Logger)
-            org.slf4j.LoggerFactory.getLogger(org.slf4j.Logger.ROOT_LOGGER_NAME))
-        .setLevel(ch.qos.logback.classic.Level.OFF);
+    ((Logger) LoggerFactory.getLogger("org.quillhouse.sync")).setLevel(Level.OFF);
   }
 
   private void play() {
