@@ -12,6 +12,9 @@ Now an edit is saved only after all that it refers to. And a laptop may refer on
 typing can hang on a dispute. The first idea was to apply that stricter test between homes too. It deadlocks: after a restart a home's log is all unsaved, a peer
 would hold those edits until they were saved, and they cannot be saved until that peer has them and vouches.
 
+The simulator then showed that the stricter test is needed between homes after all ([simulator.md](simulator.md#forgeries)). The deadlock goes once a home
+reads its log as evidence: an edit that is there was taken when what it needs of other users was saved.
+
 ## R5: "all three set it aside" let two contents win
 
 With P, Q and R on the three homes, each sets its own aside and is free again. P is resent to B, which still has A's old vote for P, and saves it; meanwhile A and C save Q.
@@ -25,8 +28,8 @@ A sum that anyone can compute can be made to collide. The nodes' checksum is key
 ## R11: the replaced home is not always a good source
 
 D replaces C, copies from B and C, and then votes with A for a new edit. D loses its disk, and copies from B and C again, as the rule allowed. The edit is now on A alone, and
-B and D can answer a read without it. So the replaced home counts only for a newcomer that has not lost a disk. For the same reason it counts only if it was fit in the
-very last placement, and not in one before a spell away.
+B and D can answer a read without it. So the replaced home counts only for a newcomer that has not lost a disk. For the same reason it counts only if it was fit in one of the
+last two placements, and so not before a spell away.
 
 ## R11: new disks and lost disks looked alike
 
