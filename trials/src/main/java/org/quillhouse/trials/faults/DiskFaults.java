@@ -3,6 +3,7 @@ package org.quillhouse.trials.faults;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.check.Promise;
@@ -45,28 +46,35 @@ final class DiskFaults {
 
   void rollBack(Node victim) {
     List<Node> one = List.of(victim);
-    Path backup = machines.cluster().dir().resolve("backup");
-    machines.pause(one);
-    machines.cluster().copyData(victim, backup);
-    machines.resume(one);
+    backUp(victim);
     scene.letRun(1);
     machines.kill(one);
-    recorder.note("give " + victim.name() + " the disk that it had then");
-    machines.cluster().restoreData(victim, backup);
+    restore(victim);
     machines.startAndAwait(one);
     scene.letRun(1);
   }
 
-  /// One rack misses some edits. Of the two homes that have them, one freezes and one loses its
-  /// disk. The two that then run agree with each other on old text, and must not serve it.
-  void loneWitness(Node victim, List<List<Node>> racks) {
+  void wipeAWitness(Node victim, List<List<Node>> racks) {
+    leaveOneWitness(victim, racks, machines::wipe);
+  }
+
+  /// The victim's rack-mates run throughout and remember how far it had got, so its old disk must
+  /// be noticed. Unnoticed, this would be outside the promises.
+  void rollBackAWitness(Node victim, List<List<Node>> racks) {
+    backUp(victim);
+    leaveOneWitness(victim, racks, this::restore);
+  }
+
+  /// One rack misses some edits. Of the two homes that have them, one freezes and one forgets. The
+  /// two that then run agree with each other on old text, and must not serve it.
+  private void leaveOneWitness(Node victim, List<List<Node>> racks, Consumer<Node> forget) {
     List<Node> behind = racks.get(1);
     List<Node> witnesses = racks.get(2);
     machines.kill(behind);
     scene.letRun(0.5);
     machines.pause(witnesses);
     machines.kill(List.of(victim));
-    machines.wipe(victim);
+    forget.accept(victim);
     List<Node> returning = Stream.concat(Stream.of(victim), behind.stream()).toList();
     desk.robots().suspect(returning);
     machines.start(returning);
@@ -101,5 +109,20 @@ final class DiskFaults {
     }
     machines.operate("recover");
     scene.letRun(1);
+  }
+
+  private void backUp(Node node) {
+    machines.pause(List.of(node));
+    machines.cluster().copyData(node, backup());
+    machines.resume(List.of(node));
+  }
+
+  private void restore(Node node) {
+    recorder.note("give " + node.name() + " the disk that it had when it was paused");
+    machines.cluster().restoreData(node, backup());
+  }
+
+  private Path backup() {
+    return machines.cluster().dir().resolve("backup");
   }
 }

@@ -18,6 +18,7 @@ enum Fault {
   WIPED_DISK(Kind.DISKS),
   OLD_DISK(Kind.DISKS),
   LONE_WITNESS(Kind.DISKS),
+  OLD_WITNESS(Kind.DISKS),
   TWO_DISKS_LOST(Kind.DISKS),
   DEAD_NODE(Kind.MOVES),
   NODE_SWAPPED(Kind.MOVES),
@@ -55,8 +56,8 @@ enum Fault {
     return kind == Kind.WRITES;
   }
 
-  boolean movesShards() {
-    return kind == Kind.MOVES;
+  boolean needsARackMate() {
+    return kind == Kind.MOVES || this == OLD_WITNESS;
   }
 
   /// Whether stories that nobody has touched for long need repair after it too.

@@ -88,7 +88,7 @@ public final class FaultsCommand implements Callable<Integer> {
       skip(rounds, Fault::failsWrites, "prlimit");
     }
     if (nodes < 6) {
-      skip(rounds, Fault::movesShards, "a spare node in each rack");
+      skip(rounds, Fault::needsARackMate, "a second node in each rack");
     }
     Path dir = keptDir == null ? Files.createTempDirectory("quillhouse-faults") : keptDir;
     Files.createDirectories(dir);

@@ -9,7 +9,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 /// Does each kind of fault to a working desk, and undoes it. One thread calls it.
 ///
 /// It stays within what is promised: it takes away two disks at once only when the third has
-/// everything, and never gives a node an old disk while others are out of reach.
+/// everything, and gives a node an old disk only while some peer can notice.
 final class Saboteur {
   private static final int LONG_CUT_SECONDS = 65;
 
@@ -55,7 +55,8 @@ final class Saboteur {
       case FAILED_DISK -> new DiskFaults(scene).fail(victim);
       case WIPED_DISK -> new DiskFaults(scene).wipe(victim);
       case OLD_DISK -> new DiskFaults(scene).rollBack(victim);
-      case LONE_WITNESS -> new DiskFaults(scene).loneWitness(victim, racks);
+      case LONE_WITNESS -> new DiskFaults(scene).wipeAWitness(victim, racks);
+      case OLD_WITNESS -> new DiskFaults(scene).rollBackAWitness(victim, racks);
       case TWO_DISKS_LOST -> new DiskFaults(scene).loseTwo(homes);
       case DEAD_NODE -> new Moves(scene).letItBeReplaced(victim);
       case NODE_SWAPPED -> new Moves(scene).swap(victim);
