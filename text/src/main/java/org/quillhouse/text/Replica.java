@@ -50,15 +50,17 @@ public final class Replica {
 
   /// Applies `edit`, and tells `listener` what that did to the text.
   public Admission apply(Edit edit, ChangeListener listener) {
-    order.catchUp(null);
+    order.catchUp();
     Admission admission = history.apply(edit);
-    order.catchUp(listener);
+    if (admission instanceof Admission.Applied(Edit fresh)) {
+      order.follow(fresh, listener);
+    }
     return admission;
   }
 
   /// Does now what the next read would have to.
   public void putInOrder() {
-    order.catchUp(null);
+    order.catchUp();
   }
 
   /// Types `text` at position `at`, and returns the edit for other replicas.

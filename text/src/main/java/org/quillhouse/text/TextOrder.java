@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /// twice.
 ///
 /// The order lags behind the history until somebody reads it, and then places whole spans rather
-/// than keystrokes. The result is the same either way (R3).
+/// than keystrokes. For a listener, who must hear of each keystroke, [OpenRuns] does the same. The
+/// result is the same either way (R3).
 final class TextOrder {
   /// Fewer siblings than this are found again by stepping from one to the next.
   private static final int LONG_TIE = 4;
@@ -40,7 +41,7 @@ final class TextOrder {
   /// The siblings that go by id, under twice their parent's key plus their side.
   private final Map<Long, Siblings> longTies = new HashMap<>();
 
-  /// For each author, how many steps are in the tree.
+  /// For each author, how many steps are in the tree or in an open run.
   private int[] placed = {};
 
   /// The authors who have more.
@@ -49,6 +50,7 @@ final class TextOrder {
   private int behindCount;
   private int spansPlaced;
   private final SpanWalk backlog;
+  private final OpenRuns runs = new OpenRuns();
 
   TextOrder(History history) {
     this.history = history;
@@ -59,14 +61,40 @@ final class TextOrder {
 
   /// The pieces, with everything in the history placed.
   PieceTree pieces() {
-    if (behindCount > 0) {
-      catchUp(null);
-    }
+    closeRuns();
+    catchUp();
     return tree;
   }
 
-  /// Places everything in the history. With a `listener`, only one edit may be waiting.
-  void catchUp(@Nullable ChangeListener listener) {
+  /// Takes in everything in the history.
+  void catchUp() {
+    if (behindCount > 0) {
+      closeRuns();
+      placeBacklog(null);
+    }
+  }
+
+  /// Takes in `edit`, which is all that is new in the history, and says what it did to the text.
+  void follow(Edit edit, ChangeListener listener) {
+    int author = behind[0];
+    if (edit instanceof Edit.Insert insert && insert.continuesRun() && runs.isOpen(author)) {
+      behindCount = 0;
+      spansPlaced = history.spanCount();
+      placed[author] = insert.end();
+      listener.changed(runs.extend(author, insert.length()), 0, insert.text());
+      return;
+    }
+    closeRun(author);
+    if (edit instanceof Edit.Insert insert && insert.parent() != null) {
+      closeRunAt(insert.parent().author(), insert.parent().number());
+    } else if (edit instanceof Edit.Delete delete) {
+      closeRunAt(delete.target().author(), delete.target().to() - 1);
+    }
+    placeBacklog(listener);
+  }
+
+  /// With a `listener`, only one edit may be waiting.
+  private void placeBacklog(@Nullable ChangeListener listener) {
     int waiting = history.spanCount() - spansPlaced;
     spansPlaced = history.spanCount();
     boolean startOver = waiting >= Math.max(LONG_BACKLOG, spansPlaced / 4);
@@ -105,7 +133,10 @@ final class TextOrder {
 
   /// How many visible characters there are up to and including `key`.
   int positionAfter(long key) {
-    int place = pieces().find(key);
+    return positionInTreeAfter(pieces().find(key), key);
+  }
+
+  private int positionInTreeAfter(int place, long key) {
     long piece = tree.piece(place);
     return tree.positionOf(place)
         + (Piece.isDeleted(piece) ? 0 : (int) (key - Piece.first(piece)) + 1);
@@ -150,7 +181,10 @@ final class TextOrder {
           placeRun(first, to - from, parent, side);
         }
         if (listener != null) {
-          listener.changed(positionAfter(first) - 1, 0, log.characters.text(from, to));
+          int at = positionInTreeAfter(tree.find(first), first) - 1;
+          runs.shift(at, to - from);
+          runs.open(Piece.key(log.index, to - 1), at + to - from);
+          listener.changed(runs.inText(at), 0, log.characters.text(from, to));
         }
       }
       case DELETE_FORWARD, DELETE_BACKWARD ->
@@ -235,7 +269,7 @@ final class TextOrder {
         if (listener != null) {
           int position = tree.positionOf(place);
           if (position != at && unreported > 0) {
-            listener.changed(at, unreported, "");
+            reportDeleted(at, unreported, listener);
             unreported = 0;
           }
           at = position;
@@ -246,7 +280,36 @@ final class TextOrder {
       key = last + 1;
     }
     if (listener != null && unreported > 0) {
-      listener.changed(at, unreported, "");
+      reportDeleted(at, unreported, listener);
+    }
+  }
+
+  private void reportDeleted(int at, int count, ChangeListener listener) {
+    runs.shift(at, -count);
+    listener.changed(runs.inText(at), count, "");
+  }
+
+  private void closeRuns() {
+    while (!runs.isEmpty()) {
+      closeRun(runs.anyAuthor());
+    }
+  }
+
+  /// Closes `author`'s run if `step` is its anchor or is in it.
+  private void closeRunAt(Author author, int step) {
+    int index = logs.of(author).index;
+    if (runs.isOpen(index) && step >= Piece.step(runs.anchor(index))) {
+      closeRun(index);
+    }
+  }
+
+  private void closeRun(int author) {
+    if (runs.isOpen(author)) {
+      long anchor = runs.anchor(author);
+      int length = runs.close(author);
+      if (length > 0) {
+        placeRun(anchor + 1, length, anchor, RIGHT);
+      }
     }
   }
 }
