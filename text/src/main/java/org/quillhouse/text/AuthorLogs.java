@@ -11,12 +11,18 @@ import org.jspecify.annotations.Nullable;
 final class AuthorLogs {
   private static final Author[] NO_AUTHORS = {};
 
-  private final Map<Author, AuthorLog> byAuthor = new HashMap<>(2);
-  private AuthorLog[] byIndex = new AuthorLog[1];
+  /// How many slots of `byNonce` an author may try.
+  private static final int PROBES = 8;
 
-  /// A cache by nonce in front of `byAuthor`, which costs a keystroke two cache misses fewer. The
-  /// map stays, because it is still O(log n) when nonces are chosen to collide.
-  private @Nullable AuthorLog[] recent = new AuthorLog[2];
+  private AuthorLog[] byIndex = new AuthorLog[1];
+  private int size;
+
+  /// An open hash table, at most half full, of a nonce's hash above the index plus one. It holds no
+  /// references, so a stranger costs one cache miss, and the collector nothing.
+  private long[] byNonce = new long[2];
+
+  /// Those who found no slot. A map is still O(log n) when nonces are chosen to collide.
+  private final Map<Author, AuthorLog> crowdedOut = new HashMap<>();
 
   /// Brought up to date only when asked for, and shared by the versions handed out.
   private Author[] sorted = NO_AUTHORS;
@@ -24,7 +30,7 @@ final class AuthorLogs {
   private int[] sortedIndexes = {};
 
   int size() {
-    return byAuthor.size();
+    return size;
   }
 
   AuthorLog get(int index) {
@@ -32,15 +38,17 @@ final class AuthorLogs {
   }
 
   @Nullable AuthorLog find(Author author) {
-    int slot = Long.hashCode(author.nonce()) & (recent.length - 1);
-    AuthorLog log = recent[slot];
-    if (log == null || !log.author.equals(author)) {
-      log = byAuthor.get(author);
-      if (log != null) {
-        recent[slot] = log;
+    int hash = hash(author);
+    for (int probe = 0; probe < PROBES; probe++) {
+      long entry = byNonce[(hash + probe) & (byNonce.length - 1)];
+      if (entry == 0) {
+        break;
+      }
+      if ((int) (entry >>> 32) == hash && byIndex[(int) entry - 1].author.equals(author)) {
+        return byIndex[(int) entry - 1];
       }
     }
-    return log;
+    return crowdedOut.isEmpty() ? null : crowdedOut.get(author);
   }
 
   /// The log of an author who must have one.
@@ -55,13 +63,12 @@ final class AuthorLogs {
   AuthorLog findOrAdd(Author author) {
     AuthorLog log = find(author);
     if (log == null) {
-      log = new AuthorLog(author, size());
+      log = new AuthorLog(author, size++);
       if (log.index == byIndex.length) {
-        byIndex = Arrays.copyOf(byIndex, 2 * log.index);
-        recent = new AuthorLog[8 * log.index];
+        grow();
       }
       byIndex[log.index] = log;
-      byAuthor.put(author, log);
+      file(((long) hash(author) << 32) | size);
     }
     return log;
   }
@@ -89,6 +96,33 @@ final class AuthorLogs {
       authors.add(sorted[i]);
     }
     return authors;
+  }
+
+  private void grow() {
+    byIndex = Arrays.copyOf(byIndex, 2 * byIndex.length);
+    long[] old = byNonce;
+    byNonce = new long[2 * byIndex.length];
+    for (long entry : old) {
+      if (entry != 0) {
+        file(entry);
+      }
+    }
+  }
+
+  private void file(long entry) {
+    for (int probe = 0; probe < PROBES; probe++) {
+      int slot = ((int) (entry >>> 32) + probe) & (byNonce.length - 1);
+      if (byNonce[slot] == 0) {
+        byNonce[slot] = entry;
+        return;
+      }
+    }
+    AuthorLog log = byIndex[(int) entry - 1];
+    crowdedOut.put(log.author, log);
+  }
+
+  private static int hash(Author author) {
+    return Long.hashCode(author.nonce());
   }
 
   private void sort() {

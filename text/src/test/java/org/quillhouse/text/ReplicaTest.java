@@ -145,6 +145,19 @@ class ReplicaTest {
   }
 
   @Test
+  void authorsWhoChooseTheSameNonceStayApart() {
+    var replica = new Replica();
+    int authors = 50_000;
+    for (int i = 0; i < 2 * authors; i++) {
+      replica.insert(new Author("user-" + i % authors, 7), i, Integer.toString(i % 10), 0);
+    }
+
+    Replica loaded = Replica.load(List.of(replica.snapshot()));
+    assertThat(loaded.history().version().counts().values()).hasSize(authors).containsOnly(2);
+    assertThat(loaded.text()).isEqualTo("0123456789".repeat(authors / 5));
+  }
+
+  @Test
   void aTreeAsDeepAsTheStoryIsLongOverflowsNoStack() {
     int depth = 200_000;
     for (int i = depth - 1; i >= 0; i--) {
