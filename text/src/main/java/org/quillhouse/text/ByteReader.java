@@ -2,6 +2,9 @@ package org.quillhouse.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -13,6 +16,9 @@ public final class ByteReader {
   /// Most strings are a single keystroke, so those are made only once.
   private static final String[] ASCII_KEYS =
       IntStream.range(0, 128).mapToObj(Character::toString).toArray(String[]::new);
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] bytes;
   private final int end;
@@ -69,11 +75,7 @@ public final class ByteReader {
   }
 
   public long readLong() {
-    long value = 0;
-    for (int i = 0; i < 8; i++) {
-      value = (value << 8) | readByte();
-    }
-    return value;
+    return (long) LONGS.get(bytes, skip(Long.BYTES));
   }
 
   public boolean readBoolean() {
@@ -98,7 +100,12 @@ public final class ByteReader {
     if (length == 0 || length > Author.MAX_USER_BYTES) {
       throw new MalformedException("a user's name is 1 to 128 bytes of UTF-8");
     }
-    return KnownAuthors.shared(new Author(readUtf8(length), readLong()));
+    int name = skip(length);
+    long nonce = readLong();
+    Author known = KnownAuthors.withNonce(nonce);
+    return known != null && spellsInAscii(known.user(), name, length)
+        ? known
+        : KnownAuthors.shared(new Author(utf8At(name, length), nonce));
   }
 
   public boolean hasMore() {
@@ -116,25 +123,54 @@ public final class ByteReader {
   }
 
   String readUtf8(int length) {
-    int from = skip(length);
-    if (length == 1 && bytes[from] >= 0) {
-      return ASCII_KEYS[bytes[from]];
-    }
-    var text = new String(bytes, from, length, UTF_8);
-    // The JDK's fast decoder puts U+FFFD for bad bytes. Only a real one encodes back the same.
-    if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-      byte[] again = text.getBytes(UTF_8);
-      if (!Arrays.equals(again, 0, again.length, bytes, from, at)) {
-        throw new MalformedException("a string is not UTF-8");
-      }
-    }
-    return text;
+    return utf8At(skip(length), length);
   }
 
   /// Takes the next `length` bytes as a reader of their own.
   ByteReader readSection(int length) {
     int from = skip(length);
     return new ByteReader(bytes, from, at);
+  }
+
+  private String utf8At(int from, int length) {
+    if (length == 1 && bytes[from] >= 0) {
+      return ASCII_KEYS[bytes[from]];
+    }
+    if (length == 3 && (bytes[from] & 0xF0) == 0xE0) {
+      return wideKeyAt(from);
+    }
+    var text = new String(bytes, from, length, UTF_8);
+    // The JDK's fast decoder puts U+FFFD for bad bytes. Only a real one encodes back the same.
+    if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      byte[] again = text.getBytes(UTF_8);
+      if (!Arrays.equals(again, 0, again.length, bytes, from, from + length)) {
+        throw new MalformedException("a string is not UTF-8");
+      }
+    }
+    return text;
+  }
+
+  /// One keystroke in most scripts of Asia, for which the JDK's decoder would make three arrays.
+  private String wideKeyAt(int from) {
+    int second = (bytes[from + 1] & 0xFF) ^ 0x80;
+    int third = (bytes[from + 2] & 0xFF) ^ 0x80;
+    char key = (char) ((bytes[from] << 12) | (second << 6) | third);
+    if ((second | third) > 0x3F || key < 0x800 || Character.isSurrogate(key)) {
+      throw new MalformedException("a string is not UTF-8");
+    }
+    return String.valueOf(key);
+  }
+
+  private boolean spellsInAscii(String text, int from, int length) {
+    if (text.length() != length) {
+      return false;
+    }
+    for (int i = 0; i < length; i++) {
+      if (text.charAt(i) != bytes[from + i]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private int skip(int length) {

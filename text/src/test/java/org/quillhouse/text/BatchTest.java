@@ -1,5 +1,6 @@
 package org.quillhouse.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,24 @@ import org.junit.jupiter.api.Test;
 
 class BatchTest {
   private static final int ANY_WEIGHT = Integer.MAX_VALUE;
+
+  @Test
+  void aKeyOfThreeBytesIsReadOrRefusedAsTheJdkWould() {
+    for (int lead : new int[] {0xE0, 0xE4, 0xED, 0xEF}) {
+      for (int second = 0; second < 256; second++) {
+        for (int third : new int[] {0x00, 0x7F, 0x80, 0xBD, 0xBF, 0xC0, 0xFF}) {
+          byte[] key = {(byte) lead, (byte) second, (byte) third};
+          var text = new String(key, UTF_8);
+          if (Arrays.equals(text.getBytes(UTF_8), key)) {
+            assertThat(new ByteReader(key).readUtf8(3)).isEqualTo(text);
+          } else {
+            assertThatThrownBy(() -> new ByteReader(key).readUtf8(3))
+                .isInstanceOf(MalformedException.class);
+          }
+        }
+      }
+    }
+  }
 
   @Test
   void anyListOfEditsComesBackAsItWasWithinItsOwnWeight() {
