@@ -35,7 +35,6 @@ final class LeafIndex {
   void addAll(Entries entries) {
     for (int author = 0; author < entries.counts.length; author++) {
       long[] pieces = entries.byAuthor[author];
-      Arrays.sort(pieces, 0, entries.counts[author]);
       for (int i = 0; i < entries.counts[author]; i++) {
         add(Piece.key(author, (int) (pieces[i] >>> 32)), (int) pieces[i]);
       }

@@ -31,7 +31,7 @@ final class PieceTree {
   /// A leaf's arrays grow by this many slots, so half-full leaves cost no more than they hold.
   private static final int LEAF_GROWTH = 8;
 
-  /// A tree that is built at once leaves some room, so that the first edits split nothing.
+  /// A tree that is built at once leaves some room, so that the first edits copy no leaf.
   private static final int APPENDED_LEAF_SLOTS = LEAF_SLOTS - LEAF_GROWTH;
 
   private static final int APPENDED_BRANCH_SLOTS = BRANCH_SLOTS * 3 / 4;
@@ -300,7 +300,7 @@ final class PieceTree {
       leaf = newLeafAfter(leaf);
     }
     if (leaf.size == leaf.pieces.length) {
-      leaf.take(leaf, 0, APPENDED_LEAF_SLOTS);
+      leaf.take(leaf, 0, LEAF_SLOTS);
     }
     leaf.set(leaf.size++, piece, rightDepth, leftDepth);
   }
