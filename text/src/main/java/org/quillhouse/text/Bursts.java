@@ -40,6 +40,7 @@ final class Bursts {
   private final ByteWriter stamps = new ByteWriter();
   private long firstSeconds;
   private int[] latest = {};
+  private long[] latestSeconds = {};
   private int newest = END;
 
   Bursts(AuthorLogs logs) {
@@ -71,6 +72,7 @@ final class Bursts {
     stamps.writeVarint(lamport + 1L);
     latest[log.index * STRIDE + START] = log.count();
     latest[log.index * STRIDE + LAMPORT] = lamport + 1;
+    latestSeconds[log.index] = stamp.epochSeconds();
     leaveFrontier(log.index);
     joinFrontier(log.index);
     return burst;
@@ -102,17 +104,14 @@ final class Bursts {
     return in.readInt();
   }
 
-  /// The stamp for `author`'s next edit, or null if that can stay in the present burst.
-  @Nullable Stamp stampIfDue(Author author, long epochSeconds, boolean continuesLastEdit) {
-    AuthorLog log = logs.find(author);
-    if (log != null && log.lastBurst() != NONE) {
-      long age = Math.abs(epochSeconds - epochSeconds(log.lastBurst()));
-      boolean nothingSince = newest == log.index;
-      if (continuesLastEdit ? age < LONGEST_SECONDS : nothingSince && age < PAUSE_SECONDS) {
-        return null;
-      }
+  /// Whether the next edit in `log`, which is null for a new author, must open a new burst.
+  boolean isStampDue(@Nullable AuthorLog log, long epochSeconds, boolean continuesLastEdit) {
+    if (log == null || log.lastBurst() == NONE) {
+      return true;
     }
-    return newStamp(author, epochSeconds, null);
+    long age = Math.abs(epochSeconds - latestSeconds[log.index]);
+    boolean nothingSince = newest == log.index;
+    return continuesLastEdit ? age >= LONGEST_SECONDS : !nothingSince || age >= PAUSE_SECONDS;
   }
 
   /// A stamp that names `rival`'s latest burst, if there is a rival, and then the frontier.
@@ -162,6 +161,7 @@ final class Bursts {
     int before = latest.length;
     if (before < logs.size() * STRIDE) {
       latest = Arrays.copyOf(latest, Math.max(logs.size() * STRIDE, 2 * before));
+      latestSeconds = Arrays.copyOf(latestSeconds, latest.length / STRIDE);
       for (int at = before; at < latest.length; at += STRIDE) {
         latest[at + NEWER] = OUTSIDE;
       }

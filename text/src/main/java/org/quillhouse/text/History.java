@@ -177,31 +177,20 @@ public final class History implements Known {
   /// Appends an edit that is its author's next, and whose prerequisites are here.
   void append(Edit edit) {
     AuthorLog log = logs.findOrAdd(edit.author());
-    int spansBefore = log.spanCount();
     switch (edit) {
-      case Edit.Insert insert -> appendInsert(log, insert);
-      case Edit.Delete delete -> appendDelete(log, delete);
+      case Edit.Insert insert -> append(log, insert);
+      case Edit.Delete delete -> append(log, delete);
       case Edit.Field _, Edit.SignOff _ -> {
         open(log, edit, Kind.NOTE, AuthorLog.NOBODY, notes.size());
         log.extendWithHoles(1);
         notes.add(edit, bursts.lamport(log.lastBurst()));
+        grown(log, edit);
       }
     }
-    weight += edit.weight() - (log.spanCount() == spansBefore ? Edit.BASE_WEIGHT : 0);
-    onGrowth.accept(log, edit.number());
   }
 
-  /// Whether `author`'s last step deleted a character numbered next to `target`.
-  boolean lastDeletedBeside(Author author, IdRange target) {
-    AuthorLog log = logs.find(author);
-    if (log == null) {
-      return false;
-    }
-    int last = lastDeleted(log, logs.of(target.author()));
-    return last >= 0 && (last == target.from() - 1 || last == target.to());
-  }
-
-  private void appendInsert(AuthorLog log, Edit.Insert insert) {
+  /// The same, for a caller who has the author's log at hand.
+  void append(AuthorLog log, Edit.Insert insert) {
     if (insert.stamp() != null || !insert.continuesRun()) {
       Kind kind = insert.side() == Side.LEFT ? Kind.INSERT_LEFT : Kind.INSERT_RIGHT;
       Id parent = insert.parent();
@@ -212,10 +201,11 @@ public final class History implements Known {
       }
     }
     log.extendWithText(insert.text(), insert.length());
+    grown(log, insert);
   }
 
-  private void appendDelete(AuthorLog log, Edit.Delete delete) {
-    AuthorLog owner = logs.of(delete.target().author());
+  void append(AuthorLog log, Edit.Delete delete) {
+    AuthorLog owner = logOf(delete.target().author(), log);
     int first = delete.targetOf(delete.number());
     if (!joinsLastSpan(log, owner, delete)) {
       Kind kind = delete.backward() ? Kind.DELETE_BACKWARD : Kind.DELETE_FORWARD;
@@ -224,6 +214,24 @@ public final class History implements Known {
       log.turnLastSpanBackward();
     }
     log.extendWithHoles(delete.length());
+    grown(log, delete);
+  }
+
+  /// Whether `log`'s last step deleted a character numbered next to `target`.
+  boolean lastDeletedBeside(AuthorLog log, IdRange target) {
+    int last = lastDeleted(log, logOf(target.author(), log));
+    return last >= 0 && (last == target.from() - 1 || last == target.to());
+  }
+
+  /// People mostly delete their own typing, which needs no look-up.
+  private AuthorLog logOf(Author author, AuthorLog likely) {
+    return author == likely.author ? likely : logs.of(author);
+  }
+
+  /// The base weight is counted once for a span, when it opens.
+  private void grown(AuthorLog log, Edit edit) {
+    weight += edit.weight() - Edit.BASE_WEIGHT;
+    onGrowth.accept(log, edit.number());
   }
 
   private static boolean joinsLastSpan(AuthorLog log, AuthorLog owner, Edit.Delete delete) {
@@ -238,7 +246,9 @@ public final class History implements Known {
         && (delete.length() == 1 || delete.backward() == backward)
         && (last == log.targetStep(span) || (log.kind(span) == Kind.DELETE_BACKWARD) == backward)
         // Otherwise the span would come to refer to one that arrived after it.
-        && (backward || owner.arrival(owner.spanOf(delete.target().to() - 1)) < log.arrival(span));
+        && (backward
+            || owner == log
+            || owner.arrival(owner.spanOf(delete.target().to() - 1)) < log.arrival(span));
   }
 
   /// The character of `owner` that `log`'s last step deleted, or -1 if it did something else.
@@ -253,6 +263,7 @@ public final class History implements Known {
     Stamp stamp = edit.stamp();
     int burst = stamp == null ? log.lastBurst() : bursts.open(log, stamp);
     log.open(kind, targetAuthor, targetStep, arrivals++, burst);
+    weight += Edit.BASE_WEIGHT;
   }
 
   private Edit edit(AuthorLog log, int span, int from, int to) {

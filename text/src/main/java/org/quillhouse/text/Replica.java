@@ -65,44 +65,49 @@ public final class Replica {
 
   /// Types `text` at position `at`, and returns the edit for other replicas.
   public Edit.Insert insert(Author author, int at, String text, long epochSeconds) {
-    int number = history.count(author);
-    int ownLeft = run.ownStepBefore(at, author);
-    TextOrder.Anchor anchor;
+    AuthorLog log = history.logs.find(author);
+    int number = log == null ? 0 : log.count();
+    int ownLeft = run.ownStepBefore(at, log);
+    Id parent;
+    Side side = Side.RIGHT;
     if (ownLeft >= 0) {
-      anchor = new TextOrder.Anchor(new Id(author, ownLeft), Side.RIGHT);
+      parent = new Id(author, ownLeft);
     } else {
       checkRange(at, at);
-      anchor = order.anchorAt(author, at);
+      TextOrder.Anchor anchor = order.anchorAt(author, at);
+      parent = anchor.parent();
+      side = anchor.side();
     }
-    var insert = new Edit.Insert(author, number, null, anchor.parent(), anchor.side(), text);
-    Stamp stamp = history.bursts.stampIfDue(author, epochSeconds, insert.continuesRun());
-    if (stamp != null) {
-      insert = new Edit.Insert(author, number, stamp, anchor.parent(), anchor.side(), text);
+    var insert = new Edit.Insert(author, number, null, parent, side, text);
+    if (history.bursts.isStampDue(log, epochSeconds, insert.continuesRun())) {
+      Stamp stamp = history.bursts.newStamp(author, epochSeconds, null);
+      insert = new Edit.Insert(author, number, stamp, parent, side, text);
     }
-    history.append(insert);
-    boolean lengthensRun = ownLeft >= 0 && ownLeft == number - 1;
-    run.set(at + insert.length(), author, lengthensRun ? run.from() : number, insert.end());
+    if (log == null) {
+      log = history.logs.findOrAdd(author);
+    }
+    history.append(log, insert);
+    run.typed(at, log, number, ownLeft >= 0 && ownLeft == number - 1);
     return insert;
   }
 
   /// Deletes the characters from `from` up to `to`, and returns an edit for each range of ids.
   public List<Edit> delete(Author author, int from, int to, long epochSeconds) {
-    IdRange known = run.before(to, to - from);
-    List<IdRange> targets = known != null ? List.of(known) : idsBetween(from, to);
-    checkArgument(from < to, "there is nothing to delete");
-    IdRange first = targets.getFirst();
-    int runFrom = known != null ? run.from() : order.pieceStart(first.author(), first.from());
-    int number = history.count(author);
-    boolean continues = history.lastDeletedBeside(author, first);
-    Stamp stamp = history.bursts.stampIfDue(author, epochSeconds, continues);
-    var edits = new ArrayList<Edit>(targets.size());
-    for (IdRange target : targets) {
-      edits.add(new Edit.Delete(author, number, edits.isEmpty() ? stamp : null, target, false));
-      number += target.length();
+    IdRange target = from < to ? run.between(from, to) : null;
+    if (target == null) {
+      checkRange(from, to);
+      checkArgument(from < to, "there is nothing to delete");
+      PieceTree pieces = order.pieces();
+      long key = pieces.keyAt(from);
+      run.standBefore(from, key, pieces.piece(pieces.find(key)));
+      target = run.between(from, to);
     }
-    edits.forEach(history::append);
-    run.set(from, first.author(), runFrom, first.from());
-    return edits;
+    if (target == null) {
+      return deleteAll(author, idsBetween(from, to), epochSeconds);
+    }
+    Edit edit = deleteFirst(author, target, epochSeconds);
+    run.deleted(from, to);
+    return List.of(edit);
   }
 
   /// Sets a field, over every value for it that this replica has seen.
@@ -224,6 +229,30 @@ public final class Replica {
       weight += edit.weight();
     }
     checkState(weight == history.weight(), "the weight is wrong");
+  }
+
+  private Edit deleteFirst(Author author, IdRange target, long epochSeconds) {
+    AuthorLog log = history.logs.find(author);
+    boolean continues = log != null && history.lastDeletedBeside(log, target);
+    Stamp stamp =
+        history.bursts.isStampDue(log, epochSeconds, continues)
+            ? history.bursts.newStamp(author, epochSeconds, null)
+            : null;
+    var delete = new Edit.Delete(author, log == null ? 0 : log.count(), stamp, target, false);
+    history.append(log == null ? history.logs.findOrAdd(author) : log, delete);
+    return delete;
+  }
+
+  private List<Edit> deleteAll(Author author, List<IdRange> targets, long epochSeconds) {
+    long steps = targets.stream().mapToLong(IdRange::length).sum();
+    checkArgument(history.count(author) + steps <= Id.MAX_STEPS, "a step number is out of range");
+    var edits = new ArrayList<Edit>(targets.size());
+    edits.add(deleteFirst(author, targets.getFirst(), epochSeconds));
+    for (IdRange target : targets.subList(1, targets.size())) {
+      edits.add(new Edit.Delete(author, edits.getLast().end(), null, target, false));
+      history.append(edits.getLast());
+    }
+    return edits;
   }
 
   private void applyLoaded(Edit edit) {

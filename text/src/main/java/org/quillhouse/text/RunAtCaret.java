@@ -2,50 +2,88 @@ package org.quillhouse.text;
 
 import org.jspecify.annotations.Nullable;
 
-/// The characters known to stand just left of where the last local edit ended: consecutive steps of
-/// one author. Typing on and backspacing need nothing else, so they do not have to put the edits
-/// before them in order, and a run is placed once rather than key by key.
+/// The characters known to stand on either side of where the last local edit ended: consecutive
+/// steps of one author on the left, and some more of the same author on the right. Typing on,
+/// backspacing and deleting forward need nothing else, so they do not have to put the edits before
+/// them in order, and a run is placed once rather than key by key.
 ///
 /// It is forgotten as soon as the history grows in any other way.
 final class RunAtCaret {
   private final History history;
-  private long historyWeight;
-  private int position;
-  private @Nullable Author author;
-  private int from;
-  private int to;
+  private long historyWeight = -1;
+  private int caret;
+
+  /// An index, since storing a reference with every key would cost a write barrier.
+  private int author;
+
+  private int leftFrom;
+  private int leftTo;
+  private int rightFrom;
+  private int rightTo;
 
   RunAtCaret(History history) {
     this.history = history;
   }
 
-  /// The `count` characters that end at `end`, if they are known.
-  @Nullable IdRange before(int end, int count) {
-    return author != null && holdsAt(end) && 0 < count && count <= to - from
-        ? new IdRange(author, to - count, to)
-        : null;
-  }
-
   /// The step of the character that ends at `end` if it is known to be `typist`'s, or else -1.
-  int ownStepBefore(int end, Author typist) {
-    return holdsAt(end) && from < to && typist.equals(author) ? to - 1 : -1;
+  int ownStepBefore(int end, @Nullable AuthorLog typist) {
+    return holdsAt(end) && leftFrom < leftTo && typist != null && typist.index == author
+        ? leftTo - 1
+        : -1;
   }
 
-  /// Notes that `runAuthor`'s steps from `runFrom` up to `runTo` now end at `end`.
-  void set(int end, Author runAuthor, int runFrom, int runTo) {
+  /// Notes that `typist`'s steps from `from` on have just been typed at `position`.
+  void typed(int position, AuthorLog typist, int from, boolean lengthensRun) {
+    if (!lengthensRun) {
+      leftFrom = from;
+    }
+    author = typist.index;
+    leftTo = typist.count();
+    rightTo = rightFrom;
+    moveTo(position + leftTo - from);
+  }
+
+  /// Puts the caret at `position`, just before `key`, which is in the visible `piece`.
+  void standBefore(int position, long key, long piece) {
+    author = Piece.author(key);
+    leftFrom = Piece.step(Piece.first(piece));
+    leftTo = Piece.step(key);
+    rightFrom = leftTo;
+    rightTo = leftFrom + Piece.length(piece);
+    moveTo(position);
+  }
+
+  /// The characters from `from` up to `to`, if they are known and touch the caret.
+  @Nullable IdRange between(int from, int to) {
+    if (holdsAt(to) && from >= to - (leftTo - leftFrom)) {
+      return range(leftTo - (to - from), leftTo);
+    }
+    if (holdsAt(from) && to - from <= rightTo - rightFrom) {
+      return range(rightFrom, rightFrom + (to - from));
+    }
+    return null;
+  }
+
+  /// Notes that what `between` gave for the same positions has just been deleted.
+  void deleted(int from, int to) {
+    if (to == caret) {
+      leftTo -= to - from;
+    } else {
+      rightFrom += to - from;
+    }
+    moveTo(from);
+  }
+
+  private IdRange range(int from, int to) {
+    return new IdRange(history.logs.get(author).author, from, to);
+  }
+
+  private void moveTo(int position) {
     historyWeight = history.weight();
-    position = end;
-    author = runAuthor;
-    from = runFrom;
-    to = runTo;
+    caret = position;
   }
 
-  /// Where the known run starts.
-  int from() {
-    return from;
-  }
-
-  private boolean holdsAt(int end) {
-    return end == position && history.weight() == historyWeight;
+  private boolean holdsAt(int position) {
+    return position == caret && history.weight() == historyWeight;
   }
 }

@@ -142,12 +142,6 @@ final class TextOrder {
         + (Piece.isDeleted(piece) ? 0 : (int) (key - Piece.first(piece)) + 1);
   }
 
-  /// The first step of the piece that holds a character.
-  int pieceStart(Author author, int step) {
-    int place = pieces().find(Piece.key(logs.of(author).index, step));
-    return Piece.step(Piece.first(tree.piece(place)));
-  }
-
   Id id(long key) {
     return new Id(logs.get(Piece.author(key)).author, Piece.step(key));
   }

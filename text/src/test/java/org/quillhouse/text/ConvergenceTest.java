@@ -47,7 +47,7 @@ class ConvergenceTest {
   }
 
   @Test
-  void typingAndBackspacingWithoutLookingGivesWhatWasMeant() {
+  void typingAndDeletingEitherWayWithoutLookingGivesWhatWasMeant() {
     Seeds.forEach(
         300,
         random -> {
@@ -60,6 +60,9 @@ class ConvergenceTest {
             int count = 1 + random.nextInt(3);
             if (random.nextInt(3) == 0 && count <= caret) {
               caret -= count;
+              replica.delete(author, caret, caret + count, 0).forEach(model::apply);
+              meant.delete(caret, caret + count);
+            } else if (random.nextInt(5) == 0 && caret + count <= meant.length()) {
               replica.delete(author, caret, caret + count, 0).forEach(model::apply);
               meant.delete(caret, caret + count);
             } else {
