@@ -1,0 +1,66 @@
+# The editor
+
+The page must keep up with 150 typists in 2M characters, work with no network, and never say "Saved" wrongly. It is CodeMirror 6, which draws
+only what is on screen, and no framework: everything else is a few dozen elements. Options marked "not built" were only reasoned about.
+
+## Figures
+
+`./quillhouse bench browser --nodes 3 --warm-up 5`, headless Chromium with no GPU. **Every run was on a 32-core machine that other work had
+overloaded four or five times, and the targets for opening and for p99 were missed.** What a quiet machine gives is not known.
+
+| Milliseconds | Target | 7d783b4, one run, load 137 | 4bd85a9, median (worst) of three, load 158 |
+| --- | --: | --: | --: |
+| Opens, new to the browser | 1,000 | 2,143 | 2,621 (2,773) |
+| Opens, from its own copy | 1,000 | 1,347 | 1,571 (2,298) |
+| Key to paint, median | | 24 | 30 (30) |
+| Key to paint, p99 | 32 | 51 | 61 (90) |
+| Key to paint, worst | 100 | 99 | 84 (126) |
+| The same while 40,000 edits merge | 100 | 43 | 62 (72) |
+
+A throwaway script that typed 100 keys at a load of 87 saw a median of 12 and a worst of 23, with the page's thread 44% busy. It timed from
+the key's arrival in the browser, not from when it was due, so it flatters. In a profile of opening, applying edits is about half of the script
+time, decoding a fifth, and building the editor a tenth. Ordering a first download in one pass, and not edit by edit, is the thing to try next.
+
+## The replica is on the page's thread
+
+In a worker it would leave more of each frame free, but the editor and the replica would each be behind the other, and positions between
+them would need a second merge algorithm. Not built. Instead they change in the same task, and all long work comes in slices of 4 or 5 ms.
+
+Feeding a whole story to CodeMirror as changes is slow, so a story that is new to the browser gets its editor when it has arrived. The first
+version gave up waiting after 1.5 s, and so made a slow open slower: 7.0 s, against 3.1 s when it waited (both under a profiler, load 98 and 167).
+It now waits 4 s if the download is moving, and 1 s if not.
+
+## One paragraph
+
+The generated big story was at first a single paragraph. With stand-in changes at 700 a second, key to paint was 177 ms (worst 339), against
+20 ms (worst 34) with paragraphs of 380 characters. CodeMirror keeps a line as one string and copies it for each change. Showing some spaces as
+line breaks would fix that, but undo and copy would turn them into real ones. **The benchmark's story was given paragraphs, and the limit stands.**
+
+## Holding the text still
+
+It looked free, since CodeMirror anchors the scroll position itself, and the first test passed. A screenshot of the big story showed
+the caret 190 px from where it had been put.
+
+- Lines were 31.35 px high and scrolling goes by whole pixels, so each line added above lost a third of one: 5 px in 4.4 s. At 32 px it is 0.
+- The story's header scrolled with the text, in an element around the editor. CodeMirror anchors such an element only while it has the keyboard, so
+  the text would have jumped for anybody reading with the focus elsewhere. The header is now slotted into CodeMirror's own scroller.
+
+## Undo
+
+CodeMirror's history moves my steps past others' changes, which is all that "only my own edits" needs. Undo by identity would have to track
+characters that come back with new ids; not built. But the history adds everything that others do to one record. For a batch of 35 keys, in Node at a load of 115:
+
+| Places changed since my last edit | 0 | 10,000 | 100,000 | The undo that follows |
+| --- | --: | --: | --: | --: |
+| As it comes, ms | 2.1 | 1.9 | 13.4 | 17 |
+| **With an empty step every 20,000 changes** | 2.2 | 2.3 | 2.0 | 122 |
+
+Half an hour of watching a hot story would have taken a quarter of the thread, and rising. The price is one slow undo, and that redo ends at an empty step.
+
+## Smaller choices
+
+- **Styles under the content security policy.** CodeMirror writes a `<style>` element, except in a shadow root. A nonce would be frozen into the
+  service worker's copy of the page, and so be no nonce. The editor is in a shadow root.
+- **Carets are a layer over the text**, not widgets in it, so an input method's word and the spelling checker are left alone. At most 24 are drawn.
+- **The service worker answers from its cache first.** On a train a request hangs more often than it fails. The price is one old page after an upgrade.
+- **The tests cut a real socket**, with a SOCKS proxy for each browser. The page is told nothing, as in a tunnel, and the same proxy plays a load balancer.

@@ -1,0 +1,47 @@
+# Review after a merge
+
+Copies that agree can still be wrong. Two people fix "gilty" and the story reads "guiltynot guilty", the same on every screen. No CRDT can
+choose between them, so the page has to find such places and make somebody look.
+
+## What is a clash
+
+| Option | Why, or why not |
+| --- | --- |
+| Compare the text before and after a reconnect | Only the one who was offline sees it, and a reload loses it. The editor who sends the story is usually somebody else. Not built. |
+| Concurrent siblings in the tree | Misses two changes a letter apart, and everything that involves a delete. Not built. |
+| Concurrent changes in one paragraph | An offline afternoon would mark every paragraph. Not built. |
+| **Concurrent changes that touch one word, or have only a space between them** | Worked out from the story alone, so every copy marks the same places, at no cost on the wire. |
+
+The space matters: Ana adds " not" after "is", Ben adds "not " before "guilty", and neither has touched the other's word. Three things are let
+pass: a new paragraph beside a change, the same deletion made twice, and deleting text that the other never had. `clashes.test.ts` is the list.
+
+## Two misses that tests found
+
+**Seen in part.** A stamp opens a burst, and having seen any of a burst counted as having seen it all. That looked like a small error until
+the first browser test made a clash quickly: Ana's line was cut in mid-burst, she typed on, and nothing was marked. That is the commonest way
+to go offline. A stamp names an exact step, so the page now also counts a step as unseen if the other's stamp names an earlier step of the same
+burst. What is compared is the end of a run that the other change touches; otherwise fixing a typo behind somebody who is still typing would be a clash.
+
+It is still not exact. Only the first stamp to name a burst knows how much it saw, so the last seconds of a burst (ten at most) can be
+taken as seen by that author's later bursts. Naming every author with a new step in every stamp would close that, at up to 16 ids a stamp. Not built.
+
+**A change that changes nothing.** Ana replaces a word and Ben cuts it. His delete finds only markers on her laptop, so her page heard of no
+change and did not look there until it was reloaded. A property test, which compares the survey with a full search, passed 300 runs and failed when given
+8,000. The replica now reports such a delete as a change of no characters.
+
+## Making it cheap
+
+The big story has over 200,000 pieces and 675 keys a second arriving. It is swept once, 2,048 characters a step, in slices of 4 ms; after that only
+the surroundings of each change are looked at. Marks are pinned to characters' identities and not to positions, so nothing has to be moved when
+text changes elsewhere, and those on screen are found by bisection.
+
+**A wrong guess.** Who had seen what (see `twin.md`) had taken 20 ms on a generated story, which has no concurrency. On the story that 150 real
+laptops type at once, the first question took **5.8 and 6.3 s in one task** (commit 09dde61, load average 87). Each burst compared each entry of
+its blind spot with each entry of up to 17 others. Spreading one list over an array by author makes that linear. It still comes to about 2 s
+of work under that load, but it is done in the same slices, before the sweep. So the marks of the big story appear some seconds after it opens.
+An ordinary story's take one slice.
+
+## Who has checked it
+
+Kept for each user in the browser, as the pairs of steps. "Mark all" is one step for each author, however many marks there are. Sharing it between
+users would need a new kind of edit, and would let one hasty click clear the desk's marks; it was not built. If the record is lost, the marks return.
