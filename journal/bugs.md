@@ -25,3 +25,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A flood that had been hung up on went on costing a thread, 800 MB of it. | A socket is drained before it closes, so that its last message is not lost to a reset. That was bounded in time and not in bytes. | `HostileInputTest` |
 | A reader that stalled could cost many times the bytes counted for it. | Each turn's few bytes waited in a buffer of their own, with a promise and a listener. | Reading the code |
 | A vote could outlive the disk that it was for. | A home that lost power left its connection half open, so its vote still counted for up to two seconds, in which it could be wiped and refilled. A greeting from a new run now ends that connection. | Reading the code while writing the simulator. No seed has hit it. |
+| The page froze for 6 s on opening the big story. | Who had seen what was worked out for every burst at the first question, and slowly when many were concurrent. | The first run of `bench browser` |
+| The text crept down the screen while others typed above it. | Lines were not whole pixels high, and scrolling is. | A screenshot |

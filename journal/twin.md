@@ -44,6 +44,7 @@ The review asks of every two neighbouring pieces whether their bursts were concu
 
 All 228,777 take 68 to 75 ms, of which 19 to 21 are at the first question. That story has no concurrency, so it is the best case;
 the answers are checked on tangled histories against the transitive closure. Beyond 512 authors unseen at once, a clash can go unmarked.
+A story typed by 150 laptops at once was far slower: see `merge-review.md`.
 
 ## Tabs
 
