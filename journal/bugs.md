@@ -27,3 +27,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A vote could outlive the disk that it was for. | A home that lost power left its connection half open, so its vote still counted for up to two seconds, in which it could be wiped and refilled. A greeting from a new run now ends that connection. | Reading the code while writing the simulator. No seed has hit it. |
 | The page froze for 6 s on opening the big story. | Who had seen what was worked out for every burst at the first question, and slowly when many were concurrent. | The first run of `bench browser` |
 | The text crept down the screen while others typed above it. | Lines were not whole pixels high, and scrolling is. | A screenshot |
+| A forgery could stop a shard from being refilled. | A newcomer had to take a side in each dispute before it was fit, also in one where it had barred the author. | The simulator's second version, seed 116367 |

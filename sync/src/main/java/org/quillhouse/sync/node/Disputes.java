@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.Version;
 
 /// The authors of a story that have given one id two contents, which only a hostile or cloned
 /// laptop does.
@@ -48,6 +49,13 @@ final class Disputes {
     }
     int first = Math.max(from, Math.max(saved, edit.number()));
     return first < edit.end() ? first : -1;
+  }
+
+  /// As much of `version` as this node can take without its being saved.
+  Version withoutBarred(Version version) {
+    var counts = new HashMap<>(version.counts());
+    counts.replaceAll((author, count) -> Math.min(count, barredFrom.getOrDefault(author, count)));
+    return Version.of(counts);
   }
 
   /// The steps from which other homes have other content. What comes before may be common ground.

@@ -12,6 +12,7 @@ import org.quillhouse.text.Edit;
 import org.quillhouse.text.HoldBack;
 import org.quillhouse.text.Id;
 import org.quillhouse.text.Known;
+import org.quillhouse.text.Version;
 
 /// Takes in a story's offered edits: applies each, holds it (R7) or refuses it, and passes it on.
 ///
@@ -108,6 +109,10 @@ final class Intake {
 
   void forgetObjections(int seat) {
     disputes.forget(seat);
+  }
+
+  Version withoutBarred(Version version) {
+    return disputes.withoutBarred(version);
   }
 
   List<Integer> partings(Author author) {

@@ -228,7 +228,7 @@ final class Upstream {
     return copy.hasSaved(report.saved())
         && copy.hasOnDisk(report.saved())
         && copy.hasOnDisk(report.unsaved())
-        && (story.shard.isFit() || copy.hasOnDisk(report.disputed()));
+        && (story.shard.isFit() || copy.hasOnDisk(story.intake.withoutBarred(report.disputed())));
   }
 
   private void onVotes(Reply.Durable durable) {
