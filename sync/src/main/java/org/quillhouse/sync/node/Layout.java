@@ -49,8 +49,12 @@ public final class Layout {
   public static List<Disk.Change> firstMarks(String node, List<Member> founders) {
     return Placement.first(founders).stream()
         .filter(placement -> placement.hasHome(node))
-        .<Disk.Change>map(placement -> new Disk.Put(fact(Fact.FIT, placement.shard()), NOTHING))
+        .<Disk.Change>map(placement -> new Disk.Put(fitMark(placement.shard()), NOTHING))
         .toList();
+  }
+
+  public static byte[] fitMark(int shard) {
+    return fact(Fact.FIT, shard);
   }
 
   public static byte[] storyPrefix(String story) {

@@ -247,7 +247,7 @@ final class Shard {
       return;
     }
     marking = true;
-    node.commit.add(new Disk.Put(Layout.fact(Fact.FIT, index), Layout.NOTHING));
+    node.commit.add(new Disk.Put(Layout.fitMark(index), Layout.NOTHING));
     afterWriteUnlessChanged(() -> {
       LOG.log(Level.DEBUG, "Shard {0} has been copied", index);
       marking = false;
@@ -266,7 +266,7 @@ final class Shard {
   private void removeMark() {
     marked = false;
     synced = false;
-    node.commit.add(new Disk.Delete(Layout.fact(Fact.FIT, index)));
+    node.commit.add(new Disk.Delete(Layout.fitMark(index)));
   }
 
   private void dropStories() {

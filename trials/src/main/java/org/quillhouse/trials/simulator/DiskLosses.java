@@ -1,6 +1,12 @@
 package org.quillhouse.trials.simulator;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ShardStatus;
 
 /// Loses disks, within the design's limit: one at a time, and the next only when the cluster itself
 /// says that the last has been made good. At that moment the [Oracle] holds it to its word.
@@ -27,14 +33,14 @@ final class DiskLosses {
     world.sightings.count("disk: wiped");
     server.crash(dice.nextBoolean());
     server.replaceDisk(new Platter());
-    awaitRecovery(() -> true);
+    awaitRecovery(server, () -> true);
   }
 
   void destroy(Server server) {
     world.sightings.count("disk: gone with its node");
     server.leaveForGood(dice.nextBoolean());
     world.oracle.onDiskLost(server.platter());
-    awaitRecovery(() -> !world.cluster.isServing(server));
+    awaitRecovery(server, () -> !world.cluster.isServing(server));
   }
 
   void rollBack(Server server, Platter backup) {
@@ -44,7 +50,7 @@ final class DiskLosses {
     server.replaceDisk(backup);
     watchForSilence(server, 0);
     // A home that nobody has found out vouches before it has caught up with both others.
-    awaitRecovery(world.oracle::isAllOnTwoDisksThatExist);
+    awaitRecovery(server, world.oracle::isAllOnTwoDisksThatExist);
   }
 
   /// Reads may be old only if the node goes for most of a second without hearing some other.
@@ -59,7 +65,33 @@ final class DiskLosses {
     }
   }
 
-  private void awaitRecovery(BooleanSupplier isReady) {
+  /// A home that is replaced before it was ever fit leaves its successor nothing to copy, and so is
+  /// a second lost disk until the successor is fit.
+  private void checkOnlyOneIsMissing(Server lost) {
+    Cluster cluster = world.cluster;
+    Optional<Node> witness =
+        lost.isGone()
+            ? cluster.servers().stream().flatMap(each -> each.node().stream()).findFirst()
+            : lost.node();
+    for (ShardStatus status : witness.map(Node::shards).orElse(List.of())) {
+      Placement placement = status.placement();
+      String former = placement.replaced();
+      Predicate<String> neverFit =
+          name -> cluster.server(name).neverFit.contains(placement.shard());
+      if (former != null
+          && neverFit.test(former)
+          && placement.hasHome(lost.name())
+          && (lost.isGone() || !status.fit())
+          && placement.names().stream()
+              .filter(home -> !home.equals(lost.name()))
+              .anyMatch(neverFit)) {
+        throw new Simulation.OutsideThePromises(
+            "a disk was lost, and a home replaced before it was fit");
+      }
+    }
+  }
+
+  private void awaitRecovery(Server lost, BooleanSupplier isReady) {
     world.time.after(
         3 * LOOK_MICROS,
         () -> {
@@ -70,7 +102,8 @@ final class DiskLosses {
             claimed = false;
             world.oracle.onDiskMadeGood();
           } else {
-            awaitRecovery(isReady);
+            checkOnlyOneIsMissing(lost);
+            awaitRecovery(lost, isReady);
           }
         });
   }

@@ -24,6 +24,7 @@ final class Intruder {
   private final World world;
   private final Dice dice;
   private final List<Life> lives = new ArrayList<>();
+  private final List<Life> forgers = new ArrayList<>();
 
   Intruder(World world) {
     this.world = world;
@@ -45,7 +46,9 @@ final class Intruder {
               + String.valueOf((char) ('A' + dice.nextInt(6))).repeat(dice.nextInt(1, 4));
       var edit = new Edit.Insert(author, 0, new Stamp(0, List.of()), null, Side.RIGHT, text);
       int cut = dice.nextInt(edit.end());
-      Connection connection = open(newLife(), server, author.user(), story);
+      Life life = newLife();
+      forgers.add(life);
+      Connection connection = open(life, server, author.user(), story);
       long atMicros = 100 * Timeline.MILLI + dice.nextInt(spreadMicros);
       if (cut > 0) {
         world.time.after(atMicros, () -> offer(connection, List.of(edit.slice(0, cut))));
@@ -89,12 +92,21 @@ final class Intruder {
     life.pause();
   }
 
-  void leave() {
-    for (Life life : lives) {
-      life.end();
-      life.host.onDeath(false);
+  /// A forgery that is stuck in a stalled connection would be typing, whenever it got through.
+  void stopForging() {
+    for (Life life : forgers) {
+      List.copyOf(life.host.sockets).forEach(Socket::reset);
+      end(life);
     }
-    lives.clear();
+  }
+
+  void leave() {
+    lives.forEach(Intruder::end);
+  }
+
+  private static void end(Life life) {
+    life.end();
+    life.host.onDeath(false);
   }
 
   private Life newLife() {

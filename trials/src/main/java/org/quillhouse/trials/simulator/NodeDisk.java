@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.Disk;
+import org.quillhouse.sync.node.Layout;
 
 /// A node's disk for one [Life]. A write becomes durable, whole, at some moment before the node
 /// hears so. A crash or a failure in between may leave it either way, which is all that a torn
@@ -71,6 +72,10 @@ final class NodeDisk implements Disk {
     underWay = null;
   }
 
+  boolean hasFailed() {
+    return failed;
+  }
+
   private void fail(String reason) {
     failed = true;
     interrupt();
@@ -81,6 +86,7 @@ final class NodeDisk implements Disk {
     if (underWay != null) {
       boolean destructive = platter.apply(underWay);
       underWay = null;
+      server.neverFit.removeIf(shard -> platter.has(Layout.fitMark(shard)));
       world.time.note(() -> server + " has on disk " + world.oracle.describe(platter));
       if (destructive) {
         world.oracle.checkDisks();

@@ -51,6 +51,10 @@ final class Platter {
     return destructive;
   }
 
+  boolean has(byte[] key) {
+    return entries.containsKey(key);
+  }
+
   List<Disk.Entry> read(byte[] prefix) {
     return entries.tailMap(prefix).entrySet().stream()
         .takeWhile(entry -> hasPrefix(entry.getKey(), prefix))

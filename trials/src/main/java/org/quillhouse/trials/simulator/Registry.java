@@ -3,6 +3,7 @@ package org.quillhouse.trials.simulator;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Register;
 
@@ -51,13 +52,16 @@ final class Registry {
   }
 
   /// A request that is on its way is carried out even if its sender has died.
-  Register registerFor(Life life) {
+  Register registerFor(Life life, IntConsumer onGranted) {
     return (expected, next, holds) ->
         time.after(
             delayMicros(),
             () -> {
               if (!down) {
                 Placement now = compareAndSet(expected, next);
+                if (now == next) {
+                  onGranted.accept(next.shard());
+                }
                 life.after(delayMicros(), () -> holds.accept(now));
               }
             });

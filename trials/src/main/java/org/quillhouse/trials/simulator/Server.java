@@ -1,9 +1,11 @@
 package org.quillhouse.trials.simulator;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
@@ -31,6 +33,9 @@ final class Server {
 
   final Member member;
   final Host host;
+
+  /// The shards that it has joined, and has not been fit for since.
+  final Set<Integer> neverFit = new HashSet<>();
 
   boolean diskIsStuck;
   boolean diskIsFull;
@@ -99,7 +104,7 @@ final class Server {
                 disk,
                 world.wires.networkOf(life),
                 world.cluster::checkToken,
-                registry.registerFor(life),
+                registry.registerFor(life, this::onJoined),
                 shell));
     running = new Running(life, node, disk);
     host.powered = true;
@@ -208,6 +213,10 @@ final class Server {
     return name();
   }
 
+  private void onJoined(int shard) {
+    neverFit.add(shard);
+  }
+
   private void checkBound(Node node, Meter meter, long most) {
     long value = node.meter(meter);
     Violation.unless(0 <= value && value <= most, () -> this + " has " + meter + " at " + value);
@@ -246,7 +255,7 @@ final class Server {
     public void onFailure(String reason) {
       world.time.note(() -> Server.this + " stops: " + reason);
       Violation.unless(
-          diskIsFull || diskIsCorrupt || diskIsStuck,
+          diskIsStuck || Objects.requireNonNull(running).disk().hasFailed(),
           () -> Server.this + " gives up on a good disk: " + reason);
       world.sightings.count("disk: a node stops for its disk");
       life.after(

@@ -81,7 +81,7 @@ final class Simulation {
   private void play() {
     watchBounds();
     Mix mix = world.mix;
-    // With no marks, a cluster that loses a disk before it has ever met is outside the promises.
+    // Founders without marks cannot tell a lost disk from a new one until they have all met.
     boolean marked = !dice.oneIn(10);
     world.cluster.found(marked);
     var inquest = new Inquest(world, desk);
@@ -118,6 +118,7 @@ final class Simulation {
       saboteur.linger();
       world.time.runFor(25 * Timeline.SECOND);
     }
+    intruder.stopForging();
     saboteur.heal();
     inquest.allCopiesMatch();
     inquest.shardsSettle();
