@@ -10,9 +10,16 @@ public final class Names {
 
   private static final Pattern VALID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
+  /// Starts the id of a story that the nodes keep for themselves, and that no laptop may open.
+  public static final String INTERNAL = "_";
+
   private Names() {}
 
   public static boolean isValid(String name) {
     return VALID.matcher(name).matches();
+  }
+
+  public static boolean isInternal(String story) {
+    return story.startsWith(INTERNAL) && isValid(story.substring(INTERNAL.length()));
   }
 }

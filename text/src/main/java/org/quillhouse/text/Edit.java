@@ -159,7 +159,11 @@ public sealed interface Edit {
 
     public SignOff {
       checkSteps(author, number, 1, stamp);
-      checkArgument(fits(statement, MAX_STATEMENT_BYTES), "a statement is too long or not Unicode");
+      checkArgument(isValid(statement), "a statement is too long or not Unicode");
+    }
+
+    public static boolean isValid(String statement) {
+      return fits(statement, MAX_STATEMENT_BYTES);
     }
 
     @Override

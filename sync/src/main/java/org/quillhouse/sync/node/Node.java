@@ -56,6 +56,7 @@ public final class Node {
   final Stories stories;
   final Copier copier;
   private final Reads reads;
+  private final Clerk clerk;
   private final Charter charter;
   private final List<Placement> firstPlacements;
   private State state = State.STARTING;
@@ -83,6 +84,7 @@ public final class Node {
     stories = new Stories(this);
     copier = new Copier(this);
     reads = new Reads(this);
+    clerk = new Clerk(this);
   }
 
   /// Reads the disk and then dials the others. It waits for none of them.
@@ -115,6 +117,12 @@ public final class Node {
   /// Gives this node's own copy as it stands, asking nobody.
   public void readLocal(String story, Consumer<Reading> asker) {
     reads.local(story, asker);
+  }
+
+  /// Adds a sign-off to a story, and says whether it is saved. If not, it still may become so. The
+  /// caller has checked that `statement` is true, and fits an [org.quillhouse.text.Edit.SignOff].
+  public void signOff(String story, String statement, Consumer<Boolean> asker) {
+    clerk.enter(story, statement, asker);
   }
 
   public Placement placementOf(String story) {

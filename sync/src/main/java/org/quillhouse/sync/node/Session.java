@@ -142,7 +142,7 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
   protected final void onLinkRequest(Request.OnLink request, int bytes) {
     Link link = links.get(request.link());
     if (request instanceof Request.Open open) {
-      if (link != null || !Names.isValid(open.story())) {
+      if (link != null || !mayOpen(open.story())) {
         throw new MalformedException(link != null ? "the link is open" : "not a story's id");
       }
       var opened = new Link(open.link(), this, node);
@@ -153,6 +153,10 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
     } else if (link != null) {
       link.onRequest(request, bytes);
     }
+  }
+
+  private boolean mayOpen(String story) {
+    return Names.isValid(story) || (this instanceof NodeSession && Names.isInternal(story));
   }
 
   /// On overflow nothing more is sent, so the stream ends without a gap. The close waits for the

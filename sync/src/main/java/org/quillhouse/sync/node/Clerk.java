@@ -1,0 +1,111 @@
+package org.quillhouse.sync.node;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Id;
+
+/// Enters sign-offs into stories, as edits that this node makes itself and that are saved like any
+/// other (R5). Each caller is answered exactly once and in bounded time, and bounds how many it has
+/// under way.
+///
+/// The edits are by [#USER] and not by the editor, whose laptops would take them for their own to
+/// send again (R8), and be refused (R9).
+final class Clerk {
+  private static final String USER = "(sign-off)";
+  private static final int PATIENCE_MILLIS = 2_500;
+  private static final int LOOK_AGAIN_MILLIS = 10;
+  private static final int MAX_PENS = 1_024;
+
+  private final class Entry {
+    private final String statement;
+    private @Nullable Consumer<Boolean> asker;
+    private Runnable withdraw = () -> {};
+
+    Entry(String statement, Consumer<Boolean> asker) {
+      this.statement = statement;
+      this.asker = asker;
+      node.realClock.schedule(PATIENCE_MILLIS, () -> answer(false));
+    }
+
+    void enter(Story story) {
+      if (asker == null) {
+        return;
+      }
+      Id step = nextStep(story);
+      var edit = new Edit.SignOff(step.author(), step.number(), null, statement);
+      story.use();
+      story.copy.addUnsaved(edit, node.clock.nowMillis(), false);
+      story.upstreams.offer(List.of(edit));
+      story.settle();
+      awaitSaved(story, edit);
+    }
+
+    /// The gate's probes follow the offer to the homes, so it mostly opens as the edit is saved.
+    private void awaitSaved(Story story, Edit edit) {
+      if (isSaved(story, edit)) {
+        answer(true);
+      } else if (asker != null && !story.isDropped()) {
+        Gate.Ticket ticket = story.whenCurrent(() -> onGatePassed(story, edit));
+        withdraw = () -> story.gate.withdraw(ticket);
+      }
+    }
+
+    private void onGatePassed(Story story, Edit edit) {
+      if (isSaved(story, edit)) {
+        answer(true);
+      } else {
+        node.clock.schedule(LOOK_AGAIN_MILLIS, () -> awaitSaved(story, edit));
+      }
+    }
+
+    private void answer(boolean saved) {
+      if (asker != null) {
+        Consumer<Boolean> once = asker;
+        asker = null;
+        withdraw.run();
+        withdraw = () -> {};
+        once.accept(saved);
+      }
+    }
+  }
+
+  private final Node node;
+
+  /// The next step of this node's author in each story, so that versions do not grow with each
+  /// sign-off.
+  private final SequencedMap<String, Id> pens = new LinkedHashMap<>();
+
+  Clerk(Node node) {
+    this.node = node;
+  }
+
+  void enter(String story, String statement, Consumer<Boolean> asker) {
+    if (node.isReady()) {
+      node.stories.with(story, new Entry(statement, asker)::enter);
+    } else {
+      asker.accept(false);
+    }
+  }
+
+  /// A copy that has lost this author's last step gets a new author, so no id is used twice.
+  private Id nextStep(Story story) {
+    Id step = pens.remove(story.id);
+    if (step == null || story.copy.count(step.author()) != step.number()) {
+      step = new Id(new Author(USER, node.random.nextLong()), 0);
+    }
+    pens.putLast(story.id, new Id(step.author(), step.number() + 1));
+    if (pens.size() > MAX_PENS) {
+      pens.pollFirstEntry();
+    }
+    return step;
+  }
+
+  private static boolean isSaved(Story story, Edit edit) {
+    return story.copy.saved().editsOf(edit.author(), edit.number(), edit.end()).contains(edit);
+  }
+}
