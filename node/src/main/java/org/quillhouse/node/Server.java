@@ -25,6 +25,7 @@ import org.quillhouse.node.net.PeerNetwork;
 import org.quillhouse.node.net.PublicPort;
 import org.quillhouse.node.net.Tls;
 import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.node.signoff.SignOffRoutes;
 import org.quillhouse.sync.node.Charter;
 import org.quillhouse.sync.node.Meter;
 import org.quillhouse.sync.node.Node;
@@ -78,6 +79,7 @@ public final class Server {
     routes.addAll(new HealthRoutes(config.self().name(), core, node).routes());
     routes.addAll(new EditorRoutes(tls != null).routes());
     routes.addAll(new ClusterRoutes(core, node, membership).routes());
+    routes.addAll(new SignOffRoutes(core, node, InstantSource.system()).routes());
     routes.add(metrics.route());
     var router = new Router(routes, tokens);
     publicPort =

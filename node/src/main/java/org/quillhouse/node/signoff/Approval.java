@@ -1,0 +1,106 @@
+package org.quillhouse.node.signoff;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.Problem;
+import org.quillhouse.text.Edit;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+
+/// An editor's request for a sign-off, and the checks that turn it into a [Statement]. Each throws
+/// a [Problem].
+record Approval(
+    @Nullable Kind kind,
+    @Nullable Instant signedAt,
+    @Nullable String follows,
+    @Nullable Words words,
+    @Nullable String reason) {
+  private static final int MAX_REASON_LENGTH = 2_000;
+  private static final ObjectReader READER =
+      Json.MAPPER
+          .readerFor(Approval.class)
+          .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+
+  static Approval parse(byte[] body) {
+    try {
+      return required(READER.readValue(body), "a body");
+    } catch (JacksonException e) {
+      throw Problem.badRequest("The body is not as expected: " + e.getOriginalMessage());
+    }
+  }
+
+  /// Costs O(story), since it rebuilds the words.
+  Statement check(String story, String by, List<byte[]> batches, SignOffs signOffs) {
+    Kind kind = required(this.kind, "a kind");
+    Instant signedAt = required(this.signedAt, "signedAt");
+    String reason = Objects.requireNonNullElse(this.reason, "");
+    if (reason.length() > MAX_REASON_LENGTH) {
+      throw Problem.badRequest("A reason is at most " + MAX_REASON_LENGTH + " characters.");
+    }
+    Statement earlier = kind == Kind.RELEASE && follows == null ? null : followed(kind, signOffs);
+    var statement =
+        new Statement(
+            Statement.FORMAT,
+            story,
+            by,
+            signedAt,
+            kind,
+            follows,
+            earlier == null ? null : earlier.first(),
+            earlier == null ? 1 : earlier.revision() + 1,
+            words,
+            earlier == null || kind.hasWords() ? fieldsOfWords(batches) : labels(earlier, signedAt),
+            reason);
+    if (statement.fields().containsKey("embargo") && statement.embargo().isEmpty()) {
+      throw new Problem(422, "The story's embargo is not a time such as 2031-05-01T06:00:00Z.");
+    }
+    if (!Edit.SignOff.isValid(statement.encode())) {
+      throw new Problem(422, "The fields and the reason are too long, or are not Unicode.");
+    }
+    return statement;
+  }
+
+  private Statement followed(Kind kind, SignOffs signOffs) {
+    Statement earlier =
+        signOffs
+            .find(required(follows, "the id of the one that it follows"))
+            .orElseThrow(() -> new Problem(422, "This story has no such sign-off to follow."));
+    if (!kind.mayFollow(earlier.kind())) {
+      throw new Problem(
+          422, "A %s cannot follow a %s.".formatted(kind.word(), earlier.kind().word()));
+    }
+    return earlier;
+  }
+
+  private SortedMap<String, String> fieldsOfWords(List<byte[]> batches) {
+    Words named = required(words, "words");
+    Proof proof = Proof.at(required(named.version(), "a version"), batches);
+    proof.textOf(named);
+    return proof.fields();
+  }
+
+  /// A hold or a kill goes out at once, so it says nothing of a story that is still embargoed.
+  private SortedMap<String, String> labels(Statement earlier, Instant signedAt) {
+    if (words != null) {
+      throw Problem.badRequest("A hold or a kill has no words.");
+    }
+    var labels = new TreeMap<>(earlier.fields());
+    labels
+        .keySet()
+        .retainAll(earlier.isEmbargoedAt(signedAt) ? List.of() : List.of("slug", "headline"));
+    return labels;
+  }
+
+  private static <T> T required(@Nullable T value, String what) {
+    if (value == null) {
+      throw Problem.badRequest("This sign-off needs " + what + ".");
+    }
+    return value;
+  }
+}

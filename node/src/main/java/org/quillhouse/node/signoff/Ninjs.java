@@ -1,0 +1,79 @@
+package org.quillhouse.node.signoff;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.quillhouse.node.config.Json;
+import tools.jackson.databind.node.ObjectNode;
+
+/// A sign-off in IPTC's ninjs 3.1. It follows from the statement alone, so it never changes.
+final class Ninjs {
+  private Ninjs() {}
+
+  /// The same for a release and for all that follows it.
+  static String uriOf(Statement statement) {
+    return "urn:quillhouse:" + statement.story() + ":" + statement.first().id();
+  }
+
+  /// Renders `statement`, whose words are `text`.
+  static ObjectNode of(Statement statement, String text) {
+    ObjectNode item = Json.MAPPER.createObjectNode();
+    item.putObject("standard")
+        .put("name", "ninjs")
+        .put("version", "3.1")
+        .put("schema", "http://www.iptc.org/std/ninjs/ninjs-schema_3.1.json");
+    item.put("uri", uriOf(statement))
+        .put("type", "text")
+        .put("version", Integer.toString(statement.revision()))
+        .put("firstCreated", statement.first().signedAt().toString())
+        .put("versionCreated", statement.signedAt().toString())
+        .put("pubStatus", statusOf(statement.kind()))
+        // A story does not say which language it is in, and this is the tag for that.
+        .put("language", "und");
+    item.putArray("altIds").addObject().put("role", "sign-off").put("value", statement.id());
+    statement.embargo().ifPresent(time -> item.put("embargoedUntil", time.toString()));
+
+    Map<String, String> fields = statement.fields();
+    putUnlessEmpty(item, "slugline", fields.getOrDefault("slug", ""));
+    putUnlessEmpty(item, "by", fields.getOrDefault("byline", ""));
+    putUnlessEmpty(item, "located", fields.getOrDefault("dateline", ""));
+    putUnlessEmpty(
+        item,
+        "edNote",
+        Stream.of(statement.reason(), fields.getOrDefault("note", ""))
+            .filter(note -> !note.isEmpty())
+            .collect(Collectors.joining("\n")));
+    String urgency = fields.getOrDefault("urgency", "");
+    if (urgency.matches("[1-9]")) {
+      item.put("urgency", Integer.parseInt(urgency));
+    }
+    if (fields.containsKey("headline")) {
+      item.putArray("headlines")
+          .addObject()
+          .put("role", "main")
+          .put("value", fields.get("headline"));
+    }
+    if (statement.kind().hasWords()) {
+      item.putArray("bodies")
+          .addObject()
+          .put("contentType", "text/plain")
+          .put("charCount", text.codePointCount(0, text.length()))
+          .put("value", text);
+    }
+    return item;
+  }
+
+  private static String statusOf(Kind kind) {
+    return switch (kind) {
+      case RELEASE, CORRECTION -> "usable";
+      case HOLD -> "withheld";
+      case KILL -> "canceled";
+    };
+  }
+
+  private static void putUnlessEmpty(ObjectNode item, String name, String value) {
+    if (!value.isEmpty()) {
+      item.put(name, value);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package org.quillhouse.node.signoff;
+
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
+
+/// A sign-off, as it is kept in its story and in the feed.
+///
+/// It depends on the request, on its user and on saved edits, and never on the node that took it.
+/// So each retry makes the same bytes, and they have one [#id] however many copies are saved.
+///
+/// @param follows the id of the sign-off that this one corrects, holds, kills or releases
+/// @param origin of the chain of sign-offs that this one belongs to, unless it is the first
+/// @param revision its place in that chain, from 1
+record Statement(
+    int format,
+    String story,
+    String by,
+    Instant signedAt,
+    Kind kind,
+    @Nullable String follows,
+    @Nullable Origin origin,
+    int revision,
+    @Nullable Words words,
+    SortedMap<String, String> fields,
+    String reason) {
+  static final int FORMAT = 1;
+  private static final int ID_DIGITS = 32;
+  private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
+
+  record Origin(String id, Instant signedAt) {}
+
+  static Statement decode(String json) {
+    Statement statement = Json.MAPPER.readValue(json, Statement.class);
+    if (statement.format != FORMAT) {
+      throw new IllegalStateException("a sign-off has the unknown format " + statement.format);
+    }
+    return statement;
+  }
+
+  String encode() {
+    return Json.MAPPER.writeValueAsString(this);
+  }
+
+  String id() {
+    return Words.sha256Of(encode()).substring(0, ID_DIGITS);
+  }
+
+  Origin first() {
+    return origin == null ? new Origin(id(), signedAt) : origin;
+  }
+
+  /// Empty if there is none, or the field is not a time. Such a sign-off is refused.
+  Optional<Instant> embargo() {
+    try {
+      return Optional.ofNullable(fields.get("embargo"))
+          .map(text -> Instant.parse(text).truncatedTo(ChronoUnit.MILLIS))
+          .filter(time -> !time.isBefore(Instant.EPOCH) && time.isBefore(YEAR_10000));
+    } catch (DateTimeParseException _) {
+      return Optional.empty();
+    }
+  }
+
+  boolean isEmbargoedAt(Instant time) {
+    return embargo().filter(time::isBefore).isPresent();
+  }
+}

@@ -1,0 +1,3 @@
+/// Sign-offs and the wire feed, as `docs/wire.md` describes them. All of it is built on two calls
+/// to the core, a read and a write of a story, and none of it runs on the core's thread.
+package org.quillhouse.node.signoff;

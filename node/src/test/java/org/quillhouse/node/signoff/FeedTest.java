@@ -1,0 +1,182 @@
+package org.quillhouse.node.signoff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.node.http.Problem;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+
+/// The feed's rules at the moments that real processes seldom hit: a node that dies between two
+/// writes, a writer that stalls, and clocks that disagree. `SignOffTest` runs it on a real cluster.
+class FeedTest {
+  private static final Instant NOON = Instant.parse("2031-05-01T12:00:00Z");
+
+  private interface Interlude {
+    void happen() throws InterruptedException, CoreBusyException;
+  }
+
+  /// One node's way to the stories, on which something can happen just before a write.
+  private final class Server implements Archive {
+    final Feed feed = new Feed(this);
+    final Map<Integer, Interlude> beforeWrite = new HashMap<>();
+    private final Author author = new Author("(sign-off)", ++servers);
+    private int writes;
+
+    @Override
+    public List<byte[]> read(String story) {
+      return List.of(Batch.encode(stories.getOrDefault(story, List.of())));
+    }
+
+    @Override
+    public void enter(String story, String statement)
+        throws InterruptedException, CoreBusyException {
+      beforeWrite.getOrDefault(writes++, () -> {}).happen();
+      List<Edit> edits = stories.computeIfAbsent(story, _ -> new ArrayList<>());
+      int number = (int) edits.stream().filter(edit -> edit.author().equals(author)).count();
+      edits.add(new Edit.SignOff(author, number, null, statement));
+    }
+  }
+
+  private final Map<String, List<Edit>> stories = new HashMap<>();
+  private int servers;
+  private Cursor cursor = Feed.beginning(NOON);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aSignOffIsInBothItsStoryAndTheFeedOrInNeitherWhereverItsNodeDies(int write)
+      throws Exception {
+    var dying = new Server();
+    dying.beforeWrite.put(write, FeedTest::die);
+    Statement budget = release("budget", NOON.plusSeconds(60));
+    assertThatThrownBy(() -> dying.feed.publish(budget)).isInstanceOf(Problem.class);
+
+    assertThat(poll(NOON)).isEmpty();
+    List<String> listed = poll(NOON.plusSeconds(60));
+
+    assertThat(listed).hasSize(write == 2 ? 1 : 0);
+    assertThat(new Server().feed.signOffsOf("budget").summaries()).hasSameSizeAs(listed);
+  }
+
+  @Test
+  void aWriterThatStallsUntilReadersHaveLeftItsVolumeIsNotMissed() throws Exception {
+    var slow = new Server();
+    slow.beforeWrite.put(0, this::fillAndReadAVolume);
+
+    slow.feed.publish(release("late", null));
+
+    assertThat(poll(NOON)).containsExactly("late");
+  }
+
+  @Test
+  void whatOneReaderFindsOfAWriterThatStalledAndDiedReachesTheOthersToo() throws Exception {
+    var slow = new Server();
+    slow.beforeWrite.put(0, this::fillAndReadAVolume);
+    slow.beforeWrite.put(1, FeedTest::die);
+    assertThatThrownBy(() -> slow.feed.publish(release("late", null))).isInstanceOf(Problem.class);
+    Cursor ahead = cursor;
+
+    cursor = Feed.beginning(NOON);
+    assertThat(poll(NOON)).contains("late");
+
+    cursor = ahead;
+    assertThat(poll(NOON)).containsExactly("late");
+  }
+
+  @Test
+  void aWireSystemThatWasAwayForAWeekGetsEveryEmbargoedStoryAndNoneEarly() throws Exception {
+    var server = new Server();
+    var due = new ArrayList<String>();
+    for (int i = 0; i < 10 * Feed.PAGE_ITEMS; i++) {
+      due.add("honours-" + i);
+      server.feed.publish(release(due.getLast(), NOON.plus(Duration.ofDays(1 + i % 3))));
+    }
+    server.feed.publish(release("obituary", NOON.plus(Duration.ofDays(3650))));
+
+    assertThat(poll(NOON)).isEmpty();
+    assertThat(cursor.encode()).hasSizeLessThan(40);
+    assertThat(poll(NOON.plus(Duration.ofDays(7)))).containsExactlyInAnyOrderElementsOf(due);
+  }
+
+  @Test
+  void aClockThatWasAheadMakesNoOtherNodeMissAStoryOrBreakItsEmbargo() throws Exception {
+    poll(NOON.plus(Duration.ofHours(5)));
+    new Server().feed.publish(release("budget", NOON.plus(Duration.ofHours(1))));
+
+    assertThat(poll(NOON)).isEmpty();
+    assertThat(poll(NOON.plus(Duration.ofHours(1)))).containsExactly("budget");
+  }
+
+  @Test
+  void aCursorFromAfterARestoredBackupIsRefused() throws Exception {
+    new Server().feed.publish(release("budget", null));
+    poll(NOON);
+    stories.clear();
+    assertThatThrownBy(() -> poll(NOON)).hasMessageContaining("not from this feed");
+
+    cursor = Feed.beginning(NOON);
+    fillAndReadAVolume();
+    stories.clear();
+    assertThatThrownBy(() -> poll(NOON)).hasMessageContaining("not from this feed");
+  }
+
+  /// Ids are hashes of these bytes, and later sign-offs name those ids.
+  @Test
+  void aStatementKeepsItsBytes() {
+    assertThat(release("budget", NOON).encode())
+        .isEqualTo(
+            """
+            {"format":1,"story":"budget","by":"ana","signedAt":"2031-05-01T12:00:00Z",\
+            "kind":"release","follows":null,"origin":null,"revision":1,\
+            "words":{"version":"AA","from":0,"to":1,"sha256":"00"},\
+            "fields":{"embargo":"2031-05-01T12:00:00Z"},"reason":""}\
+            """);
+  }
+
+  private void fillAndReadAVolume() throws InterruptedException, CoreBusyException {
+    var busy = new Server();
+    for (int i = 0; i < Spike.FULL_ENTRIES; i++) {
+      busy.feed.publish(release("result-" + i, null));
+    }
+    poll(NOON);
+    assertThat(cursor.volume()).isEqualTo(1);
+  }
+
+  /// Reads to the end, each page from a node that has just started, and names the stories.
+  private List<String> poll(Instant now) throws InterruptedException, CoreBusyException {
+    var listed = new ArrayList<String>();
+    Feed.Page page;
+    do {
+      page = new Server().feed.after(cursor, now);
+      page.items().forEach(item -> listed.add(item.story()));
+      cursor = Cursor.parse(page.cursor());
+    } while (page.more());
+    return listed;
+  }
+
+  private static void die() {
+    throw Problem.notNow("dead");
+  }
+
+  private static Statement release(String story, @Nullable Instant embargo) {
+    var fields = new TreeMap<String, String>();
+    if (embargo != null) {
+      fields.put("embargo", embargo.toString());
+    }
+    var words = new Words("AA", 0, 1, "00");
+    return new Statement(1, story, "ana", NOON, Kind.RELEASE, null, null, 1, words, fields, "");
+  }
+}

@@ -1,0 +1,255 @@
+package org.quillhouse.trials.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.quillhouse.trials.newsroom.Eventually.eventually;
+import static org.quillhouse.trials.newsroom.WireDesk.approval;
+import static org.quillhouse.trials.newsroom.WireDesk.ids;
+import static org.quillhouse.trials.newsroom.WireDesk.json;
+import static org.quillhouse.trials.newsroom.WireDesk.release;
+import static org.quillhouse.trials.newsroom.WireDesk.request;
+
+import com.networknt.schema.Schema;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SchemaRegistryConfig;
+import com.networknt.schema.SpecificationVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+final class SignOffTest {
+  private static final Map<String, String> FIELDS =
+      Map.of(
+          "slug", "TRIAL",
+          "headline", "Jury returns",
+          "byline", "Ana Ruiz",
+          "dateline", "LISBON",
+          "urgency", "2",
+          "note", "More to come");
+
+  private static LocalCluster cluster;
+  private static WireDesk desk;
+  private static Node one;
+  private static Node other;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    cluster = LocalCluster.of(3).start();
+    desk = new WireDesk(cluster, dir);
+    one = cluster.nodes().getFirst();
+    other = cluster.nodes().getLast();
+  }
+
+  @AfterAll
+  static void stop() {
+    desk.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void catchUp() {
+    desk.poll(one);
+  }
+
+  @Test
+  void theWireGetsTheWordsAndFieldsThatTheEditorSawWhateverWasTypedSince() {
+    Story story = desk.write("verdict", "⚖️𠀀 Verdict: not guilty. More follows", FIELDS);
+    ObjectNode excerpt = approval("release", story, 2, 24);
+    story.delete(13, 17);
+    story.setField("headline", "Guilty");
+    WireDesk.awaitSaved(story);
+
+    String id = desk.sign(one, "verdict", excerpt);
+
+    assertThat(ids(desk.poll(other))).containsExactly(id);
+    assertThat(desk.fetch(other, "verdict", id, "text").body())
+        .isEqualTo("𠀀 Verdict: not guilty.");
+    JsonNode ninjs = json(desk.fetch(other, "verdict", id, "ninjs"));
+    assertThat(ninjs.at("/headlines/0/value").asString()).isEqualTo("Jury returns");
+    assertThat(ninjs.at("/bodies/0/value").asString()).isEqualTo("𠀀 Verdict: not guilty.");
+    assertThat(desk.signOffs(other, "verdict").getFirst().get("by").asString()).isEqualTo("eve");
+  }
+
+  @Test
+  void aScriptSignsOffWhatTheProofShows() {
+    desk.write("scores", "2-1", Map.of());
+    JsonNode proof = json(desk.get(one, "/api/stories/scores/proof"));
+    ObjectNode request = request("release");
+    request
+        .putObject("words")
+        .put("version", proof.get("version").asString())
+        .put("from", 0)
+        .put("to", 3)
+        .put("sha256", Desk.sha256(proof.get("text").asString()));
+
+    String id = desk.sign(other, "scores", request);
+
+    assertThat(desk.fetch(one, "scores", id, "text").body()).isEqualTo("2-1");
+  }
+
+  @Test
+  void wordsThatDifferOrAreNotSavedAreRefusedAndLeaveNothing() {
+    Story story = desk.write("quote", "I did not", Map.of());
+    ObjectNode misquoted = release(story);
+    misquoted.withObject("words").put("sha256", Desk.sha256("I did"));
+    ObjectNode tooLong = release(story);
+    tooLong.withObject("words").put("to", 10);
+    ObjectNode noVersion = release(story);
+    noVersion.withObject("words").put("version", "???");
+
+    assertThat(status("quote", misquoted)).isEqualTo(422);
+    assertThat(status("quote", tooLong)).isEqualTo(422);
+    assertThat(status("quote", release(story).put("signedAt", "2001-01-01T00:00:00Z")))
+        .isEqualTo(422);
+    assertThat(status("quote", request("kill").put("follows", "nothing"))).isEqualTo(422);
+    assertThat(status("quote", noVersion)).isEqualTo(400);
+    for (Object bad : List.of("", "null", "[]", "{}", request("release"), request("kill"))) {
+      assertThat(status("quote", bad)).as("%s", bad).isEqualTo(400);
+    }
+    assertThat(desk.post(one, cluster.token("ben", "reporter"), "quote", release(story)).status())
+        .isEqualTo(403);
+    assertThat(desk.get(one, "/api/wire?cursor=AQ").status()).isEqualTo(400);
+
+    desk.laptop.offline();
+    story.type(" say so");
+    ObjectNode unsaved = release(story);
+    int whileOffline = status("quote", unsaved);
+    desk.laptop.online();
+    assertThat(whileOffline).isEqualTo(409);
+    assertThat(desk.signOffs(other, "quote")).isEmpty();
+    assertThat(desk.poll(other)).isEmpty();
+
+    WireDesk.awaitSaved(story);
+    assertThat(status("quote", unsaved)).isEqualTo(200);
+  }
+
+  @Test
+  void oneRequestSentToEveryNodeAtOnceIsOneSignOff() {
+    ObjectNode request = release(desk.write("twice", "Once", Map.of()));
+
+    List<String> answers =
+        cluster.nodes().stream()
+            .map(node -> onItsOwnThread(node, "twice", request))
+            .toList()
+            .stream()
+            .map(CompletableFuture::join)
+            .toList();
+
+    String id = desk.sign(one, "twice", request);
+    assertThat(answers).containsOnly(id);
+    assertThat(ids(desk.signOffs(other, "twice"))).containsExactly(id);
+    assertThat(ids(desk.poll(other))).containsExactly(id);
+  }
+
+  @Test
+  void aCorrectionAndAKillMadeAtOnceAreBothKeptAndFlagged() {
+    Story story = desk.write("toll", "Nine dead", FIELDS);
+    String first = desk.sign(one, "toll", release(story));
+    desk.write("toll", ", police say", Map.of());
+
+    var correcting =
+        onItsOwnThread(
+            one, "toll", approval("correction", story, 0, story.length()).put("follows", first));
+    String kill = desk.sign(other, "toll", request("kill").put("follows", first));
+    String correction = correcting.join();
+
+    List<JsonNode> feed = desk.poll(one);
+    assertThat(ids(feed)).containsExactlyInAnyOrder(first, correction, kill);
+    assertThat(feed.stream().map(item -> item.get("uri")).distinct()).hasSize(1);
+    assertThat(feed.get(1).at("/conflictsWith/0")).isEqualTo(feed.get(2).get("id"));
+    assertThat(feed.get(2).at("/conflictsWith/0")).isEqualTo(feed.get(1).get("id"));
+    assertThat(desk.fetch(one, "toll", first, "text").body()).isEqualTo("Nine dead");
+    assertThat(status("toll", release(story).put("follows", kill))).isEqualTo(422);
+  }
+
+  @Test
+  void anEmbargoedStoryWaitsAndIsNotSkippedWhileAKillGoesOutAtOnce() {
+    String wrong = desk.sign(one, "wrong", release(desk.write("wrong", "Wrong", Map.of())));
+    Instant embargo = Instant.now().plusSeconds(8);
+    var fields = Map.of("embargo", embargo.toString(), "slug", "SECRET");
+    String rates = desk.sign(one, "rates", release(desk.write("rates", "Up", fields)));
+    var farOff = Map.of("embargo", "2999-01-01T00:00:00Z", "slug", "SECRET");
+    String obituary = desk.sign(one, "obit", release(desk.write("obit", "Dead", farOff)));
+    String kill = desk.sign(one, "wrong", request("kill").put("follows", wrong));
+
+    var listed = new ArrayList<>(ids(desk.poll(other)));
+    assertThat(listed).contains(wrong, kill);
+    assertThat(desk.fetch(other, "obit", obituary, "text").status()).isEqualTo(403);
+    while (!listed.contains(rates)) {
+      eventually(() -> assertThat(listed.addAll(ids(desk.poll(one)))).isTrue());
+    }
+    assertThat(Instant.now()).isAfter(embargo);
+    assertThat(listed).doesNotContain(obituary);
+    assertThat(desk.fetch(other, "rates", rates, "text").body()).isEqualTo("Up");
+
+    String hold = desk.sign(one, "obit", request("hold").put("follows", obituary));
+    assertThat(desk.poll(other).toString()).contains(hold).doesNotContain("SECRET");
+    assertThat(desk.fetch(other, "obit", obituary, "ninjs").status()).isEqualTo(410);
+  }
+
+  @Test
+  void everyKindOfSignOffIsValidNinjs() throws IOException {
+    Path file =
+        Path.of(System.getProperty("quillhouse.root"))
+            .resolveSibling("shared/iptc/ninjs-schema_3.1.json");
+    assumeTrue(Files.exists(file), "skipped, since IPTC's schema is not at " + file);
+    Schema schema =
+        SchemaRegistry.withDefaultDialect(
+                SpecificationVersion.DRAFT_2020_12,
+                registry ->
+                    registry
+                        .schemas(Map.of("https://geojson.org/schema/GeoJSON.json", "{}"))
+                        .schemaRegistryConfig(
+                            SchemaRegistryConfig.builder().formatAssertionsEnabled(true).build()))
+            .getSchema(Files.readString(file));
+    Story story = desk.write("ninjs", "Words", FIELDS);
+    desk.write("ninjs", ".", Map.of("embargo", "2020-01-01T00:00:00Z"));
+
+    var items = new ArrayList<JsonNode>();
+    String last = null;
+    for (ObjectNode request :
+        List.of(
+            release(story),
+            request("hold"),
+            release(story),
+            approval("correction", story, 0, 5).put("reason", "Drops the stop"),
+            request("kill"))) {
+      last = desk.sign(one, "ninjs", request.put("follows", last));
+      items.add(json(desk.fetch(other, "ninjs", last, "ninjs")));
+    }
+
+    assertThat(items).allSatisfy(item -> assertThat(schema.validate(item)).isEmpty());
+    assertThat(items.stream().map(item -> item.get("pubStatus").asString()))
+        .containsExactly("usable", "withheld", "usable", "usable", "canceled");
+    assertThat(items.stream().map(item -> item.get("version").asString()))
+        .containsExactly("1", "2", "3", "4", "5");
+    assertThat(items.get(3).get("edNote").asString()).isEqualTo("Drops the stop\nMore to come");
+    assertThat(schema.validate(((ObjectNode) items.getFirst()).put("embargoedUntil", "noon")))
+        .isNotEmpty();
+  }
+
+  private static int status(String story, Object request) {
+    return WireDesk.firstAnswer(() -> desk.post(one, desk.editorToken, story, request)).status();
+  }
+
+  private static CompletableFuture<String> onItsOwnThread(
+      Node node, String story, JsonNode request) {
+    return CompletableFuture.supplyAsync(
+        () -> desk.sign(node, story, request), Thread::startVirtualThread);
+  }
+}
