@@ -17,6 +17,9 @@ public final class HoldBack {
   /// The objects that keep an edit in memory, beyond its weight.
   private static final int OVERHEAD_BYTES = 160;
 
+  /// The same for each step that a stamp names, whose author may be kept alive by nothing else.
+  private static final int SEEN_BYTES = 80;
+
   public enum Outcome {
     HELD,
     /// Nothing was kept. That loses nothing: a sender keeps each edit until it is saved.
@@ -124,6 +127,13 @@ public final class HoldBack {
   }
 
   private static long cost(Edit edit) {
-    return (long) OVERHEAD_BYTES + edit.weight();
+    long bytes = (long) OVERHEAD_BYTES + edit.weight() + edit.author().user().length();
+    Stamp stamp = edit.stamp();
+    if (stamp != null) {
+      for (Id seen : stamp.saw()) {
+        bytes += SEEN_BYTES + seen.author().user().length();
+      }
+    }
+    return bytes;
   }
 }

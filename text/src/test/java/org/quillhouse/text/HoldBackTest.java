@@ -2,6 +2,7 @@ package org.quillhouse.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HoldBackTest {
@@ -31,6 +32,17 @@ class HoldBackTest {
 
     assertThat(node.usedBytes()).isLessThanOrEqualTo(3000);
     assertThat(otherBudget.usedBytes()).isEqualTo(other.heldBytes()).isLessThan(1500);
+  }
+
+  @Test
+  void aKeystrokeThatNamesManyStrangersPaysForTheirNames() {
+    var strangers =
+        IntStream.range(0, Stamp.MAX_SAW)
+            .mapToObj(nonce -> new Id(new Author("n".repeat(Author.MAX_USER_BYTES), nonce), 0))
+            .toList();
+    var key = new Edit.Insert(ANA, 0, new Stamp(0, strangers), null, Side.RIGHT, "x");
+
+    assertThat(connection.hold(key, strangers.getFirst())).isEqualTo(HoldBack.Outcome.FULL);
   }
 
   @Test
