@@ -2,6 +2,7 @@ package org.quillhouse.text;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,16 +126,24 @@ final class AuthorLogs {
     return Long.hashCode(author.nonce());
   }
 
+  /// Merges in the newcomers. The others are only copied, since a node asks after each new author.
   private void sort() {
-    int before = sorted.length;
-    if (before < size()) {
-      Author[] authors = Arrays.copyOf(sorted, size());
-      for (int index = before; index < authors.length; index++) {
-        authors[index] = byIndex[index].author;
-      }
-      Arrays.sort(authors);
-      sortedIndexes = Arrays.stream(authors).mapToInt(author -> of(author).index).toArray();
-      sorted = authors;
+    if (sorted.length == size) {
+      return;
     }
+    AuthorLog[] newcomers = Arrays.copyOfRange(byIndex, sorted.length, size);
+    Arrays.sort(newcomers, Comparator.comparing(log -> log.author));
+    Author[] authors = Arrays.copyOf(sorted, size);
+    int[] indexes = Arrays.copyOf(sortedIndexes, size);
+    for (int i = newcomers.length - 1, end = sorted.length; i >= 0; i--) {
+      int at = -Arrays.binarySearch(sorted, 0, end, newcomers[i].author) - 1;
+      System.arraycopy(sorted, at, authors, at + i + 1, end - at);
+      System.arraycopy(sortedIndexes, at, indexes, at + i + 1, end - at);
+      authors[at + i] = newcomers[i].author;
+      indexes[at + i] = newcomers[i].index;
+      end = at;
+    }
+    sorted = authors;
+    sortedIndexes = indexes;
   }
 }
