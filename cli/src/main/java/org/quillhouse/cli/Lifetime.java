@@ -7,7 +7,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /// Reads a length of time as people write it: `90` or `90s`, `15m`, `12h`, `30d`.
-final class Lifetime implements ITypeConverter<Duration> {
+public final class Lifetime implements ITypeConverter<Duration> {
   private static final Pattern SPELLING = Pattern.compile("([1-9][0-9]{0,7})([smhd]?)");
 
   @Override

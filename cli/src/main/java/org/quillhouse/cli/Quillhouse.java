@@ -2,6 +2,9 @@ package org.quillhouse.cli;
 
 import org.quillhouse.cli.cluster.ClusterCommand;
 import org.quillhouse.cli.laptops.LaptopsCommand;
+import org.quillhouse.cli.scripts.Cat;
+import org.quillhouse.cli.scripts.Put;
+import org.quillhouse.cli.scripts.Tail;
 import org.quillhouse.node.config.SetupException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,6 +27,9 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       ClusterCommand.class,
       InspectCommand.class,
+      Cat.class,
+      Put.class,
+      Tail.class,
       LaptopsCommand.class,
       ReplayCommand.class,
     })

@@ -6,11 +6,11 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// Reads whom a token names, without checking it: that is for a node, and a laptop has to know its
 /// user when it has no node.
-final class TokenUser {
+public final class TokenUser {
   private TokenUser() {}
 
   /// The token's subject, or "" if it is not a token at all.
-  static String of(String token) {
+  public static String of(String token) {
     String[] parts = token.split("\\.", -1);
     if (parts.length != 3) {
       return "";

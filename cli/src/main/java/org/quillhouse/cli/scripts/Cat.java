@@ -1,0 +1,28 @@
+package org.quillhouse.cli.scripts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "cat", description = "Prints a story's saved text, with nothing added.")
+public final class Cat implements Callable<Integer> {
+  @Mixin TargetOptions options;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Target target = options.target();
+    var deadline = new Deadline(options.timeout, "no node could give the story's text in time");
+    Optional<Target.Answer> answer;
+    while ((answer = target.ask("text")).isEmpty()) {
+      deadline.pause(1000);
+    }
+    if (answer.get().status() != 200) {
+      throw answer.get().asFailure();
+    }
+    System.out.writeBytes(answer.get().body().getBytes(UTF_8));
+    return System.out.checkError() ? 1 : 0;
+  }
+}

@@ -1,0 +1,62 @@
+package org.quillhouse.cli.scripts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.quillhouse.laptop.Fleet;
+import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.sync.laptop.LaptopListener;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/// Follows a story through any failure, and ends only when its reader or its token does. It prints
+/// on the laptop's thread, so a slow reader holds up its own connection and nothing piles up.
+@Command(
+    name = "tail",
+    description =
+        "Prints a story, and then each saved change, as JSON lines: at, deleted, inserted.")
+public final class Tail implements Callable<Integer> {
+  @Mixin TargetOptions options;
+
+  @Override
+  public Integer call() throws InterruptedException, IOException {
+    Target target = options.target();
+    var deadline = new Deadline(options.timeout, "no node could give the story in time");
+    Path folder = Files.createTempDirectory("quillhouse-tail");
+    Fleet fleet = target.newFleet();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> Scratch.discard(folder)));
+    Laptop laptop = deadline.await(fleet.start(folder, target.options(), new LaptopListener() {}));
+    // Asked on the laptop's thread, so that no change can come before the first line.
+    Story story =
+        deadline.await(
+            CompletableFuture.supplyAsync(() -> follow(laptop, target.story()), laptop.thread())
+                .join());
+    while (!System.out.checkError()) {
+      Thread.sleep(1000);
+      if (!story.isLive()) {
+        target.failIfSignedOut();
+      }
+    }
+    return 0;
+  }
+
+  private static CompletableFuture<Story> follow(Laptop laptop, String id) {
+    return laptop
+        .open(id, (at, deleted, inserted) -> print(new Splice(at, deleted, inserted)))
+        .thenApply(story -> {
+          print(new Splice(0, 0, story.text()));
+          return story;
+        });
+  }
+
+  private static void print(Splice splice) {
+    System.out.writeBytes((Json.MAPPER.writeValueAsString(splice) + "\n").getBytes(UTF_8));
+    System.out.flush();
+  }
+}

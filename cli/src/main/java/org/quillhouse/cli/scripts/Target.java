@@ -1,0 +1,97 @@
+package org.quillhouse.cli.scripts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.laptop.Fleet;
+import org.quillhouse.laptop.LaptopOptions;
+import org.quillhouse.laptop.TokenUser;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.ClusterSecret;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.Pem;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.sync.Role;
+
+/// A story, the cluster that has it, and who is asking.
+record Target(String story, LaptopOptions options, @Nullable Path ca, String clusterKey) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /// A story's text or other document, as a node gave it.
+  record Answer(int status, String body) {
+    SetupException asFailure() {
+      return new SetupException(Json.MAPPER.readTree(body).path("detail").asString(body));
+    }
+  }
+
+  static Target in(ClusterFolder folder, String story, String user) {
+    ClusterFile cluster = folder.clusterFile();
+    String token =
+        new Tokens(folder.secret(), InstantSource.system())
+            .issue(user, Role.REPORTER, Duration.ofDays(30));
+    return new Target(
+        story,
+        LaptopOptions.of(token, cluster.nodes().stream().map(ClusterFile.Entry::url).toList()),
+        cluster.ca() == null ? null : Path.of(cluster.ca()),
+        HexFormat.of().formatHex(folder.secret().keyFor("unfinished puts")));
+  }
+
+  static Target at(List<String> servers, @Nullable Path ca, String story, String token) {
+    var options = LaptopOptions.of(token, servers);
+    return new Target(story, options, ca, options.servers().stream().sorted().toList().toString());
+  }
+
+  Fleet newFleet() {
+    return new Fleet(ca, 1);
+  }
+
+  /// A file name that is the same whenever this user asks this cluster for this story.
+  String fileName() {
+    byte[] who = (TokenUser.of(options.token()) + "\n" + story).getBytes(UTF_8);
+    return HexFormat.of().formatHex(ClusterSecret.hmac(clusterKey.getBytes(UTF_8), who), 0, 16);
+  }
+
+  /// Asks each server in turn for `/api/stories/STORY/what`, until one says more than "not now".
+  Optional<Answer> ask(String what) throws InterruptedException {
+    var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    try (var http = (ca == null ? builder : builder.sslContext(Pem.trusting(ca))).build()) {
+      for (String server : options.servers()) {
+        var request =
+            HttpRequest.newBuilder(URI.create(server + "/api/stories/" + story + "/" + what))
+                .timeout(TIMEOUT)
+                .header("Authorization", "Bearer " + options.token())
+                .build();
+        try {
+          var answer = http.send(request, HttpResponse.BodyHandlers.ofString(UTF_8));
+          if (answer.statusCode() < 500) {
+            return Optional.of(new Answer(answer.statusCode(), answer.body()));
+          }
+        } catch (IOException _) {
+          // Any other node will do.
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// A laptop waits for a new token when its own is turned down. A script has none to give it.
+  void failIfSignedOut() throws InterruptedException {
+    Optional<Answer> answer = ask("homes");
+    if (answer.isPresent() && answer.get().status() == 401) {
+      throw answer.get().asFailure();
+    }
+  }
+}

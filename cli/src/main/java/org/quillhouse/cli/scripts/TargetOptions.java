@@ -1,0 +1,76 @@
+package org.quillhouse.cli.scripts;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.cli.Lifetime;
+import org.quillhouse.laptop.TokenUser;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.laptop.LaptopException;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/// How a command is told its [Target]. A token comes through the environment, where `ps` does not
+/// show it.
+final class TargetOptions {
+  private static final String TOKEN = "QUILLHOUSE_TOKEN";
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "STORY")
+  String story;
+
+  @Option(
+      names = "--server",
+      paramLabel = "URL",
+      description = "A node or a load balancer; may be repeated. The token is $" + TOKEN + ".")
+  List<String> servers = List.of();
+
+  @Option(names = "--ca", paramLabel = "FILE", description = "With --server: the authority.")
+  @Nullable Path ca;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Without --server: the folder from init or up (.quillhouse).")
+  Path dir = Path.of(".quillhouse");
+
+  @Option(names = "--user", paramLabel = "NAME", description = "With --dir: who (script).")
+  String user = "script";
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      converter = Lifetime.class,
+      description = "How long to wait for the cluster (60s).")
+  Duration timeout = Duration.ofMinutes(1);
+
+  Target target() {
+    require(Names.isValid(story), "a story's id is " + Names.RULE);
+    if (servers.isEmpty()) {
+      require(Tokens.isValidUser(user), "a user's name is " + Tokens.USER_RULE);
+      return Target.in(new ClusterFolder(dir), story, user);
+    }
+    String token = System.getenv().getOrDefault(TOKEN, "").strip();
+    require(!token.isEmpty(), "--server needs a token in " + TOKEN);
+    try {
+      TokenUser.of(token);
+      return Target.at(servers, ca, story, token);
+    } catch (IllegalArgumentException | LaptopException e) {
+      throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new ParameterException(spec.commandLine(), otherwise);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/// Commands with which a script reads, writes and follows one story.
+package org.quillhouse.cli.scripts;

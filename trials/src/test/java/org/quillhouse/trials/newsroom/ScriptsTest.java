@@ -1,0 +1,79 @@
+package org.quillhouse.trials.newsroom;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.Launcher.Result;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// `cat`, `put` and `tail`.
+@Timeout(300)
+class ScriptsTest {
+  private static final LocalCluster cluster = Desk.briefCluster(3).start();
+
+  @TempDir Path scratch;
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void whatIsPutIsReadAndFollowed() throws IOException {
+    put("verdict", "The jury 😀 is out.\n", "ana", "reporter").orThrow();
+    Process tail = Launcher.start(command("tail", "verdict", "--dir", cluster.dir().toString()));
+    try (BufferedReader lines = tail.inputReader(UTF_8)) {
+      assertThat(lines.readLine())
+          .isEqualTo("{\"at\":0,\"deleted\":0,\"inserted\":\"The jury 😀 is out.\\n\"}");
+
+      put("verdict", "The jury 😀 is back.\n", "ana", "reporter").orThrow();
+
+      assertThat(lines.readLine()).isEqualTo("{\"at\":14,\"deleted\":3,\"inserted\":\"\"}");
+      assertThat(lines.readLine()).isEqualTo("{\"at\":14,\"deleted\":0,\"inserted\":\"back\"}");
+    } finally {
+      tail.toHandle().destroy();
+    }
+    assertThat(put("verdict", "The jury 😀 is back.\n", "ana", "reporter").stderr())
+        .contains("Unchanged");
+    assertThat(cat("verdict").orThrow()).isEqualTo("The jury 😀 is back.\n");
+    assertThat(scratch.resolve("state")).isEmptyDirectory();
+  }
+
+  @Test
+  void aRepeatFinishesTheEditsOfATryThatFailedAndMakesNoOthers() throws IOException {
+    Result refused = put("flash", "Guilty.", "ben", "reader");
+    assertThat(refused.status()).isEqualTo(1);
+    assertThat(refused.stderr()).contains("a reader may not edit");
+    assertThat(cat("flash")).isEqualTo(new Result(1, "", "quillhouse: There is no such story.\n"));
+
+    Result repeat = put("flash", "Guilty.", "ben", "reporter");
+
+    assertThat(repeat).isEqualTo(new Result(0, "", "Unchanged.\n"));
+    assertThat(cat("flash").orThrow()).isEqualTo("Guilty.");
+  }
+
+  private Result put(String story, String text, String user, String role) throws IOException {
+    String state = scratch.resolve("state").toString();
+    var put = command("put", story, "--server", cluster.urls().getFirst(), "--state", state);
+    put.environment().put("QUILLHOUSE_TOKEN", cluster.token(user, role));
+    return Launcher.run(put.redirectInput(Files.writeString(scratch.resolve("in"), text).toFile()));
+  }
+
+  private static Result cat(String story) {
+    return Launcher.run("cat", story, "--dir", cluster.dir().toString());
+  }
+
+  private static ProcessBuilder command(String... arguments) {
+    return Launcher.quillhouse(List.of(Desk.QUICK_START), List.of(arguments));
+  }
+}
