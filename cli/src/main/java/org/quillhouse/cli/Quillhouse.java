@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       NodeCommand.class,
       TokenCommand.class,
+      RevokeCommand.class,
       StatusCommand.class,
       ClusterCommand.class,
       InspectCommand.class,

@@ -24,6 +24,8 @@ import org.quillhouse.node.net.Dismissals;
 import org.quillhouse.node.net.PeerNetwork;
 import org.quillhouse.node.net.PublicPort;
 import org.quillhouse.node.net.Tls;
+import org.quillhouse.node.signin.RevocationRoutes;
+import org.quillhouse.node.signin.Revocations;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.node.signoff.SignOffRoutes;
 import org.quillhouse.sync.node.Charter;
@@ -47,6 +49,7 @@ public final class Server {
   private final CoreLoop core = new CoreLoop(Server::onBroken);
   private final Dismissals dismissals = new Dismissals();
   private final Metrics metrics;
+  private final Revocations revocations;
   private final RocksDisk disk;
   private final PeerNetwork peers;
   private final Membership membership;
@@ -57,9 +60,11 @@ public final class Server {
   private Server(NodeConfig config) {
     this.config = config;
     DataFolder folder = DataFolder.claim(config);
+    revocations =
+        new Revocations(config.self().name(), config.data(), this::onRevoked, this::postBulletin);
     // Most of a start is loading classes, and these three share few.
     var pendingMetrics = inBackground(() -> new Metrics(core));
-    var pendingTokens = inBackground(() -> warmTokens(config));
+    var pendingTokens = inBackground(() -> warmTokens(config, revocations));
     Tls tls = config.tls() == null ? null : new Tls(config.tls());
     disk = new RocksDisk(folder, core, this::onDiskFailure, this::onDiskWrite);
     peers = new PeerNetwork(core, config, tls, dismissals);
@@ -80,6 +85,7 @@ public final class Server {
     routes.addAll(new EditorRoutes(tls != null).routes());
     routes.addAll(new ClusterRoutes(core, node, membership).routes());
     routes.addAll(new SignOffRoutes(core, node, InstantSource.system()).routes());
+    routes.addAll(new RevocationRoutes(core, node, revocations).routes());
     routes.add(metrics.route());
     var router = new Router(routes, tokens);
     publicPort =
@@ -98,6 +104,8 @@ public final class Server {
 
   private void start() {
     addMeters();
+    revocations.load();
+    peers.readBulletins(revocations::onBulletin);
     publicPort.listen(config.address());
     peers.listen(node::acceptNode);
     Logs.neverBlock();
@@ -145,6 +153,14 @@ public final class Server {
     metrics.add(dismissals);
   }
 
+  private void onRevoked() {
+    core.execute(node::recheckTokens);
+  }
+
+  private void postBulletin(byte[] bulletin) {
+    core.execute(() -> peers.post(bulletin));
+  }
+
   private void onDiskFailure(String reason) {
     node.onDiskFailure(reason);
   }
@@ -176,8 +192,8 @@ public final class Server {
     Runtime.getRuntime().halt(status);
   }
 
-  private static Tokens warmTokens(NodeConfig config) {
-    var tokens = new Tokens(config.secret(), InstantSource.system());
+  private static Tokens warmTokens(NodeConfig config, Revocations revocations) {
+    var tokens = new Tokens(config.secret(), InstantSource.system(), revocations);
     tokens.warmUp();
     return tokens;
   }

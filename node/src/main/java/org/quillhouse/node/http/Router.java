@@ -73,7 +73,12 @@ public final class Router {
     } catch (IllegalArgumentException _) {
       throw Problem.badRequest("The URL has a broken escape.");
     }
-    return route.handler().answer(request);
+    Response response = route.handler().answer(request);
+    if (pass != null && method.equals("GET")) {
+      // A node that was away hears of a revocation only as it reaches the homes that a read needs.
+      admit(authorization);
+    }
+    return response;
   }
 
   private Doorman.Pass admit(@Nullable String authorization) {

@@ -23,13 +23,15 @@ final class PeerConnection extends Outlet {
   private static final long MAX_QUEUED_BYTES = 4L * Wire.MAX_NODE_MESSAGE_BYTES;
 
   private final Channel channel;
+  private final Bulletins bulletins;
   private final Dismissals dismissals;
   private @Nullable Receiver receiver;
   private boolean proven;
 
-  PeerConnection(CoreLoop core, Channel channel, Dismissals dismissals) {
+  PeerConnection(CoreLoop core, Channel channel, Bulletins bulletins, Dismissals dismissals) {
     super(core);
     this.channel = channel;
+    this.bulletins = bulletins;
     this.dismissals = dismissals;
     // A socket can close in the middle of a write, so the core is told later.
     channel.closeFuture().addListener(_ -> core.execute(this::onSocketClosed));
@@ -45,6 +47,7 @@ final class PeerConnection extends Outlet {
 
   void onProven() {
     proven = true;
+    bulletins.tell(this);
     core.flushThisTurn(this);
   }
 
@@ -135,7 +138,11 @@ final class PeerConnection extends Outlet {
       }
       var message = new byte[length];
       in.skipBytes(Integer.BYTES).readBytes(message);
-      core.guard(() -> listener.onMessage(message));
+      if (Bulletins.isOne(message)) {
+        core.guard(() -> bulletins.hear(message));
+      } else {
+        core.guard(() -> listener.onMessage(message));
+      }
     }
   }
 

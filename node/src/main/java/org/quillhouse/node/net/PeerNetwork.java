@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class PeerNetwork implements Network {
   private final Dismissals dismissals;
   private final byte[] key;
   private final HostNames hostNames;
+  private final Bulletins bulletins = new Bulletins();
   private final SequencedSet<PeerConnection> unproven = new LinkedHashSet<>();
   private final Set<PeerConnection> open = new HashSet<>();
   private long nextWarningMillis;
@@ -62,6 +64,17 @@ public final class PeerNetwork implements Network {
         core.eventLoop(), address, address.peerPort(), socket -> onAccepted(socket, accept));
   }
 
+  /// Has `reader` hear other nodes' bulletins. It must be called before [#listen].
+  public void readBulletins(Consumer<byte[]> reader) {
+    bulletins.setReader(reader);
+  }
+
+  /// Replaces this node's bulletin, which every other node gets now or when it next connects.
+  public void post(byte[] bulletin) {
+    bulletins.set(bulletin);
+    open.stream().filter(PeerConnection::isEstablished).toList().forEach(bulletins::tell);
+  }
+
   /// What waits to go to other nodes.
   public long queuedBytes() {
     return open.stream().mapToLong(PeerConnection::queuedBytes).sum();
@@ -78,7 +91,7 @@ public final class PeerNetwork implements Network {
       warn("Cannot call " + url, e);
       return new FailedCall(core, receiver);
     }
-    var peer = new PeerConnection(core, socket, dismissals);
+    var peer = new PeerConnection(core, socket, bulletins, dismissals);
     peer.setReceiver(receiver);
     if (tls != null) {
       socket.pipeline().addLast(tls.toNode(address));
@@ -118,7 +131,7 @@ public final class PeerNetwork implements Network {
     if (unproven.size() >= MAX_UNPROVEN) {
       unproven.removeFirst().dismiss(Dismissal.CROWDED);
     }
-    var peer = new PeerConnection(core, socket, dismissals);
+    var peer = new PeerConnection(core, socket, bulletins, dismissals);
     unproven.add(peer);
     if (tls != null) {
       socket.pipeline().addLast(tls.fromNode());

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Date;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.sync.Role;
 import org.quillhouse.sync.node.Doorman;
@@ -36,9 +37,16 @@ public final class Tokens implements Doorman {
   private final MACSigner signer;
   private final MACVerifier verifier;
   private final InstantSource clock;
+  private final @Nullable Revocations revocations;
 
+  /// For those who only issue tokens, and so know of no revocation.
   public Tokens(ClusterSecret secret, InstantSource clock) {
+    this(secret, clock, null);
+  }
+
+  public Tokens(ClusterSecret secret, InstantSource clock, @Nullable Revocations revocations) {
     this.clock = clock;
+    this.revocations = revocations;
     try {
       byte[] key = secret.keyFor("tokens");
       signer = new MACSigner(key);
@@ -77,7 +85,7 @@ public final class Tokens implements Doorman {
   /// Loads the classes that a check needs, which would otherwise stall the core at the first
   /// laptop.
   public void warmUp() {
-    if (!(check(issue("nobody", Role.READER, Duration.ofHours(1))) instanceof Pass)) {
+    if (check(issue("nobody", Role.READER, Duration.ofHours(1))).equals(NOT_OURS)) {
       throw new IllegalStateException("a token that was just made was turned down");
     }
   }
@@ -114,6 +122,11 @@ public final class Tokens implements Doorman {
     Instant expiresAt = expiry.toInstant();
     if (!clock.instant().isBefore(expiresAt)) {
       return new TurnedDown("the token expired at " + expiresAt);
+    }
+    Date issue = claims.getIssueTime();
+    if (revocations != null
+        && revocations.voids(user, issue == null ? 0 : issue.toInstant().getEpochSecond())) {
+      return new TurnedDown("the token has been revoked");
     }
     return new Pass(user, Role.valueOf(role.toUpperCase(Locale.ROOT)), expiresAt.toEpochMilli());
   }

@@ -1,0 +1,57 @@
+package org.quillhouse.cli;
+
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.signin.RevocationRoutes;
+import org.quillhouse.node.signin.RevocationRoutes.Outcome;
+import org.quillhouse.node.signin.Tokens;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "revoke", description = "Voids all of a user's tokens, and ends their connections.")
+final class RevokeCommand implements Runnable {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "From init or up (.quillhouse).")
+  Path dir = Path.of(UpCommand.DEFAULT_DIR);
+
+  @Parameters(paramLabel = "USER")
+  String user;
+
+  @Override
+  public void run() {
+    if (!Tokens.isValidUser(user)) {
+      throw new ParameterException(spec.commandLine(), "a user's name is " + Tokens.USER_RULE);
+    }
+    Outcome outcome = revoke(new ClusterFolder(dir));
+    System.out.println("Tokens issued to " + user + " up to " + outcome.revokedAt() + " are void.");
+    if (!outcome.unconfirmed().isEmpty()) {
+      System.out.println(
+          "Will hear of it when they are back: " + String.join(", ", outcome.unconfirmed()));
+    }
+  }
+
+  private Outcome revoke(ClusterFolder folder) {
+    var order =
+        BodyPublishers.ofString(Json.MAPPER.writeValueAsString(new RevocationRoutes.Order(user)));
+    try (var admin = new AdminClient(folder)) {
+      for (ClusterFile.Entry node : folder.clusterFile().nodes()) {
+        var request = admin.request(node.url() + RevocationRoutes.PATH).POST(order).build();
+        Optional<Outcome> outcome = admin.ask(request, Outcome.class).join();
+        if (outcome.isPresent()) {
+          return outcome.get();
+        }
+      }
+    }
+    throw new SetupException("nodes in two racks did not confirm it; run it again");
+  }
+}

@@ -1,0 +1,85 @@
+package org.quillhouse.trials.newsroom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.newsroom.Eventually.eventually;
+
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+@Timeout(300)
+class RevocationTest {
+  @TempDir Path scratch;
+
+  /// ZooKeeper's members are n1 to n3, and two of them never start.
+  @Test
+  void aRevokedUserIsShutOutEverywhereWithNoZooKeeperAndStaysOut() throws InterruptedException {
+    try (LocalCluster cluster = Desk.briefCluster(6).init();
+        var desk = new Desk(cluster, scratch.resolve("laptops"))) {
+      List<Node> running = cluster.nodes().subList(2, 6);
+      running.forEach(cluster::start);
+      running.forEach(cluster::awaitReady);
+      Node away = cluster.node("n6");
+      Node elsewhere = cluster.node("n5");
+      String story = storyHomedOn(cluster, running.subList(0, 3));
+      String old = cluster.token("mallory", "reporter");
+      desk.seat("mallory", elsewhere, story);
+      desk.seat("ana", elsewhere, story);
+      desk.appendAndSave("mallory", story, "Before. ");
+      cluster.kill(away);
+
+      String said = Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+
+      assertThat(said).contains("when they are back: n1, n2, n6");
+      eventually(() -> assertThat(cluster.metric(elsewhere, "quillhouse_laptops")).isEqualTo(1));
+      desk.append("mallory", story, "After. ");
+      desk.appendAndSave("ana", story, "Ana goes on.");
+      assertThat(Desk.savedText(cluster, elsewhere, story)).isEqualTo("Before. Ana goes on.");
+      assertThat(firstAnswer(cluster, elsewhere, story, old)).isEqualTo(401);
+      assertThat(firstAnswer(cluster, elsewhere, story, cluster.token("mallory", "reader")))
+          .isEqualTo(200);
+
+      cluster.start(away);
+      assertThat(firstAnswer(cluster, away, story, old)).as("a node that was away").isEqualTo(401);
+
+      cluster.kill(running);
+      cluster.start(away);
+      assertThat(firstAnswer(cluster, away, story, old)).as("a node on its own").isEqualTo(401);
+    }
+  }
+
+  /// A story with two of its homes among `nodes`.
+  private static String storyHomedOn(LocalCluster cluster, List<Node> nodes) {
+    for (int number = 0; ; number++) {
+      if (cluster.homes("story" + number).stream().filter(nodes::contains).count() >= 2) {
+        return "story" + number;
+      }
+    }
+  }
+
+  /// The status of the first answer to a read that is not "not now".
+  private static int firstAnswer(LocalCluster cluster, Node node, String story, String token) {
+    var read =
+        cluster
+            .request(node, "/api/stories/" + story + "/text")
+            .header("Authorization", "Bearer " + token)
+            .build();
+    var status = new int[1];
+    eventually(() -> {
+      status[0] =
+          cluster
+              .http()
+              .sendAsync(read, BodyHandlers.discarding())
+              .handle((answer, _) -> answer == null ? 0 : answer.statusCode())
+              .join();
+      assertThat(status[0]).isNotIn(0, 503);
+    });
+    return status[0];
+  }
+}
