@@ -4,6 +4,7 @@ import { button, element } from "./element";
 import { showHome } from "./home";
 import { renewOrSwitchUser } from "./laptop-notices";
 import { masthead } from "./masthead";
+import { passThroughSignIn, SIGN_IN_PATH } from "./provider";
 import { askToSignIn } from "./sign-in";
 import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
@@ -12,6 +13,7 @@ import { currentToken, keepToken, onNewToken } from "./token";
 /** Each address is a page load of its own, so nothing on a page ever has to be taken down. */
 async function start(): Promise<void> {
   applyChosenTheme();
+  if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
   const token = currentToken() ?? (await askToSignIn());
   const laptop = await Laptop.start({ token, servers: [location.origin] });
   onNewToken((renewed) => renewOrSwitchUser(laptop, renewed));

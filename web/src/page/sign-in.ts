@@ -1,5 +1,6 @@
 import { button, type Child, element } from "./element";
 import { masthead } from "./masthead";
+import { providerName, signInHere, signInInAnotherWindow } from "./provider";
 import { keepToken, onNewToken, tokenIn } from "./token";
 
 function signInForm(onToken: (token: string) => void, ...otherButtons: Child[]): HTMLElement {
@@ -26,6 +27,19 @@ function signInForm(onToken: (token: string) => void, ...otherButtons: Child[]):
   return form;
 }
 
+/** Offers the agency's provider first, as soon as a node says that there is one. */
+function withProvider(form: HTMLElement, signIn: () => void): HTMLElement {
+  providerName().then((name) => {
+    if (name === undefined) return;
+    const offer = button({ class: "button primary" }, signIn, `Sign in with ${name}`);
+    const fold = element("details", {}, element("summary", {}, "Use a link or token instead"));
+    form.replaceWith(element("div", { class: "provider" }, offer, fold));
+    fold.append(form);
+    offer.focus();
+  });
+  return form;
+}
+
 /** Fills the page with a request to sign in, until the user has. */
 export function askToSignIn(): Promise<string> {
   return new Promise((resolve) => {
@@ -36,8 +50,15 @@ export function askToSignIn(): Promise<string> {
         "main",
         { class: "message" },
         element("h1", {}, "Sign in to the desk"),
-        element("p", {}, "Follow the link that you were given, or paste it here."),
-        signInForm(resolve),
+        withProvider(
+          element(
+            "div",
+            {},
+            element("p", {}, "Follow the link that you were given, or paste it here."),
+            signInForm(resolve),
+          ),
+          signInHere,
+        ),
       ),
     );
   });
@@ -50,14 +71,18 @@ export function askToSignInAgain(onToken: (token: string) => void): void {
     { "aria-labelledby": "sign-in-again" },
     element("h2", { id: "sign-in-again" }, "Sign in again"),
     element("p", {}, "Your unsaved edits are sent as soon as you have."),
-    signInForm(
-      (token) => {
-        dialog.close();
-        onToken(token);
-      },
-      button({ class: "button" }, () => dialog.close(), "Cancel"),
+    withProvider(
+      signInForm(
+        (token) => {
+          dialog.close();
+          onToken(token);
+        },
+        button({ class: "button" }, () => dialog.close(), "Cancel"),
+      ),
+      signInInAnotherWindow,
     ),
   );
+  onNewToken(() => dialog.close());
   dialog.addEventListener("close", () => dialog.remove());
   document.body.append(dialog);
   dialog.showModal();

@@ -35,6 +35,7 @@ import org.quillhouse.sync.node.Supervisor;
 import org.quillhouse.sync.node.Surroundings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.quillhouse.node.signin.SignInRoutes;
 
 /// One node as a process: the core, joined to a real disk, real sockets and the cluster.
 ///
@@ -86,6 +87,7 @@ public final class Server {
     routes.addAll(new ClusterRoutes(core, node, membership).routes());
     routes.addAll(new SignOffRoutes(core, node, InstantSource.system()).routes());
     routes.addAll(new RevocationRoutes(core, node, revocations).routes());
+    routes.addAll(new SignInRoutes(config.signIn(), tokens).routes());
     routes.add(metrics.route());
     var router = new Router(routes, tokens);
     publicPort =

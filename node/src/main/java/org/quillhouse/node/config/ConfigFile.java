@@ -54,6 +54,7 @@ public record ConfigFile(
                   folder.resolve(tls.certificate()),
                   folder.resolve(tls.key()),
                   folder.resolve(tls.ca())),
+          folder.resolve("sign-in.json"),
           Duration.ofSeconds(replaceAfterSeconds));
     } catch (IllegalArgumentException e) {
       throw new SetupException(file + " is not valid", e);

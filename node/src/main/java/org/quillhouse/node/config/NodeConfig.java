@@ -15,6 +15,7 @@ import org.quillhouse.sync.Member;
 /// @param keepers the members that run ZooKeeper and a controller, one in each of three racks
 /// @param data holds all that the node writes, and nothing that it needs in order to start
 /// @param tls null if traffic is plaintext
+/// @param signIn the file that describes the OpenID Connect provider, if there is one
 /// @param replaceAfter how long a node may be dead before its shards are given to others
 public record NodeConfig(
     String clusterId,
@@ -25,6 +26,7 @@ public record NodeConfig(
     Path data,
     ClusterSecret secret,
     @Nullable TlsFiles tls,
+    Path signIn,
     Duration replaceAfter) {
 
   public static NodeConfig read(Path file) {

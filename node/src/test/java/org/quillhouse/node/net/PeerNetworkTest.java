@@ -100,6 +100,7 @@ final class PeerNetworkTest {
             n2.data(),
             n2.secret(),
             nodes.get(2).tls(),
+            n2.signIn(),
             n2.replaceAfter()));
 
     assertTurnedAway(nodes.get(0), n2.self().url());

@@ -1,0 +1,67 @@
+package org.quillhouse.node.signin;
+
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Role;
+
+/// `sign-in.json`, beside a node's `node.json`: the agency's OpenID Connect provider.
+///
+/// @param name what the page calls the provider
+/// @param clientSecret null for a public client
+/// @param userClaim the claim of the ID token that is the user's name here. Users must not be able
+///     to change it, since edits are known by it.
+/// @param roles for each group, the role that it gives
+record ProviderFile(
+    String name,
+    String issuer,
+    String clientId,
+    @Nullable String clientSecret,
+    String scope,
+    String userClaim,
+    String groupsClaim,
+    Map<String, String> roles,
+    long validForSeconds) {
+  static ProviderFile read(Path path) {
+    ProviderFile file = Json.read(path, ProviderFile.class);
+    try {
+      file.check();
+    } catch (IllegalArgumentException e) {
+      throw new SetupException(path + " is not valid", e);
+    }
+    return file;
+  }
+
+  /// The highest role that any of the groups gives.
+  Optional<Role> roleOf(Collection<String> groups) {
+    return groups.stream()
+        .map(roles::get)
+        .filter(Objects::nonNull)
+        .map(ProviderFile::role)
+        .max(Comparator.naturalOrder());
+  }
+
+  private void check() {
+    if (name == null || issuer == null || clientId == null || scope == null || userClaim == null || groupsClaim == null || roles == null || roles.containsValue(null)) {
+      throw new IllegalArgumentException("only clientSecret may be null");
+    }
+    if (!issuer.matches("(https://.+|http://(localhost|127\\.0\\.0\\.1)([:/].*)?)")) {
+      throw new IllegalArgumentException("the issuer must use https, unless it is on this machine");
+    }
+    if (validForSeconds <= 0) {
+      throw new IllegalArgumentException("validForSeconds must be positive");
+    }
+    roles.values().forEach(ProviderFile::role);
+  }
+
+  private static Role role(String name) {
+    return Role.valueOf(name.toUpperCase(Locale.ROOT));
+  }
+}
