@@ -51,7 +51,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /// What the node at `url` sees, or nothing if it does not say.
-  CompletableFuture<Optional<NodeView>> view(String url) {
+  public CompletableFuture<Optional<NodeView>> view(String url) {
     return ask(request(url + "/api/status").build(), NodeView.class);
   }
 
@@ -62,6 +62,14 @@ public final class AdminClient implements AutoCloseable {
             Optional.of(response)
                 .filter(answer -> answer.statusCode() == 200)
                 .map(answer -> Json.MAPPER.readValue(answer.body(), type)))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  /// The answer's bytes, or nothing if it is anything but 200, or does not come.
+  public CompletableFuture<Optional<byte[]>> bytes(HttpRequest request) {
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        .orTimeout(2 * request.timeout().orElse(TIMEOUT).toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(it -> it.statusCode() == 200 ? Optional.of(it.body()) : Optional.<byte[]>empty())
         .exceptionally(_ -> Optional.empty());
   }
 

@@ -1,5 +1,7 @@
 package org.quillhouse.cli;
 
+import org.quillhouse.cli.backup.Backup;
+import org.quillhouse.cli.backup.Restore;
 import org.quillhouse.cli.cluster.ClusterCommand;
 import org.quillhouse.cli.laptops.LaptopsCommand;
 import org.quillhouse.cli.scripts.Cat;
@@ -27,6 +29,8 @@ import picocli.CommandLine.ScopeType;
       RevokeCommand.class,
       StatusCommand.class,
       ClusterCommand.class,
+      Backup.class,
+      Restore.class,
       InspectCommand.class,
       Cat.class,
       Put.class,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.disk.RocksDisk;
@@ -26,6 +27,7 @@ import org.quillhouse.node.net.PublicPort;
 import org.quillhouse.node.net.Tls;
 import org.quillhouse.node.signin.RevocationRoutes;
 import org.quillhouse.node.signin.Revocations;
+import org.quillhouse.node.signin.SignInRoutes;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.node.signoff.SignOffRoutes;
 import org.quillhouse.sync.node.Charter;
@@ -35,7 +37,6 @@ import org.quillhouse.sync.node.Supervisor;
 import org.quillhouse.sync.node.Surroundings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.quillhouse.node.signin.SignInRoutes;
 
 /// One node as a process: the core, joined to a real disk, real sockets and the cluster.
 ///
@@ -88,6 +89,7 @@ public final class Server {
     routes.addAll(new SignOffRoutes(core, node, InstantSource.system()).routes());
     routes.addAll(new RevocationRoutes(core, node, revocations).routes());
     routes.addAll(new SignInRoutes(config.signIn(), tokens).routes());
+    routes.addAll(new BackupRoutes(core, node).routes());
     routes.add(metrics.route());
     var router = new Router(routes, tokens);
     publicPort =

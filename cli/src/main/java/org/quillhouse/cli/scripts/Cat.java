@@ -15,9 +15,10 @@ public final class Cat implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Target target = options.target();
     var deadline = new Deadline(options.timeout, "no node could give the story's text in time");
-    Optional<Target.Answer> answer;
-    while ((answer = target.ask("text")).isEmpty()) {
+    Optional<Target.Answer> answer = target.ask("text");
+    while (answer.isEmpty()) {
       deadline.pause(1000);
+      answer = target.ask("text");
     }
     if (answer.get().status() != 200) {
       throw answer.get().asFailure();

@@ -17,7 +17,7 @@ import org.quillhouse.sync.Role;
 /// @param name what the page calls the provider
 /// @param clientSecret null for a public client
 /// @param userClaim the claim of the ID token that is the user's name here. Users must not be able
-///     to change it, since edits are known by it.
+///   to change it, since edits are known by it.
 /// @param roles for each group, the role that it gives
 record ProviderFile(
     String name,
@@ -49,7 +49,14 @@ record ProviderFile(
   }
 
   private void check() {
-    if (name == null || issuer == null || clientId == null || scope == null || userClaim == null || groupsClaim == null || roles == null || roles.containsValue(null)) {
+    if (name == null
+        || issuer == null
+        || clientId == null
+        || scope == null
+        || userClaim == null
+        || groupsClaim == null
+        || roles == null
+        || roles.containsValue(null)) {
       throw new IllegalArgumentException("only clientSecret may be null");
     }
     if (!issuer.matches("(https://.+|http://(localhost|127\\.0\\.0\\.1)([:/].*)?)")) {

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /// Trades a sign-in at the agency's provider for a token of this cluster.
 ///
 /// The [ProviderFile] is read for each request, so it can change without a restart, and a node
-/// starts without loading the library or waiting for the provider. Strangers can call these
-/// routes, so only a few at a time get as far as the provider.
+/// starts without loading the library or waiting for the provider. Strangers can call these routes,
+/// so only a few at a time get as far as the provider.
 public final class SignInRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(SignInRoutes.class);
   private static final int MAX_UNDER_WAY = 16;
@@ -66,7 +66,10 @@ public final class SignInRoutes {
   private Response finish(Request request) throws InterruptedException {
     Return back = request.json(Return.class);
     URI redirect = address(back.redirectUri());
-    if (back.code() == null || back.code().isBlank() || back.verifier() == null || !back.verifier().matches("[\\w.~-]{43,128}")) {
+    if (back.code() == null
+        || back.code().isBlank()
+        || back.verifier() == null
+        || !back.verifier().matches("[\\w.~-]{43,128}")) {
       throw Problem.badRequest("This needs the provider's code, and the verifier.");
     }
     return withProvider((file, provider) -> {
@@ -114,7 +117,8 @@ public final class SignInRoutes {
   }
 
   private static URI address(@Nullable String redirectUri) {
-    if (redirectUri == null || !redirectUri.matches("https?://([\\w.-]+|\\[[0-9a-f:]+])(:[0-9]+)?/sign-in")) {
+    if (redirectUri == null
+        || !redirectUri.matches("https?://([\\w.-]+|\\[[0-9a-f:]+])(:[0-9]+)?/sign-in")) {
       throw Problem.badRequest("The redirectUri is the desk's address, and then /sign-in.");
     }
     return URI.create(redirectUri);

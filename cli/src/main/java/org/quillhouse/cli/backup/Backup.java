@@ -1,0 +1,125 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.quillhouse.cli.AdminClient;
+import org.quillhouse.cli.Lifetime;
+import org.quillhouse.node.backup.BackupRoutes.Wanted;
+import org.quillhouse.node.backup.Parcel;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Shards;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// Copies every story out of a running cluster, with all that was acknowledged before it began. It
+/// holds the ids of a few shards and a few megabytes of stories at a time. It goes on with a rack
+/// down, and fails rather than leave a story out.
+@Command(name = "backup", description = "Copies a running cluster's stories and history to a file.")
+public final class Backup implements Callable<Integer> {
+  private static final int SHARDS_AT_ONCE = 4;
+  private static final int STORIES_A_REQUEST = 256;
+
+  /// Stories are copied at different moments. In this order, whatever the wire feed lists has its
+  /// embargo noted, and its words in their story.
+  private static final List<String> PREFIXES = List.of("_wire.", "_", "");
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "From init or up (.quillhouse).")
+  Path dir = Path.of(".quillhouse");
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      converter = Lifetime.class,
+      description = "How long to wait for a shard that cannot be read (2m).")
+  Duration timeout = Duration.ofMinutes(2);
+
+  @Parameters(paramLabel = "FILE", description = "Replaced only by a complete backup.")
+  Path path;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    var folder = new ClusterFolder(dir);
+    Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    ExecutorService workers = Executors.newFixedThreadPool(SHARDS_AT_ONCE);
+    try (var admin = new AdminClient(folder);
+        var file = new BackupFile(path)) {
+      var homes = new Homes(admin, folder.clusterFile());
+      homes.locate();
+      for (String prefix : PREFIXES) {
+        var copies = new ArrayList<Future<Integer>>();
+        for (int next = 0; next < Shards.COUNT; next++) {
+          int shard = next;
+          copies.add(workers.submit(() -> copy(shard, prefix, homes, file)));
+        }
+        for (Future<Integer> copy : copies) {
+          copy.get();
+        }
+      }
+      System.out.printf(
+          "%s has %d stories, with all that was saved before %s.%n", path, file.finish(), began);
+      return 0;
+    } catch (IOException e) {
+      throw new SetupException("cannot write " + path, e);
+    } catch (ExecutionException e) {
+      throw new SetupException(
+          "no backup was made", e.getCause() instanceof Exception cause ? cause : e);
+    } finally {
+      workers.shutdownNow();
+    }
+  }
+
+  private int copy(int shard, String prefix, Homes homes, BackupFile file)
+      throws IOException, InterruptedException {
+    Instant progressAt = Instant.now();
+    Optional<Homes.Contents> contents = homes.contentsOf(shard, prefix);
+    while (contents.isEmpty()) {
+      waitFor(shard, progressAt, homes);
+      contents = homes.contentsOf(shard, prefix);
+    }
+    List<String> earlier = PREFIXES.subList(0, PREFIXES.indexOf(prefix));
+    List<Wanted> wanted =
+        contents.get().stories().stream()
+            .filter(it -> earlier.stream().noneMatch(it.story()::startsWith))
+            .toList();
+    String url = contents.get().url();
+    int done = 0;
+    while (done < wanted.size()) {
+      List<Parcel> parcels =
+          homes.fetch(url, wanted.subList(done, Math.min(wanted.size(), done + STORIES_A_REQUEST)));
+      if (parcels.isEmpty()) {
+        waitFor(shard, progressAt, homes);
+        url = homes.bestFirst(shard).getFirst();
+        continue;
+      }
+      for (Parcel parcel : parcels) {
+        if (!parcel.batches().isEmpty()) {
+          file.add(parcel);
+        }
+      }
+      done += parcels.size();
+      progressAt = Instant.now();
+    }
+    return done;
+  }
+
+  private void waitFor(int shard, Instant progressAt, Homes homes) throws InterruptedException {
+    if (Instant.now().isAfter(progressAt.plus(timeout))) {
+      throw new SetupException("two homes of shard " + shard + " do not answer for it");
+    }
+    Thread.sleep(500);
+    homes.locate();
+  }
+}

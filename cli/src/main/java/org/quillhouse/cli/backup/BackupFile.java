@@ -1,0 +1,85 @@
+package org.quillhouse.cli.backup;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.quillhouse.node.backup.Parcel;
+import org.quillhouse.node.config.DurableFiles;
+
+/// A backup, written and read as a stream. Inside gzip, whose checksum covers it all, are a line
+/// with the format, each [Parcel] after a byte 1, and a byte 0. It has its name only once it is
+/// complete and fsynced. Any thread may add to it.
+public final class BackupFile implements AutoCloseable {
+  private static final byte[] FORMAT = "quillhouse backup 1\n".getBytes(US_ASCII);
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final Path path;
+  private final Path draft;
+  private final FileOutputStream file;
+  private final GZIPOutputStream zip;
+  private final DataOutputStream out;
+  private long stories;
+
+  public BackupFile(Path path) throws IOException {
+    this.path = path.toAbsolutePath();
+    // A temporary file is for its owner's eyes only, as embargoed stories should be.
+    draft = Files.createTempFile(this.path.getParent(), path.getFileName() + ".", ".part");
+    file = new FileOutputStream(draft.toFile());
+    zip = new GZIPOutputStream(file, BUFFER_BYTES);
+    out = new DataOutputStream(new BufferedOutputStream(zip, BUFFER_BYTES));
+    out.write(FORMAT);
+  }
+
+  /// Hands over each story, and returns how many there were. Damage may show only at the end.
+  static long read(Path path, Consumer<Parcel> each) throws IOException {
+    try (InputStream file = Files.newInputStream(path);
+        var in =
+            new DataInputStream(new BufferedInputStream(new GZIPInputStream(file, BUFFER_BYTES)))) {
+      if (!Arrays.equals(in.readNBytes(FORMAT.length), FORMAT)) {
+        throw new IOException("it is not a backup in a format that this version knows");
+      }
+      long stories = 0;
+      for (; in.readBoolean(); stories++) {
+        each.accept(Parcel.read(in));
+      }
+      if (in.read() >= 0) {
+        throw new IOException("it goes on after its end");
+      }
+      return stories;
+    }
+  }
+
+  public synchronized void add(Parcel parcel) throws IOException {
+    out.writeBoolean(true);
+    parcel.write(out);
+    stories++;
+  }
+
+  /// Returns how many stories it has.
+  public synchronized long finish() throws IOException {
+    out.writeBoolean(false);
+    out.flush();
+    zip.finish();
+    file.getFD().sync();
+    DurableFiles.move(draft, path);
+    return stories;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    file.close();
+    Files.deleteIfExists(draft);
+  }
+}

@@ -1,0 +1,123 @@
+package org.quillhouse.node.backup;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.http.Problem;
+import org.quillhouse.node.http.Request;
+import org.quillhouse.node.http.Response;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Role;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Backups;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.Reading;
+import org.quillhouse.sync.wire.Reply.StoryDigest;
+
+/// What `quillhouse backup` asks of a node. One request is served at a time, and one story at a
+/// time, so a backup never takes more than one of the threads that read the disk.
+public final class BackupRoutes {
+  /// With a shard's number after it, gives a [Backups.Inventory].
+  public static final String SHARDS = "/api/backup/shards/";
+
+  /// Takes a list of [Wanted], and gives a [Parcel] for each of the first few.
+  public static final String STORIES = "/api/backup/stories";
+
+  private static final int FULL_BYTES = 2 << 20;
+  private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /// A story to send.
+  ///
+  /// @param digest null unless two homes' inventories agree on it
+  public record Wanted(String story, @Nullable Long digest) {}
+
+  private final CoreLoop core;
+  private final Node node;
+  private final Backups backups;
+  private final Semaphore turn = new Semaphore(1, true);
+
+  public BackupRoutes(CoreLoop core, Node node) {
+    this.core = core;
+    this.node = node;
+    this.backups = new Backups(node);
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.get(SHARDS + "{shard}", Role.ADMIN, inTurn(this::inventory)),
+        Route.post(STORIES, Role.ADMIN, inTurn(this::parcels)));
+  }
+
+  private Route.Handler inTurn(Route.Handler handler) {
+    return request -> {
+      if (!turn.tryAcquire(3, TimeUnit.SECONDS)) {
+        throw Problem.notNow("This node is busy with other parts of a backup.");
+      }
+      try {
+        return handler.answer(request);
+      } finally {
+        turn.release();
+      }
+    };
+  }
+
+  private Response inventory(Request request) throws InterruptedException, CoreBusyException {
+    String shard = request.name("shard");
+    if (!shard.matches("[0-9]{1,3}") || Integer.parseInt(shard) >= Shards.COUNT) {
+      throw Problem.badRequest("Shards are numbered from 0 to " + (Shards.COUNT - 1) + ".");
+    }
+    String prefix = request.query().getOrDefault("prefix", List.of("")).getFirst();
+    Backups.Inventory all =
+        core.<Optional<Backups.Inventory>>await(
+                asker -> backups.list(Integer.parseInt(shard), asker))
+            .orElseThrow(() -> Problem.notNow("This node does not vouch for the shard."));
+    return Response.json(
+        new Backups.Inventory(
+            all.placement(),
+            all.stories().stream().filter(it -> it.story().startsWith(prefix)).toList()));
+  }
+
+  private Response parcels(Request request) throws InterruptedException, CoreBusyException {
+    var bytes = new ByteArrayOutputStream();
+    long startNanos = System.nanoTime();
+    try (var out = new DataOutputStream(bytes)) {
+      for (Wanted wanted : request.json(Wanted[].class)) {
+        parcel(wanted).write(out);
+        if (bytes.size() >= FULL_BYTES || System.nanoTime() - startNanos >= FULL_NANOS) {
+          break;
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Response.of("application/octet-stream", bytes.toByteArray());
+  }
+
+  private Parcel parcel(@Nullable Wanted wanted) throws InterruptedException, CoreBusyException {
+    if (wanted == null
+        || wanted.story() == null
+        || !(Names.isValid(wanted.story()) || Names.isInternal(wanted.story()))) {
+      throw Problem.badRequest("An id is " + Names.RULE + ".");
+    }
+    String story = wanted.story();
+    Long digest = wanted.digest();
+    Reading reading =
+        digest == null
+            ? core.await(asker -> node.read(story, asker))
+            : core.await(asker -> backups.read(new StoryDigest(story, digest), asker));
+    return switch (reading) {
+      case Reading.Found found -> new Parcel(story, found.batches());
+      case Reading.NoSuchStory _ -> new Parcel(story, List.of());
+      case Reading.NotNow _ -> throw Problem.notNow("This node cannot be sure of " + story + ".");
+    };
+  }
+}

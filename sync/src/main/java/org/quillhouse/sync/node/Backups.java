@@ -1,0 +1,111 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.wire.Reply.StoryDigest;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.MalformedException;
+
+/// A node's part in a backup, and what a restore puts on a disk.
+///
+/// What was acknowledged is on one of any two homes that vouch at the same placement (R10), so
+/// their two [Inventory]s name every story. Where they agree on its digest, that content is on both
+/// disks and so is saved: it is read off the node's thread, and no other node hears of it. Only a
+/// story on which they differ is loaded and read as any reader would.
+public final class Backups {
+  /// A shard's stories on the disk of a home that vouched for it throughout.
+  public record Inventory(long placement, List<StoryDigest> stories) {}
+
+  private final Node node;
+
+  /// Its methods are for the node's thread.
+  public Backups(Node node) {
+    this.node = node;
+  }
+
+  public void list(int index, Consumer<Optional<Inventory>> asker) {
+    if (!node.isReady() || !node.shards.get(index).vouches()) {
+      asker.accept(Optional.empty());
+      return;
+    }
+    Shard shard = node.shards.get(index);
+    int generation = shard.generation();
+    node.read(
+        new byte[] {'d', (byte) index},
+        Digests::list,
+        stories ->
+            asker.accept(
+                Optional.of(new Inventory(shard.fingerprint(), stories))
+                    .filter(_ -> shard.generation() == generation)));
+  }
+
+  /// Gives the content that two homes agreed on or, if it has changed since, the saved story.
+  public void read(StoryDigest agreed, Consumer<Reading> asker) {
+    String story = agreed.story();
+    if (!node.isReady() || !node.shards.get(Shards.of(story)).isStored()) {
+      node.read(story, asker);
+      return;
+    }
+    node.read(
+        Layout.storyPrefix(story),
+        entries -> batchesIf(agreed.digest(), entries),
+        batches -> {
+          if (batches.isEmpty()) {
+            node.read(story, asker);
+          } else {
+            asker.accept(new Reading.Found(batches));
+          }
+        });
+  }
+
+  /// What a home's disk holds of a story with these saved edits. Any thread may call it.
+  ///
+  /// @throws MalformedException if the edits are not a story
+  public static List<Disk.Change> entriesOf(String story, List<byte[]> batches, long checksumKey) {
+    var copy = new Copy(new Checksum(checksumKey));
+    for (byte[] batch : batches) {
+      for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
+        if (!copy.addSaved(edit)) {
+          throw new MalformedException("an edit of " + story + " does not apply");
+        }
+      }
+    }
+    var pages = new Pages(copy.saved());
+    var entries = new ArrayList<Disk.Change>();
+    while (pages.maySeal() && pages.seal()) {
+      int index = pages.size() - 1;
+      entries.add(
+          new Disk.Put(Layout.batch(story, Layout.Section.PAGE, index), pages.get(index).batch()));
+    }
+    entries.add(
+        new Disk.Put(Layout.batch(story, Layout.Section.TAIL, 0), Batch.encode(pages.tail())));
+    entries.add(Layout.digest(story, copy.digest()));
+    return entries;
+  }
+
+  /// Takes away what an unfinished restore left.
+  public static List<Disk.Change> noStories() {
+    return List.of(
+        new Disk.DeleteRange(new byte[] {'d'}, new byte[] {'d' + 1}),
+        new Disk.DeleteRange(new byte[] {'s'}, new byte[] {'s' + 1}));
+  }
+
+  /// A disk has entries under this prefix from the first time that its node runs.
+  public static byte[] signOfLife() {
+    return Layout.fact(Layout.Fact.PROGRESS);
+  }
+
+  private List<byte[]> batchesIf(long digest, Iterator<Disk.Entry> cursor) {
+    var entries = new ArrayList<Disk.Entry>();
+    cursor.forEachRemaining(entries::add);
+    return Stored.read(entries.iterator(), node.checksum, 0).copy().digest() == digest
+        ? Layout.batches(entries.iterator())
+        : List.of();
+  }
+}
