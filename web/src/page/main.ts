@@ -1,5 +1,6 @@
 import { Laptop } from "../laptop";
 import { storyIdIn } from "./addresses";
+import { showCluster } from "./cluster/cluster-page";
 import { button, element } from "./element";
 import { showHome } from "./home";
 import { renewOrSwitchUser } from "./laptop-notices";
@@ -15,6 +16,7 @@ async function start(): Promise<void> {
   applyChosenTheme();
   if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
   const token = currentToken() ?? (await askToSignIn());
+  if (location.pathname === "/cluster") return showCluster(token);
   const laptop = await Laptop.start({ token, servers: [location.origin] });
   onNewToken((renewed) => renewOrSwitchUser(laptop, renewed));
   addEventListener("online", () => laptop.retryNow());

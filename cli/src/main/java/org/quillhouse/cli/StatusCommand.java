@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.ClusterStatus;
 import org.quillhouse.node.http.NodeView;
 import org.quillhouse.sync.Member;
 import picocli.CommandLine.Command;

@@ -11,6 +11,8 @@ import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.core.instrument.distribution.CountAtBucket;
+import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.DoubleStream;
+import org.quillhouse.node.http.NodeView;
 import org.quillhouse.node.http.Response;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
@@ -78,6 +81,19 @@ final class Metrics {
 
   void onSaved(long waitedMillis) {
     saves.record(waitedMillis, TimeUnit.MILLISECONDS);
+  }
+
+  List<NodeView.Bucket> saveTimes() {
+    HistogramSnapshot snapshot = saves.takeSnapshot();
+    var buckets = new ArrayList<NodeView.Bucket>();
+    long quicker = 0;
+    for (CountAtBucket upTo : snapshot.histogramCounts()) {
+      long count = Math.max(quicker, (long) upTo.count());
+      buckets.add(new NodeView.Bucket(upTo.bucket(TimeUnit.MILLISECONDS), count - quicker));
+      quicker = count;
+    }
+    buckets.add(new NodeView.Bucket(null, Math.max(0, snapshot.count() - quicker)));
+    return buckets;
   }
 
   void onDiskWrite(long tookNanos) {

@@ -83,7 +83,7 @@ public final class Server {
 
     stories = new StoryRoutes(core, node);
     List<Route> routes = new ArrayList<>(stories.routes());
-    routes.addAll(new HealthRoutes(config.self().name(), core, node).routes());
+    routes.addAll(new HealthRoutes(config, core, node, metrics::saveTimes).routes());
     routes.addAll(new EditorRoutes(tls != null).routes());
     routes.addAll(new ClusterRoutes(core, node, membership).routes());
     routes.addAll(new SignOffRoutes(core, node, InstantSource.system()).routes());

@@ -35,6 +35,7 @@ public final class EditorRoutes {
     return List.of(
         Route.open("/", _ -> file(INDEX)),
         Route.open("/stories/{story}", _ -> file(INDEX)),
+        Route.open("/cluster", _ -> file(INDEX)),
         Route.open("/sign-in", _ -> file(INDEX)),
         Route.open("/service-worker.js", _ -> file("service-worker.js")),
         Route.open("/icon.svg", _ -> file("icon.svg")),

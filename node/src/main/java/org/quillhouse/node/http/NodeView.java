@@ -1,6 +1,7 @@
 package org.quillhouse.node.http;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.Meter;
 import org.quillhouse.sync.node.Node;
@@ -14,14 +15,20 @@ public record NodeView(
     long storiesLoaded,
     List<Member> members,
     List<String> unreachable,
-    List<Shard> shards) {
+    List<Shard> shards,
+    List<Bucket> saves) {
 
   /// One shard's placement, and this node's own part in it.
   public record Shard(
       int shard, int number, List<String> homes, boolean fit, boolean vouches, boolean stored) {}
 
+  /// How many saves since the node started took longer than the bucket before, and up to this.
+  ///
+  /// @param upToMillis null for the last
+  public record Bucket(@Nullable Double upToMillis, long count) {}
+
   /// Called on the core's thread.
-  static NodeView of(String name, Node node) {
+  static NodeView of(String name, Node node, List<Bucket> saves) {
     List<Member> members = List.copyOf(node.members());
     return new NodeView(
         name,
@@ -41,6 +48,7 @@ public record NodeView(
                     status.fit(),
                     status.vouches(),
                     status.stored()))
-            .toList());
+            .toList(),
+        saves);
   }
 }

@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 import org.apache.zookeeper.KeeperException;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
@@ -61,7 +62,7 @@ public final class Membership implements Register {
   private final NodeConfig config;
   private final Executor nodeThread;
   private final RosterFile roster;
-  private final Neighbours neighbours;
+  private final NodeClient neighbours;
   private final BlockingQueue<Boolean> wakeUp = new ArrayBlockingQueue<>(1);
   private final Runnable onRetired;
 
@@ -85,7 +86,7 @@ public final class Membership implements Register {
     this.config = config;
     this.nodeThread = nodeThread;
     this.roster = new RosterFile(config);
-    this.neighbours = new Neighbours(config);
+    this.neighbours = new NodeClient(config);
   }
 
   public void start(Node node) {
@@ -178,7 +179,10 @@ public final class Membership implements Register {
     others.remove(config.self());
     Collections.shuffle(others);
     if (!others.isEmpty()) {
-      neighbours.rosterOf(others.getFirst()).ifPresent(this::merge);
+      neighbours
+          .get(others.getFirst(), ClusterRoutes.ROSTER, Roster.class)
+          .join()
+          .ifPresent(this::merge);
     }
   }
 

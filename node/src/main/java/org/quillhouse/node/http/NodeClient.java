@@ -1,6 +1,5 @@
-package org.quillhouse.node.membership;
+package org.quillhouse.node.http;
 
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -8,6 +7,8 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.NodeConfig;
@@ -16,39 +17,39 @@ import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Role;
 
-/// Asks other nodes for their rosters while ZooKeeper cannot be found. A node with an empty disk
-/// and an old configuration does not know where ZooKeeper runs by now, or that it should be running
-/// a member itself. The membership thread calls it; a cluster that never needs it never loads an
-/// HTTP client.
-final class Neighbours {
+/// Asks other nodes on their public ports, as an admin. A node that never needs to never loads an
+/// HTTP client. Any thread may call it.
+public final class NodeClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeConfig config;
   private @Nullable HttpClient http;
 
-  Neighbours(NodeConfig config) {
+  public NodeClient(NodeConfig config) {
     this.config = config;
   }
 
-  Optional<Roster> rosterOf(Member neighbour) throws InterruptedException {
+  /// The answer as JSON, or nothing if it is anything but 200, or does not come.
+  public <T> CompletableFuture<Optional<T>> get(Member other, String path, Class<T> type) {
     String token =
         new Tokens(config.secret(), InstantSource.system())
-            .issue(config.self().name(), Role.ADMIN, Duration.ofHours(1));
+            .issue("(node)", Role.ADMIN, Duration.ofHours(1));
     var request =
-        HttpRequest.newBuilder(URI.create(neighbour.url() + ClusterRoutes.ROSTER))
+        HttpRequest.newBuilder(URI.create(other.url() + path))
             .timeout(TIMEOUT)
             .header("Authorization", "Bearer " + token)
             .build();
-    try {
-      return Optional.of(http().send(request, HttpResponse.BodyHandlers.ofString()))
-          .filter(answer -> answer.statusCode() == 200)
-          .map(answer -> Json.MAPPER.readValue(answer.body(), Roster.class));
-    } catch (IOException _) {
-      return Optional.empty();
-    }
+    return http()
+        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(response ->
+            Optional.of(response)
+                .filter(answer -> answer.statusCode() == 200)
+                .map(answer -> Json.MAPPER.readValue(answer.body(), type)))
+        .exceptionally(_ -> Optional.empty());
   }
 
-  private HttpClient http() {
+  private synchronized HttpClient http() {
     if (http == null) {
       var builder =
           HttpClient.newBuilder()

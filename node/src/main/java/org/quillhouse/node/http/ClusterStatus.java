@@ -1,4 +1,4 @@
-package org.quillhouse.cli;
+package org.quillhouse.node.http;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,15 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.quillhouse.node.http.NodeView;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 
 /// What all the nodes say, put together. A shard has a *copy* on each home that answers and says
 /// that it is fit, going by the highest placement that any node knows.
-record ClusterStatus(
+public record ClusterStatus(
     List<NodeLine> nodes, List<RackLine> racks, int shards, List<ShortShard> shortShards) {
-  record NodeLine(
+  public record NodeLine(
       String name,
       String rack,
       String url,
@@ -25,14 +24,15 @@ record ClusterStatus(
       long fitFor,
       long laptops,
       long storiesLoaded,
-      List<String> cannotReach) {}
+      List<String> cannotReach,
+      List<NodeView.Bucket> saves) {}
 
-  record RackLine(String name, long up, long nodes) {}
+  public record RackLine(String name, long up, long nodes) {}
 
-  record ShortShard(int shard, int copies, List<String> missing) {}
+  public record ShortShard(int shard, int copies, List<String> missing) {}
 
   /// Puts together `views`, in which each node that answered is found by its name.
-  static ClusterStatus of(Collection<Member> members, Map<String, NodeView> views) {
+  public static ClusterStatus of(Collection<Member> members, Map<String, NodeView> views) {
     var newest = new TreeMap<Integer, NodeView.Shard>();
     views.values().stream()
         .flatMap(view -> view.shards().stream())
@@ -50,7 +50,7 @@ record ClusterStatus(
     return new ClusterStatus(nodes, racksOf(nodes), newest.size(), shortShards);
   }
 
-  String table() {
+  public String table() {
     int name = widest(nodes.stream().map(NodeLine::name).toList(), "NODE");
     int rack = widest(nodes.stream().map(NodeLine::rack).toList(), "RACK");
     int url = widest(nodes.stream().map(NodeLine::url).toList(), "URL");
@@ -121,7 +121,8 @@ record ClusterStatus(
         view == null ? 0 : view.laptops(),
         view == null ? 0 : view.storiesLoaded(),
         // That nobody reaches a node that is down is no news.
-        view == null ? List.of() : view.unreachable().stream().filter(views::containsKey).toList());
+        view == null ? List.of() : view.unreachable().stream().filter(views::containsKey).toList(),
+        view == null ? List.of() : view.saves());
   }
 
   private static List<RackLine> racksOf(List<NodeLine> nodes) {

@@ -1,0 +1,24 @@
+/** The answer to `GET /api/cluster`; openapi.yaml says what each part means. */
+export interface Status {
+  nodes: NodeStatus[];
+  racks: { name: string; up: number; nodes: number }[];
+  shards: number;
+  shortShards: { shard: number; copies: number; missing: string[] }[];
+}
+
+export interface NodeStatus {
+  name: string;
+  rack: string;
+  url: string;
+  up: boolean;
+  homeOf: number;
+  fitFor: number;
+  laptops: number;
+  cannotReach: string[];
+  saves: Bucket[];
+}
+
+export interface Bucket {
+  upToMillis: number | null;
+  count: number;
+}

@@ -1,0 +1,28 @@
+import axe from "axe-core";
+import { expect, test } from "vitest";
+import { arrive, cluster, Machine } from "./support/newsroom";
+
+test("an admin sees saves being timed, and a node go and come back", async () => {
+  const ana = await arrive("ana");
+  await ana.editor.focus();
+  await ana.type("Timed");
+  await ana.says("Saved");
+  const [token] = cluster.tokens(["root"], "--role", "admin");
+  const machine = await Machine.start();
+  const { page } = await machine.visit(`${cluster.node(0).url}/cluster#token=${token}`);
+  const verdict = expect.poll(() => page.getByRole("status").textContent());
+
+  await verdict.toBe("All 256 shards have three copies.");
+  await page.getByText(/^[1-9][\d,]* edits? (since|in the last)/).waitFor();
+
+  cluster.signal(cluster.node(2), "SIGSTOP");
+  try {
+    await verdict.toBe("1 node out of reach. 256 shards short of a copy, and still saving.");
+    await page.getByRole("rowheader", { name: /out of reach/ }).waitFor();
+    await page.evaluate(axe.source);
+    expect((await page.evaluate<axe.AxeResults>("axe.run()")).violations).toEqual([]);
+  } finally {
+    cluster.signal(cluster.node(2), "SIGCONT");
+  }
+  await verdict.toBe("All 256 shards have three copies.");
+});
