@@ -26,8 +26,8 @@ final class Audience {
 
   Audience(Story story, Node node) {
     this.story = story;
-    this.toNodes = new FanOut(node);
-    this.toLaptops = new FanOut(node);
+    this.toNodes = new FanOut(node, node.tempoForNodes);
+    this.toLaptops = new FanOut(node, node.tempoForLaptops);
   }
 
   Collection<Link> nodes() {

@@ -11,21 +11,19 @@ import org.quillhouse.text.Edit;
 
 /// Sends a story's newly saved edits to readers that have caught up, encoding each batch once.
 ///
-/// The cost of a send is a write for each reader, whatever it holds. So after each send comes a
-/// rest in proportion to the readers, during which edits gather. A quiet story or a small audience
-/// never waits.
+/// It sends at once when it has been quiet, and otherwise after the rest that its [Tempo] sets.
 final class FanOut {
-  private static final int READERS_PER_MILLI_OF_REST = 10;
-  private static final int MAX_REST_MILLIS = 8;
-
   private final Node node;
+  private final Tempo tempo;
   private final Set<Link> readers = new LinkedHashSet<>();
   private final List<Edit> unsent = new ArrayList<>();
   private final Alarm sending;
   private AuthorTable authors = new AuthorTable();
   private long restUntilMillis;
+  private long countedInRound;
 
-  FanOut(Node node) {
+  FanOut(Node node, Tempo tempo) {
+    this.tempo = tempo;
     this.node = node;
     this.sending = new Alarm(node.clock, this::send);
   }
@@ -64,9 +62,8 @@ final class FanOut {
       node.meters.add(Meter.DELIVERIES_TOTAL, readers.size());
     }
     unsent.clear();
-    restUntilMillis =
-        node.clock.nowMillis()
-            + Math.min(MAX_REST_MILLIS, readers.size() / READERS_PER_MILLI_OF_REST);
+    countedInRound = tempo.count(readers.size(), countedInRound);
+    restUntilMillis = node.clock.nowMillis() + tempo.restMillis(readers.size());
 
     // They catch up by version when they can, which costs this node no memory meanwhile.
     node.meters.add(Meter.SLOW_READERS_TOTAL, slow.size());

@@ -49,6 +49,11 @@ public final class Node {
   final Supervisor supervisor;
   final Meters meters = new Meters();
   final Allowances allowances = new Allowances();
+  final Tempo tempoForLaptops = new Tempo(0.6);
+
+  /// Quicker, because a guest's acknowledgements wait for this rest, and its readers for both.
+  final Tempo tempoForNodes = new Tempo(0.3);
+
   final GroupCommit commit;
   final Sessions sessions;
   final Peers peers;
@@ -237,6 +242,8 @@ public final class Node {
     clock.schedule(TICK_MILLIS, this::tick);
 
     allowances.tick(elapsedMillis);
+    tempoForLaptops.tick();
+    tempoForNodes.tick();
     sessions.tick(elapsedMillis);
     shards.tick();
     peers.tick(elapsedMillis);
