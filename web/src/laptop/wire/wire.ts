@@ -10,5 +10,5 @@ export const Wire = {
   MAX_BATCH_WEIGHT: 1 << 20,
   MAX_LINKS_PER_LAPTOP: 1024,
   /** A node is never silent to a laptop for much longer than this. */
-  HEARTBEAT_MILLIS: 500,
+  HEARTBEAT_MILLIS: 400,
 } as const;

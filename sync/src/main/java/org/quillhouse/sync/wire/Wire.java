@@ -27,7 +27,7 @@ public final class Wire {
   public static final int MAX_WHEREABOUTS_BYTES = 400;
 
   /// A node is never silent to a laptop for longer than this.
-  public static final int HEARTBEAT_MILLIS = 500;
+  public static final int HEARTBEAT_MILLIS = 400;
 
   /// A node hangs up on a laptop that has been silent for this long.
   public static final int LAPTOP_SILENCE_MILLIS = 120_000;

@@ -82,7 +82,7 @@ class LaptopFailsOverTest {
 
   @Test
   void aWatcherLeavesASilentNodeAfterThreeHeartbeats() {
-    stage.pass(1_499);
+    stage.pass(1_199);
     assertThat(stage.calls).hasSize(1);
     stage.pass(1);
     assertThat(stage.calls.getLast().node).doesNotStartWith("a");
