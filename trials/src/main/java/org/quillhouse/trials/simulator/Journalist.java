@@ -136,6 +136,12 @@ final class Journalist {
     });
   }
 
+  /// Unlike a laptop that vanishes, this one hangs up.
+  void goHome() {
+    crash(false);
+    gone = true;
+  }
+
   void leaveForGood() {
     crash(dice.nextBoolean());
     gone = true;

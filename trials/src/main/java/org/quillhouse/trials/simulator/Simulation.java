@@ -109,14 +109,17 @@ final class Simulation {
 
     storming = false;
     desk.forEach(Journalist::stopWorking);
-    if (dice.oneIn(4)) {
-      // Laptops send again what the cluster has lost, and so could hide a loss.
-      desk.forEach(Journalist::leaveForGood);
-    }
-    if (dice.oneIn(30)) {
-      // Long enough for stories to leave memory, so that only repair is left to mend them.
+
+    if (dice.oneIn(12)) {
+      // Everyone goes home for long enough that stories leave memory, and only repair can mend
+      // them.
+      desk.forEach(Journalist::goHome);
+      intruder.leave();
       saboteur.linger();
       world.time.runFor(25 * Timeline.SECOND);
+    } else if (dice.oneIn(5)) {
+      // Laptops send again what the cluster has lost, and so could hide a loss.
+      desk.forEach(Journalist::leaveForGood);
     }
     intruder.stopForging();
     saboteur.heal();
