@@ -24,7 +24,7 @@ public final class Fleet implements AutoCloseable {
   /// They spend their time waiting in fsync, and a disk does many at once for the price of one.
   private static final int DISK_THREADS = 64;
 
-  private static final int MAX_DEFAULT_LOOPS = 16;
+  private static final int MAX_DEFAULT_LOOPS = 32;
 
   private final Dialler dialler;
   private final EventLoopGroup loops;
@@ -36,7 +36,7 @@ public final class Fleet implements AutoCloseable {
     this(null);
   }
 
-  /// A fleet with an event loop for each processor, up to 16.
+  /// A fleet with an event loop for each processor, up to 32.
   ///
   /// @param ca the PEM file of the only authority to trust, or null for the system's
   /// @throws IllegalArgumentException if `ca` holds no certificate
