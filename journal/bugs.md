@@ -28,3 +28,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | The page froze for 6 s on opening the big story. | Who had seen what was worked out for every burst at the first question, and slowly when many were concurrent. | The first run of `bench browser` |
 | The text crept down the screen while others typed above it. | Lines were not whole pixels high, and scrolling is. | A screenshot |
 | A forgery could stop a shard from being refilled. | A newcomer had to take a side in each dispute before it was fit, also in one where it had barred the author. | The simulator's second version, seed 116367 |
+| **Open.** On a starved machine, a rack that had been killed and restarted still had old copies 10.8 s after it was ready. | Not known for sure: [fault-runs.md](fault-runs.md) has the evidence. | The fault run, seed 5, `rack-loss` |
