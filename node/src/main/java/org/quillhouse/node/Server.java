@@ -78,7 +78,11 @@ public final class Server {
     node =
         new Node(
             new Charter(
-                config.self(), config.founders(), config.members(), config.secret().checksumKey()),
+                config.self(),
+                config.founders(),
+                config.members(),
+                config.secret().checksumKey(),
+                Runtime.getRuntime().maxMemory()),
             new Surroundings(core, random, disk, peers, tokens, membership, new Watch()));
 
     stories = new StoryRoutes(core, node);

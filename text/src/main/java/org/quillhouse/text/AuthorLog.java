@@ -24,6 +24,7 @@ final class AuthorLog {
 
   private static final Kind[] KINDS = Kind.values();
   private static final int KIND_BITS = 3;
+  private static final int OBJECTS_BYTES = 256;
 
   private static final int START = 0;
   private static final int TARGET_AUTHOR_AND_KIND = 1;
@@ -57,6 +58,14 @@ final class AuthorLog {
 
   int spanCount() {
     return spanCount;
+  }
+
+  long sizeBytes() {
+    long holesBytes = holes == null ? 0 : holes.size() / Byte.SIZE;
+    return OBJECTS_BYTES
+        + characters.sizeBytes()
+        + (long) Integer.BYTES * spans.length
+        + holesBytes;
   }
 
   /// Starts an empty span, which the caller extends at once.

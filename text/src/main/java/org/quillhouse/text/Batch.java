@@ -107,6 +107,18 @@ public final class Batch {
     }
   }
 
+  /// About the memory that it takes to make a batch's edits into a text, from its first bytes.
+  public static long bytesToBuild(byte[] batch) {
+    var in = new ByteReader(batch);
+    int form = in.readByte();
+    long edits = in.readInt();
+    long plainBytes =
+        form == PACKED
+            ? Columns.from(in::readInt).inOrder().stream().mapToLong(size -> size).sum()
+            : batch.length;
+    return 4 * plainBytes + 100 * edits;
+  }
+
   private static void read(EditReader reader, int count, int maxWeight, Consumer<Edit> each) {
     long weight = 0;
     for (int done = 0; done < count; done++) {

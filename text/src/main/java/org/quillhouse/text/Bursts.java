@@ -78,6 +78,10 @@ final class Bursts {
     return burst;
   }
 
+  long sizeBytes() {
+    return stamps.size() + stamps.size() / 2L;
+  }
+
   Stamp stamp(int burst) {
     ByteReader in = stamps.readerAt(burst);
     long seconds = firstSeconds + in.readSigned();

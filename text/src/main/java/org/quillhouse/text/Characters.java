@@ -60,6 +60,10 @@ final class Characters {
     }
   }
 
+  int sizeBytes() {
+    return bytes.length;
+  }
+
   boolean isLatin1() {
     return width == 1;
   }

@@ -57,6 +57,15 @@ public final class History implements Known {
     return weight;
   }
 
+  /// About how much memory this takes. O(authors).
+  public long sizeBytes() {
+    long bytes = bursts.sizeBytes() + notes.sizeBytes();
+    for (int index = 0; index < logs.size(); index++) {
+      bytes += logs.get(index).sizeBytes();
+    }
+    return bytes;
+  }
+
   /// The next edits for a replica that has `have`, in an order in which they apply; empty only if
   /// it lacks nothing. Raise `have` by them and ask again for more.
   ///

@@ -21,6 +21,11 @@ final class Notes {
 
   private final List<Note> all = new ArrayList<>();
   private final Map<String, Note> winners = new TreeMap<>();
+  private long weight;
+
+  long sizeBytes() {
+    return 2 * weight + 200L * size();
+  }
 
   int size() {
     return all.size();
@@ -33,6 +38,7 @@ final class Notes {
   void add(Edit edit, int lamport) {
     var note = new Note(edit, lamport);
     all.add(note);
+    weight += edit.weight();
     if (edit instanceof Edit.Field field) {
       winners.merge(field.name(), note, BinaryOperator.maxBy(EARLIEST_FIRST));
     }

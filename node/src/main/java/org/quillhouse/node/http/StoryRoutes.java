@@ -1,6 +1,7 @@
 package org.quillhouse.node.http;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -11,6 +12,7 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Role;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.Reading;
+import org.quillhouse.text.Batch;
 import org.quillhouse.text.Replica;
 
 /// Reads of a story. Its text is built on threads that carry no keystrokes, and only so many reads
@@ -19,8 +21,9 @@ public final class StoryRoutes {
   private static final int MAX_READS = 32;
   private static final int WAIT_MILLIS = 3000;
 
-  /// Stories up to this size have a thread to themselves, so they never wait behind a big one.
-  private static final int SMALL_BYTES = 64 << 10;
+  /// Texts that take this much to build have a thread to themselves, and never wait behind a big
+  /// one.
+  private static final int SMALL_BYTES = 1 << 20;
 
   private record Homes(List<String> homes) {}
 
@@ -76,13 +79,25 @@ public final class StoryRoutes {
   }
 
   private Response textOf(List<byte[]> batches) throws InterruptedException {
-    boolean small = batches.stream().mapToLong(batch -> batch.length).sum() <= SMALL_BYTES;
+    long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
     try {
-      return (small ? smallTexts : bigTexts)
-          .submit(() -> Response.text(Replica.load(batches).text()))
-          .get();
+      return (bytes <= SMALL_BYTES ? smallTexts : bigTexts)
+          .submit(() -> build(batches, bytes))
+          .get()
+          .orElseThrow(() -> Problem.notNow("This node is short of memory."));
     } catch (ExecutionException e) {
       throw new IllegalStateException("could not build a story's text", e);
+    }
+  }
+
+  private Optional<Response> build(List<byte[]> batches, long bytes) {
+    if (!node.memory().tryBorrow(bytes)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(Response.text(Replica.load(batches).text()));
+    } finally {
+      node.memory().giveBack(bytes);
     }
   }
 

@@ -104,7 +104,10 @@ public final class Backups {
   private List<byte[]> batchesIf(long digest, Iterator<Disk.Entry> cursor) {
     var entries = new ArrayList<Disk.Entry>();
     cursor.forEachRemaining(entries::add);
-    return Stored.read(entries.iterator(), node.checksum, 0).copy().digest() == digest
+    var footprint = new Footprint(node.memory);
+    Optional<Stored> stored = Stored.read(entries.iterator(), node.checksum, footprint, 0);
+    footprint.release();
+    return stored.isPresent() && stored.get().copy().digest() == digest
         ? Layout.batches(entries.iterator())
         : List.of();
   }

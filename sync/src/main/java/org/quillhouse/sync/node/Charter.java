@@ -9,4 +9,6 @@ import org.quillhouse.sync.Member;
 /// @param members whom to dial until the disk or the cluster says otherwise
 /// @param checksumKey the same on all nodes, and secret, so that a laptop cannot aim for a
 ///   collision
-public record Charter(Member self, List<Member> founders, List<Member> members, long checksumKey) {}
+/// @param heapBytes all the memory that the node has
+public record Charter(
+    Member self, List<Member> founders, List<Member> members, long checksumKey, long heapBytes) {}

@@ -43,6 +43,8 @@ final class Copy implements Known {
     void onSetAside(List<Edit> edits);
   }
 
+  private static final long TRACK_BYTES = 200;
+
   private final Checksum checksum;
   private final History saved = new History();
   private final Map<Author, Track> tracks = new LinkedHashMap<>();
@@ -75,6 +77,11 @@ final class Copy implements Known {
   /// The tracks that have unsaved edits.
   Collection<Track> unsettled() {
     return unsettled;
+  }
+
+  /// About how much memory all but the unsaved edits take. O(authors).
+  long savedBytes() {
+    return saved.sizeBytes() + TRACK_BYTES * tracks.size();
   }
 
   long unsavedBytes() {

@@ -29,6 +29,9 @@ final class Intake {
   /// A story with less than this unsaved is not what has filled the node, and is let through.
   private static final long FAIR_SHARE_BYTES = 16L << 10;
 
+  /// An offer no heavier than this is somebody typing, who will not fill the memory.
+  private static final int TYPING_WEIGHT = 512;
+
   private static final long MAX_STORY_WEIGHT = 64L << 20;
   static final int MAX_AUTHORS_PER_USER = 10_000;
 
@@ -56,6 +59,8 @@ final class Intake {
       link.refuse(true, "this home is still copying the story");
     } else if (link.isLaptop() && copy.saved().weight() > MAX_STORY_WEIGHT) {
       link.refuse(false, "the story has reached its size limit");
+    } else if (lacksMemoryFor(link, edits)) {
+      link.refuse(true, "this node is short of memory");
     } else {
       admitAll(link, edits);
       story.settle();
@@ -154,6 +159,15 @@ final class Intake {
     int slack = link.isLaptop() ? 1 : 2;
     return copy.unsavedBytes() > slack * MAX_STORY_UNSAVED_BYTES
         || node.meters.get(Meter.UNSAVED_BYTES) > slack * MAX_NODE_UNSAVED_BYTES;
+  }
+
+  private boolean lacksMemoryFor(Link link, List<Edit> edits) {
+    if (link.isLaptop() && story.footprint.usedBytes() > node.memory.largestStoryBytes()) {
+      return true;
+    }
+    return !link.isFromStorer()
+        && Batches.weight(edits) > TYPING_WEIGHT
+        && node.memory.isExhausted();
   }
 
   private void admitAll(Link link, List<Edit> edits) {

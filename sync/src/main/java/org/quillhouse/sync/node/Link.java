@@ -50,6 +50,10 @@ final class Link {
     this.hurried = isLaptop();
   }
 
+  boolean isOpen() {
+    return !closed;
+  }
+
   boolean isLaptop() {
     return session instanceof LaptopSession;
   }

@@ -5,6 +5,7 @@ public enum Meter {
   LAPTOPS("Laptops connected"),
   PEERS_REACHABLE("Other nodes that answer in time"),
   STORIES_LOADED("Stories in memory"),
+  STORIES_BYTES("What the stories in memory take"),
   SHARDS_HOME("Shards that this node is a home of"),
   SHARDS_VOUCHED("Shards that this node vouches for"),
   HELD_BYTES("Edits waiting for what they refer to"),

@@ -54,6 +54,7 @@ public final class Node {
   /// Quicker, because a guest's acknowledgements wait for this rest, and its readers for both.
   final Tempo tempoForNodes = new Tempo(0.3);
 
+  final Memory memory;
   final GroupCommit commit;
   final Sessions sessions;
   final Peers peers;
@@ -82,6 +83,7 @@ public final class Node {
     doorman = surroundings.doorman();
     register = surroundings.register();
     supervisor = surroundings.supervisor();
+    memory = new Memory(charter.heapBytes());
     commit = new GroupCommit(this);
     sessions = new Sessions(this);
     peers = new Peers(this, self);
@@ -130,6 +132,11 @@ public final class Node {
     clerk.enter(story, statement, asker);
   }
 
+  /// Any thread may call this.
+  public Memory memory() {
+    return memory;
+  }
+
   public Placement placementOf(String story) {
     int shard = Shards.of(story);
     return isReady() ? shards.get(shard).placement() : firstPlacements.get(shard);
@@ -155,6 +162,7 @@ public final class Node {
       case LAPTOPS -> sessions.laptopCount();
       case PEERS_REACHABLE -> peers.reachable();
       case STORIES_LOADED -> stories.size();
+      case STORIES_BYTES -> memory.storiesBytes();
       case SHARDS_HOME -> shards.all().stream().filter(Shard::isHome).count();
       case SHARDS_VOUCHED -> shards.all().stream().filter(Shard::vouches).count();
       case HELD_BYTES -> sessions.heldBytes();

@@ -36,6 +36,7 @@ final class Pages {
   private long sealAtWeight = PAGE_WEIGHT;
   private @Nullable Page recentTail;
   private long recentAtWeight;
+  private long sizeBytes;
 
   Pages(History saved) {
     this.saved = saved;
@@ -43,6 +44,10 @@ final class Pages {
 
   int size() {
     return pages.size();
+  }
+
+  long sizeBytes() {
+    return sizeBytes;
   }
 
   Page get(int index) {
@@ -60,6 +65,7 @@ final class Pages {
 
   void add(Page page) {
     pages.add(page);
+    sizeBytes += page.batch().length;
     sealed = sealed.union(page.reach());
     recentTail = null;
   }

@@ -54,7 +54,8 @@ final class Reads {
 
   void saved(String id, Consumer<Reading> asker) {
     if (admits(asker)) {
-      node.stories.with(id, new Read(asker)::passGate);
+      var read = new Read(asker);
+      node.stories.with(id, () -> read.asker != null, read::passGate);
     }
   }
 

@@ -147,7 +147,8 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
       }
       var opened = new Link(open.link(), this, node);
       links.put(opened.id, opened);
-      node.stories.with(open.story(), story -> opened.attach(story, open.version()));
+      node.stories.with(
+          open.story(), opened::isOpen, story -> opened.attach(story, open.version()));
     } else if (link != null && request instanceof Request.Close) {
       link.close();
     } else if (link != null) {

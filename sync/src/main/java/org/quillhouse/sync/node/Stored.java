@@ -2,6 +2,7 @@ package org.quillhouse.sync.node;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.quillhouse.sync.node.Layout.Section;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Checksum;
@@ -12,12 +13,18 @@ import org.quillhouse.text.Edit;
 /// The log does not say which of its edits were saved. Those that no other user has built on come
 /// back unsaved, and the homes find out again, which spares the disk a second write for each
 /// keystroke.
-record Stored(Copy copy, Pages pages, int logRecords) {
-  static Stored read(Iterator<Disk.Entry> entries, Checksum checksum, long nowMillis) {
+record Stored(Copy copy, Pages pages, Footprint footprint, int logRecords) {
+  /// Gives up, and returns nothing, as soon as the story outgrows the memory that is free.
+  static Optional<Stored> read(
+      Iterator<Disk.Entry> entries, Checksum checksum, Footprint footprint, long nowMillis) {
     var copy = new Copy(checksum);
     var pages = new Pages(copy.saved());
     int logRecords = 0;
-    while (entries.hasNext()) {
+    while (footprint.tryFollow(copy, pages)) {
+      if (!entries.hasNext()) {
+        copy.tracks().forEach(track -> track.markDurable(track.applied()));
+        return Optional.of(new Stored(copy, pages, footprint, logRecords));
+      }
       Disk.Entry entry = entries.next();
       Section section = Layout.sectionOf(entry.key());
       List<Edit> edits = Batch.decode(entry.value(), Integer.MAX_VALUE);
@@ -34,7 +41,7 @@ record Stored(Copy copy, Pages pages, int logRecords) {
         case LOG -> logRecords++;
       }
     }
-    copy.tracks().forEach(track -> track.markDurable(track.applied()));
-    return new Stored(copy, pages, logRecords);
+    footprint.startOver();
+    return Optional.empty();
   }
 }

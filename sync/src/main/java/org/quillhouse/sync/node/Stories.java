@@ -1,5 +1,7 @@
 package org.quillhouse.sync.node;
 
+import static java.util.Comparator.comparingLong;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -7,26 +9,28 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Shards;
 
-/// The stories in memory. They load when asked for, and leave when nobody has a use for them.
+/// The stories in memory. They load when asked for and [Memory] has room, and leave when nobody has
+/// a use for them.
 final class Stories {
-  /// Above this, stories that nobody has open stop lingering.
-  private static final long COMFORTABLE_WEIGHT = 48L << 20;
+  private record Waiter(BooleanSupplier isWanted, Consumer<Story> user) {}
 
-  /// What a story costs before it has any text.
-  private static final long EMPTY_STORY_WEIGHT = 4L << 10;
-
+  final WaitingList waitingList;
   private final Node node;
   private final Map<String, Story> loaded = new LinkedHashMap<>();
-  private final Map<String, List<Consumer<Story>>> loading = new HashMap<>();
+  private final Map<String, List<Waiter>> loading = new HashMap<>();
   private final Set<Story> watched = new LinkedHashSet<>();
 
   Stories(Node node) {
     this.node = node;
+    waitingList = new WaitingList(node, loaded.values());
   }
 
   int size() {
@@ -39,15 +43,20 @@ final class Stories {
 
   /// Hands over the story now if it is in memory, and otherwise once it is.
   void with(String id, Consumer<Story> user) {
+    with(id, () -> true, user);
+  }
+
+  /// The same, but a wait for memory ends in silence once the story is no longer wanted.
+  void with(String id, BooleanSupplier isWanted, Consumer<Story> user) {
     Story story = loaded.get(id);
     if (story != null) {
       user.accept(story);
       return;
     }
-    List<Consumer<Story>> waiting = loading.computeIfAbsent(id, _ -> new ArrayList<>());
-    waiting.add(user);
+    List<Waiter> waiting = loading.computeIfAbsent(id, _ -> new ArrayList<>());
+    waiting.add(new Waiter(isWanted, user));
     if (waiting.size() == 1) {
-      load(id);
+      load(id, new Footprint(node.memory));
     }
   }
 
@@ -61,6 +70,7 @@ final class Stories {
   }
 
   void tick() {
+    waitingList.tick();
     var due = List.copyOf(watched);
     watched.clear();
     for (Story story : due) {
@@ -71,32 +81,57 @@ final class Stories {
   }
 
   void sweep() {
-    var all = List.copyOf(loaded.values());
-    long weight = all.stream().mapToLong(s -> EMPTY_STORY_WEIGHT + s.copy.saved().weight()).sum();
-    all.forEach(story -> story.sweep(weight > COMFORTABLE_WEIGHT));
+    boolean memoryIsShort = node.memory.isShort();
+    List.copyOf(loaded.values()).forEach(story -> story.sweep(memoryIsShort));
+    if (node.memory.isExhausted()) {
+      // A guest's copy grows by what other nodes take in. Its laptops can go elsewhere.
+      loaded.values().stream()
+          .filter(story -> !story.isHome())
+          .max(comparingLong(story -> story.footprint.usedBytes()))
+          .ifPresent(Story::drop);
+    }
   }
 
-  private void load(String id) {
+  private void load(String id, Footprint footprint) {
     Shard shard = node.shards.get(Shards.of(id));
     long now = node.clock.nowMillis();
     if (!shard.isSettled()) {
       // A story that was just dropped may have a write under way.
-      node.commit.after(() -> load(id));
-    } else if (!shard.isStored()) {
-      finish(id, shard, Stored.read(Collections.emptyIterator(), node.checksum, now));
-    } else {
-      int generation = shard.generation();
+      node.commit.after(() -> load(id, footprint));
+      return;
+    }
+    int generation = shard.generation();
+    Consumer<Optional<Stored>> then =
+        stored -> {
+          if (stored.isEmpty()) {
+            awaitRoom(id, footprint);
+          } else if (shard.generation() == generation) {
+            finish(id, shard, stored.get());
+          } else {
+            footprint.release();
+            load(id, new Footprint(node.memory));
+          }
+        };
+    if (shard.isStored()) {
       node.read(
           Layout.storyPrefix(id),
-          entries -> Stored.read(entries, node.checksum, now),
-          stored -> {
-            if (shard.generation() == generation) {
-              finish(id, shard, stored);
-            } else {
-              load(id);
-            }
-          });
+          entries -> Stored.read(entries, node.checksum, footprint, now),
+          then);
+    } else {
+      then.accept(Stored.read(Collections.emptyIterator(), node.checksum, footprint, now));
     }
+  }
+
+  private void awaitRoom(String id, Footprint footprint) {
+    waitingList.await(
+        id,
+        footprint,
+        () -> {
+          List<Waiter> waiting = Objects.requireNonNull(loading.get(id));
+          waiting.removeIf(waiter -> !waiter.isWanted().getAsBoolean());
+          return !loading.remove(id, List.of());
+        },
+        () -> load(id, footprint));
   }
 
   private void finish(String id, Shard shard, Stored stored) {
@@ -106,7 +141,7 @@ final class Stories {
     story.voice.reconsider();
     var waiting = loading.remove(id);
     if (waiting != null) {
-      waiting.forEach(user -> user.accept(story));
+      waiting.forEach(waiter -> waiter.user().accept(story));
     }
   }
 }

@@ -29,10 +29,13 @@ final class Story implements Copy.Listener {
   /// How long a story stays in memory, linked to its homes, after somebody last used it.
   private static final int LINGER_MILLIS = 20_000;
 
+  private static final int QUIET_MILLIS = 3_000;
+
   final String id;
   final Shard shard;
   final Copy copy;
   final Pages pages;
+  final Footprint footprint;
   final Tally tally;
   final Gate gate;
   final Intake intake;
@@ -45,6 +48,8 @@ final class Story implements Copy.Listener {
   private final SequencedSet<Author> progressed = new LinkedHashSet<>();
   private @Nullable Room room;
   private long usedUntilMillis;
+  private long activeAtMillis;
+  private long activeAtWeight = -1;
   private long meteredUnsavedBytes;
   private boolean contentSetAside;
   private boolean settling;
@@ -56,6 +61,7 @@ final class Story implements Copy.Listener {
     this.node = node;
     copy = stored.copy();
     pages = stored.pages();
+    footprint = stored.footprint();
     log = shard.isHome() ? new StoryLog(this, node, stored) : null;
     tally = new Tally(copy);
     gate = new Gate(copy, node.meters);
@@ -65,6 +71,7 @@ final class Story implements Copy.Listener {
     audience = new Audience(this, node);
     sealing = new Alarm(node.clock, this::seal);
     copy.listen(this);
+    noteActivity();
   }
 
   boolean isHome() {
@@ -194,6 +201,8 @@ final class Story implements Copy.Listener {
     gate.check();
     upstreams.checkCopied();
     meterUnsaved(copy.unsavedBytes());
+    footprint.follow(copy, pages);
+    noteActivity();
     if (pages.maySeal()) {
       sealing.ringWithin(1);
     }
@@ -232,6 +241,9 @@ final class Story implements Copy.Listener {
   /// three homes would keep each other busy for ever.
   void sweep(boolean memoryIsShort) {
     withRoom(Room::sweep);
+    if (!upstreams.isDownloading()) {
+      footprint.trim();
+    }
     upstreams.pace(audience.isWaiting() || !gate.isEmpty());
     boolean lingers = !memoryIsShort && node.clock.nowMillis() < usedUntilMillis;
     if (lingers || audience.hasVisitors() || !gate.isEmpty() || upstreams.isCopying()) {
@@ -239,6 +251,13 @@ final class Story implements Copy.Listener {
     }
     upstreams.close();
     if (audience.isEmpty() && (log == null || log.finish())) {
+      drop();
+    }
+  }
+
+  /// Gives way to another story, unless it is new here or edits are being saved.
+  void dropIfQuiet() {
+    if (node.clock.nowMillis() - activeAtMillis > QUIET_MILLIS && (log == null || log.finish())) {
       drop();
     }
   }
@@ -252,6 +271,7 @@ final class Story implements Copy.Listener {
       log.abandon();
     }
     meterUnsaved(0);
+    footprint.release();
     node.stories.remove(this);
   }
 
@@ -262,6 +282,13 @@ final class Story implements Copy.Listener {
         log.snapshot();
       }
       sealing.ringWithin(1);
+    }
+  }
+
+  private void noteActivity() {
+    if (activeAtWeight != copy.saved().weight()) {
+      activeAtWeight = copy.saved().weight();
+      activeAtMillis = node.clock.nowMillis();
     }
   }
 

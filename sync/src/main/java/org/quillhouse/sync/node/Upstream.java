@@ -199,7 +199,7 @@ final class Upstream {
   }
 
   void resumeIfParked() {
-    if (parked) {
+    if (parked && !story.upstreams.lacksRoom()) {
       reopen();
     }
   }
@@ -211,7 +211,7 @@ final class Upstream {
       relay(story.copy.unsaved(_ -> true));
     }
     if (parked && story.upstreams.claimBulk(this)) {
-      reopen();
+      resumeIfParked();
     }
     while (!copying.isEmpty()
         && (!peer.isAnswering() || node.clock.nowMillis() > copying.getFirst().deadlineMillis())) {
@@ -255,7 +255,7 @@ final class Upstream {
   }
 
   private void onChunk(Reply.Chunk chunk) {
-    if (parked || (chunk.remainingWeight() > 0 && !story.upstreams.claimBulk(this))) {
+    if (parked || (chunk.remainingWeight() > 0 && !mayDownload(chunk.remainingWeight()))) {
       park();
       return;
     }
@@ -269,6 +269,10 @@ final class Upstream {
       story.addPage(Pages.Page.of(chunk.batch(), edits));
     }
     afterStream(applied);
+  }
+
+  private boolean mayDownload(long weight) {
+    return story.upstreams.claimBulk(this) && story.upstreams.claimRoom(weight);
   }
 
   private void take(List<Edit> edits) {

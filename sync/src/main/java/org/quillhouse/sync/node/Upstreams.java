@@ -26,6 +26,7 @@ final class Upstreams {
   private final List<Upstream> links = new ArrayList<>(3);
   private final Alarm probing;
   private boolean open;
+  private boolean lacksRoom;
   private boolean hurried;
   private long probe;
   private boolean probeIsSent = true;
@@ -147,6 +148,24 @@ final class Upstreams {
     }
     story.watchClosely();
     return bulkSource == link;
+  }
+
+  /// Whether there is memory for a backlog. If not, the links stay parked until there is.
+  boolean claimRoom(long weight) {
+    if (!lacksRoom && !story.footprint.tryExpect(weight)) {
+      lacksRoom = true;
+      node.stories.waitingList.await(
+          story.id, story.footprint, () -> !story.isDropped(), () -> lacksRoom = false);
+    }
+    return !lacksRoom;
+  }
+
+  boolean lacksRoom() {
+    return lacksRoom;
+  }
+
+  boolean isDownloading() {
+    return bulkSource != null;
   }
 
   void releaseBulk(Upstream link) {

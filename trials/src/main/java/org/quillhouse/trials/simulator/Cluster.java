@@ -181,7 +181,7 @@ final class Cluster {
   }
 
   private Server build(Member member) {
-    var server = new Server(world, new Charter(member, founders, members, checksumKey));
+    var server = new Server(world, new Charter(member, founders, members, checksumKey, 512L << 20));
     servers.put(member.name(), server);
     return server;
   }

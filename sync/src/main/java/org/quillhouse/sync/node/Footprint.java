@@ -1,0 +1,102 @@
+package org.quillhouse.sync.node;
+
+/// The [Memory] that one story takes, or has been promised for a download. Like its [Copy], it
+/// belongs to the thread that reads the story from disk, and then to the node's.
+final class Footprint {
+  /// What a story costs before it has any text.
+  private static final long EMPTY_BYTES = 6 << 10;
+
+  /// Measuring costs O(authors), so it waits for this much growth.
+  private static final long MEASURE_EVERY_WEIGHT = 4 << 10;
+
+  /// About what typed text takes, with its pages.
+  private static final int BYTES_PER_WEIGHT = 2;
+
+  private static final long SHORT_BACKLOG_WEIGHT = 2L * Pages.PAGE_WEIGHT;
+
+  private final Memory memory;
+  private long heldBytes;
+  private long usedBytes = EMPTY_BYTES;
+  private long measuredAtWeight;
+  private long deniedBytes;
+
+  Footprint(Memory memory) {
+    this.memory = memory;
+  }
+
+  long usedBytes() {
+    return usedBytes;
+  }
+
+  boolean isBig() {
+    return heldBytes > Memory.SMALL_BYTES;
+  }
+
+  /// Counts what the story has grown by, room or no room.
+  void follow(Copy copy, Pages pages) {
+    if (measure(copy, pages) && usedBytes > heldBytes) {
+      hold(usedBytes);
+    }
+  }
+
+  /// Counts what has been read from disk so far, and says whether there is room to go on.
+  boolean tryFollow(Copy copy, Pages pages) {
+    measure(copy, pages);
+    return tryHold(usedBytes);
+  }
+
+  /// Takes room for all of a download at its start, or half-done ones could block each other.
+  boolean tryExpect(long backlogWeight) {
+    return (backlogWeight <= SHORT_BACKLOG_WEIGHT && !memory.isExhausted())
+        || tryHold(usedBytes + BYTES_PER_WEIGHT * backlogWeight);
+  }
+
+  /// Asks again for what was last denied, and says whether nothing is lacking now.
+  boolean tryAgain() {
+    return tryHold(deniedBytes);
+  }
+
+  /// A read from disk has been abandoned. The next asks for a quarter more at its start, so that
+  /// few are wasted.
+  void startOver() {
+    release();
+    deniedBytes += deniedBytes / 4;
+    usedBytes = EMPTY_BYTES;
+    measuredAtWeight = 0;
+  }
+
+  /// Gives back what was promised and not used.
+  void trim() {
+    hold(usedBytes);
+  }
+
+  void release() {
+    usedBytes = 0;
+    trim();
+  }
+
+  private boolean measure(Copy copy, Pages pages) {
+    long weight = copy.saved().weight();
+    if (weight - measuredAtWeight < MEASURE_EVERY_WEIGHT) {
+      return false;
+    }
+    measuredAtWeight = weight;
+    usedBytes = EMPTY_BYTES + copy.savedBytes() + pages.sizeBytes();
+    return true;
+  }
+
+  private boolean tryHold(long bytes) {
+    if (bytes > heldBytes && !memory.tryResize(heldBytes, bytes)) {
+      deniedBytes = bytes;
+      return false;
+    }
+    heldBytes = Math.max(heldBytes, bytes);
+    deniedBytes = 0;
+    return true;
+  }
+
+  private void hold(long bytes) {
+    memory.resize(heldBytes, bytes);
+    heldBytes = bytes;
+  }
+}
