@@ -114,7 +114,8 @@ export class Inbox {
       const admission = this.#replica.apply(this.#edits[this.#done++] as Edit, slice.changes);
       if (admission.kind === "applied") {
         if (this.#current?.isLive) slice.live.push(admission.edit);
-        if (admission.edit.kind === "field") slice.changedFields = true;
+        const { kind } = admission.edit;
+        if (kind === "field" || kind === "sign-off") slice.changedFields = true;
       } else if (admission.kind !== "duplicate") {
         throw new MalformedError(`an edit does not apply: it is ${admission.kind}`);
       }

@@ -1,4 +1,11 @@
-import type { Caret, Change, Deed, Stretch } from "../text";
+import {
+  ByteWriter,
+  type Caret,
+  type Change,
+  type Deed,
+  type Stretch,
+  writeVersion,
+} from "../text";
 import type { Person } from "./company";
 import type { Copy } from "./copy";
 import type { Refusal } from "./wire/reply";
@@ -64,7 +71,16 @@ export class Story {
     this.#open.edit((author, seconds) => this.#copy.replica.setField(author, name, value, seconds));
   }
 
-  /** Hears that a field was set elsewhere. */
+  fieldChanges(): readonly { name: string; value: string; set: Deed }[] {
+    return this.#copy.replica.fieldChanges();
+  }
+
+  /** Rises with each sign-off that arrives. */
+  get signOffEdits(): number {
+    return this.#copy.replica.history.notes.filter(({ kind }) => kind === "sign-off").length;
+  }
+
+  /** Hears that a field was set elsewhere, or that the story was signed off. */
   onFields(listener: () => void): () => void {
     return this.#copy.fieldListeners.add(listener);
   }
@@ -142,6 +158,11 @@ export class Story {
   version(): { has(deed: Deed): boolean } {
     const version = this.#copy.replica.history.version();
     return { has: ({ author, step }) => step < (version.get(author) ?? 0) };
+  }
+
+  /** The bytes by which a node can rebuild the text and fields as they are now. */
+  versionBytes(): Uint8Array {
+    return writeVersion(new ByteWriter(), this.#copy.replica.history.version()).toBytes();
   }
 
   /** Unsaved edits are still sent. */

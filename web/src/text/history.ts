@@ -11,6 +11,7 @@ import {
   type Field,
   type Insert,
   insertEdit,
+  type SignOff,
   slice,
   targetOf,
   weightOf,
@@ -56,6 +57,11 @@ export class History {
   /** The authors who are `user`. */
   authorsOf(user: string): Author[] {
     return this.logs.all.map((log) => log.author).filter((author) => author.user === user);
+  }
+
+  /** Every field change and sign-off, in the order of their arrival. */
+  get notes(): readonly (Field | SignOff)[] {
+    return this.#notes.all;
   }
 
   /** The change that gave a field its present value. */

@@ -16,7 +16,7 @@ import { History } from "./history";
 import { type Id, type IdRange, id, idRange } from "./id";
 import type { Piece } from "./piece";
 import { type Admission, checkPrerequisites } from "./prerequisites";
-import { type Deed, Stretch } from "./stretch";
+import { type Deed, deed, Stretch } from "./stretch";
 import { type Change, TextOrder } from "./text-order";
 
 /** After this many markers in a row, a search is the quicker way to the next visible piece. */
@@ -131,6 +131,17 @@ export class Replica {
       start += piece.width;
     }
     return stretches;
+  }
+
+  /** Who gave which field which value, in the order of arrival. */
+  fieldChanges(): { name: string; value: string; set: Deed }[] {
+    const { notes, logs, bursts } = this.history;
+    return notes
+      .filter((note) => note.kind === "field")
+      .map(({ author, number, name, value }) => {
+        const log = logs.of(author);
+        return { name, value, set: deed(log, number, log.burstOf(number), bursts) };
+      });
   }
 
   /** Whether two authors did these each without having seen the other's burst. */

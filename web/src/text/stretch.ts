@@ -48,6 +48,6 @@ export class Stretch {
   }
 }
 
-function deed({ author }: AuthorLog, step: number, burst: number, bursts: Bursts): Deed {
+export function deed({ author }: AuthorLog, step: number, burst: number, bursts: Bursts): Deed {
   return { author, step, timeMillis: 1000 * bursts.epochSeconds(burst), burst };
 }

@@ -1,16 +1,6 @@
-import axe from "axe-core";
 import { expect, test } from "vitest";
+import { expectNothingFromAxe } from "./support/axe";
 import { arrive, cluster, Machine } from "./support/newsroom";
-import type { Tab } from "./support/tab";
-
-async function expectNothingFromAxe({ page }: Tab): Promise<void> {
-  await page.evaluate(axe.source);
-  const { violations } = await page.evaluate<axe.AxeResults>("axe.run()");
-  const found = violations.flatMap(({ id, nodes }) =>
-    nodes.map(({ target, failureSummary }) => `${id} at ${target}: ${failureSummary}`),
-  );
-  expect(found).toEqual([]);
-}
 
 test.each([
   { colorScheme: "light", viewport: { width: 1280, height: 800 }, hasTouch: false },

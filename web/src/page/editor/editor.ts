@@ -7,6 +7,11 @@ import { Binding } from "./binding";
 import styles from "./editor.css?inline";
 import { myHistory } from "./undo";
 
+/** Right-to-left prose needs its direction marks; the other invisible characters are shown. */
+export const SPECIAL_CHARACTERS = highlightSpecialChars({
+  specialChars: /[^\P{Cc}\t\n]|[\u2028\u2029\u202d\u202e\ufeff]/gu,
+});
+
 export interface EditorOptions {
   readOnly: boolean;
   extensions: Extension;
@@ -64,10 +69,7 @@ function prose(readOnly: boolean): Extension {
       autocapitalize: "sentences",
     }),
     placeholder(readOnly ? "Nothing has been written yet." : "Start writing…"),
-    // Right-to-left prose needs its direction marks; the other invisible characters are shown.
-    highlightSpecialChars({
-      specialChars: /[^\P{Cc}\t\n]|[\u2028\u2029\u202d\u202e\ufeff]/gu,
-    }),
+    SPECIAL_CHARACTERS,
     myHistory,
     search({ top: true, scrollToMatch: (at) => EditorView.scrollIntoView(at, { y: "center" }) }),
     keymap.of([

@@ -93,6 +93,19 @@ export class Review implements Pane {
     panel.add(this);
   }
 
+  /** The unchecked clashes that touch a range, once the whole story has been looked at. */
+  clashesIn(from: number, to: number): Place[] {
+    this.#finishSurvey();
+    return this.clashes.between(from, to);
+  }
+
+  /** Opens the pane at one of the clashes. */
+  visit(clash: Place): void {
+    this.#clashStepper.take(clash);
+    this.#clashStepper.step(0);
+    this.#panel.element.focus();
+  }
+
   refresh(): void {
     say(this.#badge, figure(this.clashes.size));
     this.#badge.toggleAttribute("hidden", this.clashes.size === 0);
@@ -193,11 +206,15 @@ export class Review implements Pane {
 
   #checkAll(): void {
     // A clash that the survey has yet to reach would be taken as checked along with the rest.
-    const doc = this.#view?.state.doc;
-    while (doc && !this.clashes.finished) this.clashes.step(doc);
+    this.#finishSurvey();
     this.#reviewed.addAll(this.clashes.findings());
     this.clashes.clear();
     this.#finish();
+  }
+
+  #finishSurvey(): void {
+    const doc = this.#view?.state.doc;
+    while (doc && !this.clashes.finished) this.clashes.step(doc);
   }
 
   #forgetMissed(): void {

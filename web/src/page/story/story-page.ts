@@ -3,10 +3,13 @@ import { authorship } from "../editor/authorship";
 import { carets } from "../editor/carets";
 import { mountEditor } from "../editor/editor";
 import { button, element, fill, say } from "../element";
+import { showHistory } from "../history/history-dialog";
+import { iconButton } from "../icons";
 import { reportLaptopTrouble } from "../laptop-notices";
 import { masthead } from "../masthead";
 import { Notices } from "../notices";
 import { Review } from "../review/review";
+import { WirePane } from "../wire/wire-pane";
 import { download } from "./download";
 import { PeoplePane } from "./people-pane";
 import { SaveIndicator } from "./save-indicator";
@@ -55,7 +58,10 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   });
   const people = new PeoplePane(laptop.user, story, view);
   panel.add(people);
-  fill(tools, ...toolbar(story, view), review.opener, people.opener);
+  const wire = new WirePane(laptop, story, view, review);
+  panel.add(wire);
+  const history = iconButton("history", "History", () => showHistory(story, view));
+  fill(tools, ...toolbar(story, view), history, review.opener, wire.opener, people.opener);
   bar.prepend(skip);
   view.focus();
 }

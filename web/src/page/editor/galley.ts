@@ -1,0 +1,41 @@
+import { standardKeymap } from "@codemirror/commands";
+import { EditorState, type Extension } from "@codemirror/state";
+import { EditorView, keymap } from "@codemirror/view";
+import { element } from "../element";
+import { SPECIAL_CHARACTERS } from "./editor";
+import styles from "./galley.css?inline";
+
+/** Text to read and select but not to change. Like the editor, it draws only what is in view. */
+export class Galley {
+  readonly element = element("div", { class: "galley" });
+  readonly view: EditorView;
+  readonly #label: string;
+
+  constructor(label: string) {
+    this.#label = label;
+    const root = this.element.attachShadow({ mode: "open" });
+    const sheet = new CSSStyleSheet();
+    sheet.replaceSync(styles);
+    root.adoptedStyleSheets = [sheet];
+    this.view = new EditorView({ root, parent: root });
+  }
+
+  show(text: string, ...extensions: Extension[]): void {
+    const attributes = { "aria-label": this.#label, tabindex: "0", inputmode: "none" };
+    this.view.setState(
+      EditorState.create({
+        doc: text,
+        extensions: [
+          EditorState.lineSeparator.of("\n"),
+          EditorState.readOnly.of(true),
+          EditorView.lineWrapping,
+          EditorView.perLineTextDirection.of(true),
+          EditorView.contentAttributes.of(attributes),
+          SPECIAL_CHARACTERS,
+          keymap.of(standardKeymap),
+          extensions,
+        ],
+      }),
+    );
+  }
+}

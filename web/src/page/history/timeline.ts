@@ -1,0 +1,107 @@
+import type { Piece, Stamp, Story } from "../../laptop";
+
+/** A user's bursts are one revision until a pause this long, or for this long in all. */
+const PAUSE_MILLIS = 30_000;
+const LONGEST_MILLIS = 180_000;
+/** A burst that deletes this much begins a revision, so that what it deleted can be seen whole. */
+const LARGE_CUT = 20;
+
+export type Source = Pick<Story, "length" | "pieces" | "fieldChanges">;
+
+/** What one user did in one go. */
+export interface Revision {
+  readonly user: string;
+  /** By that user's clock. */
+  readonly timeMillis: number;
+  /** In UTF-16 units. */
+  added: number;
+  cut: number;
+  readonly fields: Map<string, string>;
+}
+
+/** Consecutive characters of one author, as a revision shows them. */
+export interface Run {
+  readonly first: Stamp;
+  readonly text: string;
+  readonly change: "added" | "cut" | undefined;
+}
+
+interface Life {
+  readonly piece: Piece;
+  readonly text: string;
+  /** The revisions in which it came and went. */
+  readonly born: number;
+  readonly died: number;
+}
+
+/**
+ * A story's past as a list of revisions, worked out from its characters and markers, so it needs no
+ * node. They are in the order in which this laptop got them, since clocks order nothing, and a burst
+ * (ten seconds at most) is never split between two. Later edits do not change it. Making one, and
+ * showing a revision, each cost O(story).
+ */
+export class Timeline {
+  readonly revisions: Revision[] = [];
+  readonly #lives: Life[];
+
+  constructor(story: Source) {
+    const pieces = story.pieces(0, story.length).map((piece) => ({ piece, text: piece.text }));
+    const fieldChanges = story.fieldChanges();
+    const bursts = new Map<number, { stamp: Stamp; cut: number }>();
+    const note = (stamp: Stamp, cut: number) =>
+      bursts.set(stamp.burst, { stamp, cut: cut + (bursts.get(stamp.burst)?.cut ?? 0) });
+    for (const { piece, text } of pieces) {
+      note(piece.typed, 0);
+      for (const stamp of piece.deleted) note(stamp, text.length);
+    }
+    for (const { set } of fieldChanges) note(set, 0);
+
+    const indexes = this.#group([...bursts.values()].sort((a, b) => a.stamp.burst - b.stamp.burst));
+    const indexOf = ({ burst }: Stamp) => indexes.get(burst) as number;
+    const revision = (index: number) => this.revisions[index] as Revision;
+    for (const { name, value, set } of fieldChanges) revision(indexOf(set)).fields.set(name, value);
+    this.#lives = pieces
+      .map(({ piece, text }) => {
+        const died = Math.min(...piece.deleted.map(indexOf));
+        return { piece, text, born: indexOf(piece.typed), died };
+      })
+      // A slip that was typed and taken back in one revision is in none.
+      .filter(({ born, died }) => born < died);
+    for (const { text, born, died } of this.#lives) {
+      revision(born).added += text.length;
+      if (died !== Infinity) revision(died).cut += text.length;
+    }
+  }
+
+  /** The text after a revision, together with what that revision cut. */
+  runsAt(index: number): Run[] {
+    return this.#lives
+      .filter(({ born, died }) => born <= index && index <= died)
+      .map(({ piece, text, born, died }) => ({
+        first: piece.typed,
+        text,
+        change: born === index ? "added" : died === index ? "cut" : undefined,
+      }));
+  }
+
+  /** Makes the revisions, and says which one each burst is in. */
+  #group(bursts: { stamp: Stamp; cut: number }[]): Map<number, number> {
+    const indexes = new Map<number, number>();
+    let previousMillis = 0;
+    for (const { stamp, cut } of bursts) {
+      const { author, timeMillis } = stamp;
+      const last = this.revisions.at(-1);
+      if (
+        last?.user !== author.user ||
+        cut >= LARGE_CUT ||
+        Math.abs(timeMillis - previousMillis) > PAUSE_MILLIS ||
+        Math.abs(timeMillis - last.timeMillis) > LONGEST_MILLIS
+      ) {
+        this.revisions.push({ user: author.user, timeMillis, added: 0, cut: 0, fields: new Map() });
+      }
+      previousMillis = timeMillis;
+      indexes.set(stamp.burst, this.revisions.length - 1);
+    }
+    return indexes;
+  }
+}

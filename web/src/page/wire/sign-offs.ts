@@ -1,0 +1,74 @@
+import { currentToken } from "../token";
+
+const TIMEOUT_MILLIS = 15_000;
+
+export type Kind = "release" | "correction" | "hold" | "kill";
+
+/** `docs/wire.md` describes these. Positions count code points. */
+export interface Words {
+  version: string;
+  from: number;
+  to: number;
+  sha256: string;
+}
+
+export interface Approval {
+  kind: Kind;
+  signedAt: string;
+  follows: string | undefined;
+  words: Words | undefined;
+  reason: string;
+}
+
+export interface SignOff {
+  id: string;
+  uri: string;
+  revision: number;
+  kind: Kind;
+  by: string;
+  signedAt: string;
+  words: Words | null;
+  fields: Record<string, string | undefined>;
+  reason: string;
+  followedBy: string[];
+  conflictsWith: string[];
+  withdrawn: boolean;
+}
+
+/** The desk said no. Any other failure leaves it unknown what became of a request. */
+export class Refusal extends Error {}
+
+/** One story's sign-offs on the node that served the page. Nothing here works offline (R9). */
+export class SignOffs {
+  readonly #path: string;
+
+  constructor(story: string) {
+    this.#path = `/api/stories/${story}/sign-offs`;
+  }
+
+  async list(): Promise<{ now: string; signOffs: SignOff[] }> {
+    return (await this.#ask("")).json();
+  }
+
+  /** Sending the same approval again is safe. */
+  async send(approval: Approval): Promise<void> {
+    await this.#ask("", { method: "POST", body: JSON.stringify(approval) });
+  }
+
+  async text(id: string): Promise<string> {
+    // Response.text() would drop a byte order mark that was signed off.
+    const bytes = await (await this.#ask(`/${id}/text`)).arrayBuffer();
+    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  }
+
+  async #ask(path: string, request: RequestInit = {}): Promise<Response> {
+    const answer = await fetch(this.#path + path, {
+      ...request,
+      headers: { Authorization: `Bearer ${currentToken()}`, "Content-Type": "application/json" },
+      signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    });
+    if (answer.ok) return answer;
+    const { detail } = await answer.json();
+    throw answer.status < 500 ? new Refusal(detail) : new Error(detail);
+  }
+}
