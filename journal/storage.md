@@ -9,7 +9,7 @@ are open. Repair must find a story's digest without reading the story. And thirt
 
 One store a node, with one log, makes one fsync serve every story that was typed into meanwhile. A file for each story would need an fsync for each. A log of
 our own would need an index, compaction and recovery, which is RocksDB. Neither was built: earlier trials had leaderless saving on Netty and RocksDB at
-1.3 ms p50 and 2.9 ms p99, and the brief's hard problems are elsewhere.
+1.3 ms p50 and 2.9 ms p99, and our hard problems are elsewhere.
 
 The core has one write under way and gathers the next meanwhile, so the edge is small: a thread that writes, three that read and decode, and 40 MB of
 memtables and cache.

@@ -11,6 +11,11 @@
   <artifactId>quillhouse-trials</artifactId>
   <description>The simulator, fault runs on real processes, and benchmarks.</description>
 
+  <properties>
+    <!-- How many test classes run side by side, each in a JVM of its own. -->
+    <trials.forks>1</trials.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.quillhouse</groupId>
@@ -38,6 +43,28 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>timed</excludedGroups>
+              <forkCount>${trials.forks}</forkCount>
+            </configuration>
+          </execution>
+          <!-- A test of the five-second promise does not share the machine with other trials. -->
+          <execution>
+            <id>timed</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>timed</groups>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- This module sees every other, so its libraries are what the launcher runs. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

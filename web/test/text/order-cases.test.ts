@@ -4,7 +4,7 @@ import { expect, test } from "vitest";
 import { Author, Replica } from "../../src/text";
 import { lacking, perform } from "./support/writers";
 
-const CASES = resolve(import.meta.dirname, "../../../../shared/order-cases.jsonl");
+const CASES = resolve(import.meta.dirname, "../../../test-data/order-cases.jsonl");
 
 type Step =
   | ["insert", number, number, string]

@@ -24,7 +24,7 @@ class ReplayTest {
   @ParameterizedTest
   @ValueSource(strings = {"automerge-paper", "seph-blog1", "sveltecomponent", "friendsforever"})
   void realTypingEndsAsItWasRecorded(String name) {
-    Path traces = Path.of(System.getProperty("quillhouse.root")).resolveSibling("shared/traces");
+    Path traces = Path.of(System.getProperty("quillhouse.root"), "test-data/traces");
     assumeTrue(Files.exists(traces), "skipped, since there is no " + traces);
 
     Trace trace = Trace.read(traces.resolve(name + ".json.gz"));

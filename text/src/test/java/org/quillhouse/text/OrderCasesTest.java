@@ -14,8 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 class OrderCasesTest {
   @Test
   void anIndependentImplementationGetsTheSameTexts() throws IOException {
-    Path file =
-        Path.of(System.getProperty("quillhouse.root")).resolveSibling("shared/order-cases.jsonl");
+    Path file = Path.of(System.getProperty("quillhouse.root"), "test-data/order-cases.jsonl");
     assumeTrue(Files.exists(file), "skipped, since there is no " + file);
     for (String line : Files.readAllLines(file)) {
       JsonNode recorded = JsonMapper.shared().readTree(line);

@@ -2,9 +2,11 @@ package org.quillhouse.trials.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.trials.cluster.Launcher;
 
+@Tag("timed")
 class FaultRunTest {
   @Test
   void aSmallDeskKeepsEveryPromiseWhileItsNodesAndLaptopsFail() {

@@ -205,8 +205,7 @@ final class SignOffTest {
   @Test
   void everyKindOfSignOffIsValidNinjs() throws IOException {
     Path file =
-        Path.of(System.getProperty("quillhouse.root"))
-            .resolveSibling("shared/iptc/ninjs-schema_3.1.json");
+        Path.of(System.getProperty("quillhouse.root"), "test-data/iptc/ninjs-schema_3.1.json");
     assumeTrue(Files.exists(file), "skipped, since IPTC's schema is not at " + file);
     Schema schema =
         SchemaRegistry.withDefaultDialect(
