@@ -64,6 +64,7 @@ export class StoredStory {
   #damage: string | undefined;
   #lastRead = Promise.resolve();
   #lastWrite = Promise.resolve();
+  #isRewindDue = false;
   #isReadWaiting = false;
   #isWriteWaiting = false;
   #isDirty = false;
@@ -109,7 +110,8 @@ export class StoredStory {
   /** Edits that were stranded behind a damaged entry may apply, now that a node has filled the gap. */
   onCaughtUp(): void {
     if (!this.#damage) return;
-    this.#cursor = 0;
+    // A read that is under way will move the cursor, so the next one is left to rewind it.
+    this.#isRewindDue = true;
     void this.read();
   }
 
@@ -133,6 +135,8 @@ export class StoredStory {
 
   async #read(): Promise<void> {
     this.#isReadWaiting = false;
+    if (this.#isRewindDue) this.#cursor = 0;
+    this.#isRewindDue = false;
     const from = this.#cursor;
     const { cover, batches } = await this.#premises.storage.read(this.#story, from);
     if (!cover || this.#isClosed) return;

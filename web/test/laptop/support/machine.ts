@@ -97,6 +97,14 @@ class FallibleStorage extends IndexedDbStorage {
   /** Each write waits for this, and fails if it does. */
   beforeWrite = async () => {};
 
+  /** Each read of a log waits for this. */
+  beforeRead = async () => {};
+
+  override async read(...call: Parameters<Storage["read"]>): ReturnType<Storage["read"]> {
+    await this.beforeRead();
+    return super.read(...call);
+  }
+
   override async write(...call: Parameters<Storage["write"]>): Promise<void> {
     await this.beforeWrite();
     return super.write(...call);

@@ -37,6 +37,12 @@ async function typing(machine: Machine, line?: Line, clock?: Clock) {
   return { tab, editor };
 }
 
+/** Behind a load balancer no laptop is steered to a home, so each dial is a sign of distrust. */
+function typingBehindDoor(clock?: Clock) {
+  const line = new Line((url) => (url === DOOR ? cluster.node(0).url : url));
+  return typing(new Machine(tokens.ana, DOOR), line, clock);
+}
+
 test("a TypeScript laptop and a Java laptop that type at once end with the same story", async () => {
   const java = new JavaLaptop(cluster);
   onTestFinished(() => java.stop());
@@ -138,7 +144,8 @@ test("edits that were once acknowledged are sent again to a cluster that lacks t
   await until(async () => expect(await savedText()).toBe("Markets"));
 });
 
-test("unsaved edits behind a damaged entry are saved once a node has filled the gap", async () => {
+/** A machine whose log has "Markets" saved and damaged, and " fall" unsaved behind it. */
+async function damagedMachine(): Promise<Machine> {
   const machine = machineOf("ana");
   const { tab, editor } = await typing(machine);
   tab.line.cut();
@@ -147,6 +154,11 @@ test("unsaved edits behind a damaged entry are saved once a node has filled the 
   const entries = [{ number: 0, batches: [Uint8Array.of(9)] }];
   const { storage } = await machine.offlineTab();
   await storage.write(id, (cover) => cover && { cover, removeBelow: 0, entries });
+  return machine;
+}
+
+test("unsaved edits behind a damaged entry are saved once a node has filled the gap", async () => {
+  const machine = await damagedMachine();
 
   const again = await machine.tab();
   const reopened = await again.open(id);
@@ -154,6 +166,17 @@ test("unsaved edits behind a damaged entry are saved once a node has filled the 
   await saved(reopened);
   expect([reopened.shown, await savedText()]).toEqual(["Markets fall", "Markets fall"]);
   expect(again.laptop.storageFailure).toContain("cannot be read");
+});
+
+test("they are saved too if the gap is filled while the log is being read", async () => {
+  const tab = await (await damagedMachine()).offlineTab();
+  const editor = await tab.open(id);
+  tab.storage.beforeRead = () => until(() => expect(editor.story.live).toBe(true)).then(() => {});
+
+  tab.line.mend();
+
+  await saved(editor);
+  expect(await savedText()).toBe("Markets fall");
 });
 
 test("edits outlast a token that expires, and are saved with the next", async () => {
@@ -276,9 +299,11 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
     ...systemClock,
     schedule: (millis, task) => systemClock.schedule(millis > 0 ? 60_000 : 0, task),
   };
-  const { tab, editor } = await typing(machineOf("ana"), undefined, sleepy);
+  const { tab, editor } = await typingBehindDoor(sleepy);
   const ben = await (await machineOf("ben", 1).tab()).open(id);
   await saved(ben);
+  // On a busy machine the first save may have been slow enough to earn a dial.
+  const dials = tab.line.dialled.length;
 
   for (const key of " fall sharply today") {
     ben.type(key);
@@ -286,16 +311,17 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
   }
 
   await until(() => expect(editor.shown).toBe("Markets fall sharply today"));
-  expect(tab.line.dialled).toHaveLength(1);
+  expect(tab.line.dialled).toHaveLength(dials);
 });
 
 test("a tab that stands still does not blame its node", async () => {
-  const { tab, editor } = await typing(machineOf("ana"));
+  const { tab, editor } = await typingBehindDoor();
+  const dials = tab.line.dialled.length;
 
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4_000);
   await sleep(1_000);
 
-  expect([tab.line.dialled.length, editor.story.live]).toEqual([1, true]);
+  expect([tab.line.dialled.length, editor.story.live]).toEqual([dials, true]);
 });
 
 test("others see a selection, then the caret that follows typing, and then that it has gone", async () => {
