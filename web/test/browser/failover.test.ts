@@ -23,12 +23,17 @@ test("a node that goes silent behind a load balancer is left for another", async
 });
 
 test("a node killed in mid-word costs no letter", async () => {
-  const [ana, ben] = await Promise.all([arrive("ana", 2), arrive("ben", 0)]);
   const doomed = cluster.node(2);
+  const machine = await Machine.start();
+  // Until the kill no other node can be reached, so she is not steered away from this one.
+  machine.line.route = (port) => (port === portOf(2) ? port : undefined);
+  const [ana, ben] = await Promise.all([machine.open(tokenOf("ana"), 2), arrive("ben", 0)]);
+  await ana.says("Saved");
   expect(await ana.page.getByRole("contentinfo").textContent()).toContain(`· ${doomed.name}`);
 
   await ana.type("The minister has resi", 10);
   cluster.signal(doomed, "SIGKILL");
+  machine.line.route = (port) => port;
   onTestFinished(() => cluster.restart(doomed), 100_000);
   await ana.type("gned tonight.", 10);
 
