@@ -12,6 +12,10 @@ final class LeafIndex {
   /// By author and block: the number of entries, then each as a leaf above an offset in the block.
   private int[][][] blocks = {};
 
+  /// By author, the leaf of step 0 again. A crowd that floods one gap has little else, and reaching
+  /// each one's block costs two more cache misses.
+  private int[] firstLeaves = {};
+
   /// Pieces that are gathered by author, so that adding them touches one author's blocks at a time.
   static final class Entries {
     private final long[][] byAuthor;
@@ -42,6 +46,9 @@ final class LeafIndex {
   }
 
   int leafOf(long key) {
+    if (Piece.step(key) == 0) {
+      return firstLeaves[Piece.author(key)];
+    }
     int[] block = block(key);
     return block[entryFor(block, key)] >>> Piece.BLOCK_BITS;
   }
@@ -53,12 +60,12 @@ final class LeafIndex {
     for (; at > 1 && Piece.offset(block[at - 1]) > Piece.offset(key); at--) {
       block[at] = block[at - 1];
     }
-    block[at] = entry(key, leaf);
+    set(block, at, key, leaf);
   }
 
   void move(long key, int leaf) {
     int[] block = block(key);
-    block[entryFor(block, key)] = entry(key, leaf);
+    set(block, entryFor(block, key), key, leaf);
   }
 
   /// Forgets the piece at `key`, which has joined the one numbered before it.
@@ -78,6 +85,7 @@ final class LeafIndex {
     if (author >= blocks.length) {
       int before = blocks.length;
       blocks = Arrays.copyOf(blocks, author + author / 2 + 1);
+      firstLeaves = Arrays.copyOf(firstLeaves, blocks.length);
       Arrays.fill(blocks, before, blocks.length, NO_BLOCKS);
     }
     if (number >= blocks[author].length) {
@@ -99,7 +107,10 @@ final class LeafIndex {
     return at;
   }
 
-  private static int entry(long key, int leaf) {
-    return (leaf << Piece.BLOCK_BITS) | Piece.offset(key);
+  private void set(int[] block, int at, long key, int leaf) {
+    block[at] = (leaf << Piece.BLOCK_BITS) | Piece.offset(key);
+    if (Piece.step(key) == 0) {
+      firstLeaves[Piece.author(key)] = leaf;
+    }
   }
 }
