@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.Problem;
@@ -35,8 +36,8 @@ record Approval(
     }
   }
 
-  /// Costs O(story), since it rebuilds the words.
-  Statement check(String story, String by, List<byte[]> batches, SignOffs signOffs) {
+  /// Calls `proofAt` with a version, unless this is a hold or a kill.
+  Statement check(String story, String by, SignOffs signOffs, Function<String, Proof> proofAt) {
     Kind kind = required(this.kind, "a kind");
     Instant signedAt = required(this.signedAt, "signedAt");
     String reason = Objects.requireNonNullElse(this.reason, "");
@@ -55,7 +56,7 @@ record Approval(
             earlier == null ? null : earlier.first(),
             earlier == null ? 1 : earlier.revision() + 1,
             words,
-            earlier == null || kind.hasWords() ? fieldsOfWords(batches) : labels(earlier, signedAt),
+            earlier == null || kind.hasWords() ? fieldsOfWords(proofAt) : labels(earlier, signedAt),
             reason);
     if (statement.fields().containsKey("embargo") && statement.embargo().isEmpty()) {
       throw new Problem(422, "The story's embargo is not a time such as 2031-05-01T06:00:00Z.");
@@ -78,9 +79,9 @@ record Approval(
     return earlier;
   }
 
-  private SortedMap<String, String> fieldsOfWords(List<byte[]> batches) {
+  private SortedMap<String, String> fieldsOfWords(Function<String, Proof> proofAt) {
     Words named = required(words, "words");
-    Proof proof = Proof.at(required(named.version(), "a version"), batches);
+    Proof proof = proofAt.apply(required(named.version(), "a version"));
     proof.textOf(named);
     return proof.fields();
   }

@@ -29,6 +29,7 @@ public final class SignOffRoutes {
   private final Archive archive;
   private final Feed feed;
   private final InstantSource clock;
+  private final Press press = new Press();
 
   public SignOffRoutes(CoreLoop core, Node node, InstantSource clock) {
     this.archive = new CoreArchive(core, node);
@@ -55,7 +56,12 @@ public final class SignOffRoutes {
     List<byte[]> batches = archive.read(story);
     var signOffs = new SignOffs(Archive.signOffsIn(batches));
     String user = Objects.requireNonNull(request.pass()).user();
-    Statement statement = approval.check(story, user, batches, signOffs);
+    Statement statement =
+        approval.check(
+            story,
+            user,
+            signOffs,
+            version -> press.rebuilding(batches, () -> Proof.at(version, batches)));
     if (signOffs.find(statement.id()).isEmpty()) {
       Instant now = clock.instant();
       if (Duration.between(statement.signedAt(), now).abs().compareTo(LEEWAY) > 0) {
@@ -86,7 +92,7 @@ public final class SignOffRoutes {
     if (batches.isEmpty()) {
       throw Problem.notFound("There is no such story.");
     }
-    return Response.json(Proof.latest(batches));
+    return Response.json(press.rebuilding(batches, () -> Proof.latest(batches)));
   }
 
   private Response poll(Request request) throws InterruptedException, CoreBusyException {
@@ -101,7 +107,6 @@ public final class SignOffRoutes {
     return Response.json(feed.after(cursor, now));
   }
 
-  /// Rebuilds the words, and checks them against their SHA-256 each time.
   private Copy copyFor(Request request) throws InterruptedException, CoreBusyException {
     List<byte[]> batches = archive.read(request.name("story"));
     var signOffs = new SignOffs(Archive.signOffsIn(batches));
@@ -118,7 +123,6 @@ public final class SignOffRoutes {
       }
     }
     Words words = statement.words();
-    return new Copy(
-        statement, words == null ? "" : Proof.at(words.version(), batches).textOf(words));
+    return new Copy(statement, words == null ? "" : press.textOf(words, batches));
   }
 }

@@ -118,7 +118,10 @@ final class SignOffTest {
         .isEqualTo(422);
     assertThat(status("quote", request("kill").put("follows", "nothing"))).isEqualTo(422);
     assertThat(status("quote", noVersion)).isEqualTo(400);
-    for (Object bad : List.of("", "null", "[]", "{}", request("release"), request("kill"))) {
+    ObjectNode noRange = release(story);
+    noRange.withObject("words").remove("from");
+    for (Object bad :
+        List.of("", "null", "[]", "{}", noRange, request("release"), request("kill"))) {
       assertThat(status("quote", bad)).as("%s", bad).isEqualTo(400);
     }
     assertThat(desk.post(one, cluster.token("ben", "reporter"), "quote", release(story)).status())
