@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -10,7 +11,11 @@ import java.util.HexFormat;
 ///
 /// @param version as a [Proof] spells it
 /// @param from in code points of the text at that version
-record Words(String version, int from, int to, String sha256) {
+record Words(
+    @JsonProperty(required = true) String version,
+    @JsonProperty(required = true) int from,
+    @JsonProperty(required = true) int to,
+    @JsonProperty(required = true) String sha256) {
   static String sha256Of(String text) {
     try {
       return HexFormat.of()
