@@ -1,0 +1,82 @@
+# Sign-off, and a feed that misses nothing
+
+A wire system must be able to resume without missing a kill, whatever has failed or moved, in a cluster with no leader, no trusted clock and a
+million stories. [docs/wire.md](../docs/wire.md) says what it gets. One design was built; the others were dropped on paper, for the reasons given.
+
+## Where the feed lives
+
+| Option | Why, or why not |
+| --- | --- |
+| Ask for sign-offs since a time | A slow or skewed node saves one behind the cursor. |
+| A sequence number on each disk | The cursor has a part for each of 256 shards, and each lost disk or move repeats a whole shard. It needs a new index, repair and backup. |
+| A log in ZooKeeper | A kill would wait for an election, and for a system that we trust only with advice. |
+| One feed story for each shard | A poll is 256 reads, and the cursor 256 versions. |
+| One feed story | It and its cursor grow for ever. |
+| **A row of feed stories of 128 entries** | A poll is one read. Saving, repair, moves and backup come free, and the core gains one class, `Clerk`. |
+
+The price is that all sign-offs depend on one shard at a time. With no leader, nobody can close a volume either; `Spike` has the two rules that stand in for that.
+
+## Two writes, and a node that dies between them
+
+| Order | What a death leaves |
+| --- | --- |
+| Story, then feed | The editor's list says "killed", and the wire never hears. |
+| A pointer in the feed, then the story | A reader cannot tell a dead writer from a slow one without a clock, so it must either wait for ever or skip. |
+| **The whole statement in the feed, then the story** | Whoever reads the entry finishes the job. |
+
+A statement names its words by version, range and hash, and does not hold them: a story may be ten times what an edit can carry, and every laptop gets a copy.
+
+## Retries
+
+The plan was a request key, with equal keys folded when read. But two attempts in flight would then carry two nodes' times, and a sign-off that somebody had already read
+would change when the other arrived. So the request brings its own time, the statement depends on nothing else, and its hash is its id. There is no key.
+
+The plan was also to write the edit as the editor. A laptop sends again any edit of its user that a node lacks (R8), and a node refuses a sign-off from a laptop for good (R9),
+so one such edit could have stopped all of that editor's typing. Nodes write as `(sign-off)`, and the statement says who approved.
+
+## Embargoes
+
+| Option | Why, or why not |
+| --- | --- |
+| Stop the cursor at the item | A kill waits behind it. |
+| The cursor lists what it has passed | It outgrows a URL on the eve of an honours list. |
+| The cursor remembers the oldest that it has passed | One obituary embargoed for ten years makes each release a scan. |
+| A node files it again when it is due | That node may be dead, and nobody would know. |
+| **A diary: a story for each hour, written first** | The cursor holds one place in it, and was 26 characters after 221 sign-offs through one node. |
+
+## What it costs
+
+Three nodes on one shared 32-core machine at a load average of 120 to 170, so these are high. Single runs; median / worst, in ms. The long story has 1.8 million characters,
+in 185,515 edits by eight laptops, and 10,000 are signed off.
+
+| | 4,000 characters (100 times) | The long story (10 times) |
+| --- | --- | --- |
+| Sign off | 45 / 89 | 375 / 503 |
+| Kill | 35 / 79 | 142 / 189 |
+| Fetch as ninjs | 7 / 30 | 255 / 303; again, once `Press` kept excerpts, 106 / 252 |
+| A poll that finds nothing | 8 / 86 | |
+
+**It does slow keystrokes, on the node that rebuilds a long story.** One laptop typed 400 keys into the long story, while a script signed it off without pause on the same
+node, about twice a second. The p99 of the time to save, in ms, three rounds each:
+
+| | Quiet | Signing off | Reading `/text` instead |
+| --- | --- | --- | --- |
+| First run | 13, 14, 13 | 27, 30, 34 | |
+| Second run | 21, 16, 13 | 43, 36, 24 | 41, 28, 32 |
+
+The median rose by 0 to 2.5 ms. The guess that work off the core's thread is free was wrong: the collector's log shows pauses of up to 48 ms, and they stop every thread. A plain read does the same.
+`Press` was added after this. It bounds the heap and spares repeated fetches, but one rebuild costs what it did. Under 48 callers at once on the long story, the heap
+was at most 340 MB after a collection, of 512, and 43 of 144 requests were told "not now".
+
+## What the tests catch
+
+`FeedTest` fails when a writer does not look again at its volume, and when a reader finishes only the story's half of a dead writer's work. Both were planted to see that.
+It also found that an item was listed one millisecond after its embargo, not at it.
+
+## History
+
+The page works a story's past out from its characters and markers, so it needs no node and works offline. A revision is one user's consecutive bursts, in the order in which this laptop got
+them. Ordering by time was dropped, since a wrong clock would show a word deleted before it was typed. Restoring retypes only the characters that are gone; replacing the whole passage
+would have taken the rest from their authors. It leaves what was typed just outside the passage, since that may be ten pages.
+
+In the long story (7,145 revisions) History opened in 481 to 735 ms and a step took 45 to 72 ms, in Chromium. It costs nothing while it is closed.
