@@ -28,7 +28,7 @@ blocks, however often a paste is cut, and packs a piece in one `long`.
 holes in that array, about a tenth of it, and in return no piece needs an offset.
 
 **The order lags.** An edit with no listener goes only into the history, and the next read places whole
-runs. Local typing and backspacing remember the run left of the caret, and do not read.
+runs. Local typing and deleting remember the runs on both sides of the caret, and do not read.
 
 ## What we tried
 
@@ -50,33 +50,56 @@ Our main wrong guess was that instructions would matter. On the big cases the pr
 peaks are single loads from memory. A first figure of 320 ms for loading also fell to about 175 with no
 change to the code, once the JVM stopped touching new heap; `bench text` fixes its heap for that reason.
 
+## The last misses
+
+On the busy machine (load 43 to 96) four rows missed: replay at 1.8x to 2x, the tally at 5.3x to 7.5x,
+100,000 authors at 304 to 700 ms, and scattered keys at 20M, up to 4.9x. Loading met its target in one
+run of three. These tries were compared side by side, as the least thread CPU time of many runs.
+
+| Try | Result |
+| --- | --- |
+| Deleting forward without the tree, and looking the typist up once a key (be70f39) | Replay 22.3 to 13.0 ms. Deletes had still been half of the profile, since only backspacing had a short way. |
+| Reading a known name and a three-byte key without the JDK's decoder (ca22d09), and a table of numbers in place of the map of authors (544df49) | Tally 23.5 to 18.9 ms before the three-byte part; 19.4 to 12.3 with it and with `OpenRuns` (eced679). |
+| Leaves built with their spare room, and no sort before indexing (42fb008) | Nothing that we could see, for 0.5 MB. We had guessed that copying a leaf at its first edit was most of the cost at 20M. It is the misses on the way down. |
+| The leaf of each author's first step in a flat array (3733a76) | 100,000 authors: 283 and 291 ms to 218 and 242. |
+| Copying short pieces as four longs when reading the text | 72 and 74 ms to 75 and 80 for loading. Dropped. |
+| Transparent huge pages | Scattered keys at 20M, 83 to 58 ms, though not side by side. It is a setting and not the code, so the table is without it. |
+
+Reading the module again found two faults that no case showed. Each new author made the next `version`
+or `authorsOf` sort all authors again, and a node asks after each: 30,000 did not finish in 55 s, and
+now take 1.1 s (264a4c8). And a held keystroke whose stamp named sixteen long-named strangers kept about
+fifteen times what it was charged, by our count of its objects (38a961e).
+
 ## Where it stands
 
-`./quillhouse bench text --traces DIR --yardstick DIR`, warm medians of nine in ms, with the best peer
-of the same invocation in brackets. Peers run first, each in a new process, so they are cold and the
-load can differ between the two halves of a run. "One by one" reports every edit by position before
-taking the next, so the lagging order does not help it. Only run C has every change above.
+`CORES=0-7 ./quillhouse bench text --traces DIR --yardstick DIR` on an otherwise idle 32-core AMD EPYC
+virtual machine. Times are warm medians of nine in ms, with the best peer of the same invocation in
+brackets. "One by one" and the tally report every edit by position before taking the next, so the lagging
+order does not help them. "Before" is one invocation at 584f093; A, B and C are three at 264a4c8.
 
-| Case | A (load 76) | B (load 43) | C (load 96) | C, cold | Target |
-| --- | --: | --: | --: | --: | --- |
-| Replay automerge-paper | 61 (110) | 24.5 (48) | 47 (84) | 430 | 4x: **missed**, about 2x |
-| 40,000 offline edits, one batch | 42 (214) | 9.0 (87) | 18 (158) | 186 | 5x: met |
-| The same, one by one | 42 (1,680) | 18 (375) | 40 (783) | 456 | 10x: met |
-| The big story into the reporter's | 174 (1,420) | 67 (524) | 94 (646) | 767 | 3x: met |
-| Load the big story | 135 (228) | 63 (118) | 71 (183) | 901 | 2x: **met in one run of three** |
-| Tally, each batch standing alone | 55 (415) | 30 (190) | 47 (252) | 474 | 10x: **missed** |
-| Tally, on one stream | | | 22 (252) | 462 | 10x: met |
-| 10,000 authors in one gap | 24 (615) | 11 (312) | 24 (385) | 296 | |
-| 100,000 authors in one gap | 700 | 304 | 356 | 987 | 200: **missed** |
-| 100,000 edits reversed | 145 (2,448) | 69 (1,291) | 116 (2,070) | 460 | 200: met |
-| An edit at 20M against 200,000, in bursts | 1.7x | 3.0x | 1.7x | | 3x: met |
-| The same, every key in a new place | 2.5x | 4.9x | 3.3x | | 3x: **missed** |
-| Size on the wire, kB | 1,483 (1,757) | the same | the same | | 1,500: met |
-| Size in memory, MB | 12.0 (36) | the same | the same | | 16: met |
+| Case | Before | A | B | C | Worst run | Cold | Target |
+| --- | --: | --: | --: | --: | --: | --: | --- |
+| Replay automerge-paper | 30.0 (109) | 16.9 (94) | 23.0 (136) | 18.9 (93) | 27 | 179-224 | 4x: met, 4.9x to 5.9x |
+| 40,000 offline edits, one batch | 11.6 (96) | 11.5 (113) | 11.3 (101) | 15.3 (118) | 17 | 101-147 | 5x: met, 7.7x to 9.8x |
+| The same, one by one | 21.9 (561) | 17.4 (545) | 21.0 (610) | 17.3 (575) | 31 | 151-215 | 10x: met, 29x to 33x |
+| The big story into the reporter's | 80 (522) | 81 (550) | 82 (659) | 78 (562) | 113 | 354-445 | 3x: met, 6.8x to 8.0x |
+| Load the big story | 82 (170) | 81 (166) | 82 (188) | 84 (179) | 95 | 407-468 | 2x: just met, 2.0x to 2.3x |
+| Tally, each batch standing alone | 29.0 (206) | 17.3 (203) | 17.2 (232) | 16.7 (217) | 29 | 226-266 | 10x: met, 11.8x to 13.5x |
+| Tally, on one stream | 23.8 | 14.6 | 15.0 | 16.4 | 37 | 210-215 | 10x: met |
+| 10,000 authors in one gap | 13.2 (512) | 17.5 (498) | 18.2 (587) | 16.1 (574) | 30 | 195-249 | |
+| 100,000 authors in one gap | 201 | 204 | 201 | 206 | 306 | 586-746 | 200: **missed** |
+| 100,000 edits reversed | 66 (1,544) | 68 (1,458) | 57 (1,699) | 62 (1,628) | 105 | 371-398 | 200: met |
+| An edit at 20M against 200,000, in bursts | 1.5x | 1.1x | 0.9x | 1.7x | 2.4x | | 3x: met |
+| The same, every key in a new place | 2.1x | 2.0x | 1.9x | 2.0x | 2.8x | | 3x: met |
+| Size on the wire, kB | 1,483 (1,757) | 1,483 | 1,483 | 1,483 | | | 1,500: met |
+| Size in memory, MB | 12.0 (36) | 12.5 | 12.5 | 12.5 | | | 16: met |
 
-The row for one stream was added after the tally had missed. It is what a laptop's connection carries;
-the other row spends half its time decoding and looking up a name with every key. Cold, in a new JVM, we
-are slower than the peers on replay, loading and the tally.
+The table is from before 3733a76, which is aimed at its one miss and has not been timed on an idle machine.
+
+Loading and the scattered keys were met by the quiet machine, and not by a change. The peers are timed
+cold, each in a new process, and four at a time on two cores each; our targets are for warm. Cold against
+cold we are slower than the best peer on replay and loading, and about level on the tally and on one batch.
+The row for one stream was added after the tally had missed; it is what a laptop's connection carries.
 
 ## Can the tests fail?
 
