@@ -15,6 +15,7 @@ import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.http.EditorRoutes;
 import org.quillhouse.node.http.HealthRoutes;
+import org.quillhouse.node.http.OpenApi;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Router;
 import org.quillhouse.node.http.StoryRoutes;
@@ -95,6 +96,7 @@ public final class Server {
     routes.addAll(new SignInRoutes(config.signIn(), tokens).routes());
     routes.addAll(new BackupRoutes(core, node).routes());
     routes.add(metrics.route());
+    routes.add(new OpenApi(routes).route());
     var router = new Router(routes, tokens);
     publicPort =
         new PublicPort(

@@ -1,0 +1,72 @@
+# Prometheus alert rules. docs/operations.md says what to do about each.
+# They expect a job called quillhouse, whose targets have the label rack: see prometheus.yml.
+groups:
+  - name: quillhouse
+    rules:
+      - alert: QuillhouseNodeDown
+        expr: up{job="quillhouse"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} does not answer" }
+      - alert: QuillhouseRackDown
+        expr: max by (rack) (up{job="quillhouse"}) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No node of rack {{ $labels.rack }} answers" }
+      - alert: QuillhouseTwoRacksHurt
+        expr: count(min by (rack) (up{job="quillhouse"}) == 0) > 1 and sum(quillhouse_shards_vouched) < 3 * 256
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Nodes are down in two racks, so some stories may not save" }
+      - alert: QuillhouseShardsShortOfACopy
+        expr: 3 * 256 - sum(quillhouse_shards_vouched) > 0
+        for: 30m
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} copies of shards are missing" }
+      - alert: QuillhouseNodeCutOff
+        expr: quillhouse_peers_reachable < scalar(sum(up{job="quillhouse"})) - 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot reach some nodes that are running" }
+      - alert: QuillhouseNotSaving
+        expr: min_over_time(quillhouse_unsaved_bytes[1m]) > 0 and rate(quillhouse_edits_saved_total[1m]) == 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has edits waiting, and has saved none for a minute" }
+      - alert: QuillhouseSlowSaves
+        expr: histogram_quantile(0.99, sum by (le) (rate(quillhouse_save_seconds_bucket[5m]))) > 0.25
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "One save in a hundred takes {{ $value | humanizeDuration }}" }
+      - alert: QuillhouseSlowDisk
+        expr: histogram_quantile(0.99, rate(quillhouse_disk_write_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "One fsync in a hundred on {{ $labels.instance }} takes {{ $value | humanizeDuration }}" }
+      - alert: QuillhouseRefusingEdits
+        expr: rate(quillhouse_refusals_total[5m]) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} keeps refusing edits" }
+      - alert: QuillhouseDisputedEdit
+        expr: increase(quillhouse_disputes_total[1h]) > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} found one edit id with two contents" }
+      - alert: QuillhouseOldDisk
+        # It is found as the node starts, before the first scrape could see a rise.
+        expr: quillhouse_old_disks_total > 0 and process_uptime_seconds < 3600
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} came back with an old or empty disk" }
+      - alert: QuillhouseNoZooKeeper
+        expr: quillhouse_joined == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is without ZooKeeper" }
+      - alert: QuillhouseRestarting
+        expr: changes(process_start_time_seconds{job="quillhouse"}[30m]) > 2
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} keeps restarting" }
+      - alert: QuillhouseShortOfFiles
+        expr: process_files_open_files{job="quillhouse"} / process_files_max_files > 0.8
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has used most of its open files" }

@@ -1,0 +1,350 @@
+# A node serves this at /openapi.json, adding to each operation its path parameters, the role that
+# it needs, and the answers 400, 401, 403 and 503. OpenApiTest checks it against a running node.
+openapi: 3.1.0
+info:
+  title: Quillhouse
+  version: "1"
+  description: >-
+    Any node answers any request. Positions count Unicode code points, and ranges are half-open.
+    Each role includes those before it: reader, reporter, editor, admin. Text is edited over the
+    WebSocket at /sync (docs/protocol.md), for which scripts have `quillhouse put`.
+tags:
+  - { name: stories }
+  - { name: wire, description: Sign-offs and their feed. See docs/wire.md. }
+  - { name: sign-in }
+  - { name: operations }
+  - { name: internal, description: For the nodes and the quillhouse command. It may change. }
+  - { name: pages }
+
+paths:
+  /api/stories/{story}/text:
+    get:
+      tags: [stories]
+      summary: The saved text, with all that was acknowledged before the request.
+      parameters:
+        - { name: copy, in: query, description: "For admins: this node's own copy as it stands.", schema: { const: local } }
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        "404": { $ref: "#/components/responses/NotFound" }
+  /api/stories/{story}/homes:
+    get:
+      tags: [stories]
+      summary: The three nodes that store the story.
+      responses:
+        "200": { description: Their names., content: { application/json: { schema: { $ref: "#/components/schemas/Homes" } } } }
+
+  /api/stories/{story}/proof:
+    get:
+      tags: [wire]
+      summary: The saved text and fields, with the version by which a sign-off names them.
+      responses:
+        "200": { description: The proof., content: { application/json: { schema: { $ref: "#/components/schemas/Proof" } } } }
+        "404": { $ref: "#/components/responses/NotFound" }
+  /api/stories/{story}/sign-offs:
+    get:
+      tags: [wire]
+      summary: The story's sign-offs, earliest first.
+      responses:
+        "200": { description: All of them., content: { application/json: { schema: { $ref: "#/components/schemas/SignOffs" } } } }
+    post:
+      tags: [wire]
+      summary: Releases, corrects, holds or kills. The same request again makes no second sign-off.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Approval" } } } }
+      responses:
+        "200": { description: It is saved on two homes., content: { application/json: { schema: { $ref: "#/components/schemas/SignOff" } } } }
+        "409": { $ref: "#/components/responses/Refused" }
+        "422": { $ref: "#/components/responses/Refused" }
+  /api/stories/{story}/sign-offs/{id}/text:
+    get:
+      tags: [wire]
+      summary: The words that were signed off. Under embargo, only for editors.
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Refused" }
+  /api/stories/{story}/sign-offs/{id}/ninjs:
+    get:
+      tags: [wire]
+      summary: The sign-off as an IPTC news item. Under embargo, only for editors.
+      responses:
+        "200": { description: ninjs 3.1., content: { application/json: { schema: { type: object, required: [uri] } } } }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Refused" }
+  /api/wire:
+    get:
+      tags: [wire]
+      summary: The feed of sign-offs that are out of embargo. None is missed, and some may repeat.
+      parameters:
+        - { name: cursor, in: query, description: "From the last page; or `recent`; or none, to begin at the first.", schema: { type: string } }
+      responses:
+        "200": { description: The next page., content: { application/json: { schema: { $ref: "#/components/schemas/FeedPage" } } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "409": { $ref: "#/components/responses/Refused" }
+
+  /sign-in/provider:
+    get:
+      tags: [sign-in]
+      summary: What the OpenID Connect provider is called.
+      responses:
+        "200": { description: Null if there is none., content: { application/json: { schema: { $ref: "#/components/schemas/Provider" } } } }
+  /sign-in/begin:
+    post:
+      tags: [sign-in]
+      summary: Where to send a browser to sign in. The caller keeps the state and the verifier.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Beginning" } } } }
+      responses:
+        "200": { description: The way there., content: { application/json: { schema: { $ref: "#/components/schemas/Departure" } } } }
+        "404": { $ref: "#/components/responses/NotFound" }
+  /sign-in/finish:
+    post:
+      tags: [sign-in]
+      summary: Trades the provider's code for a token, on any node.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Return" } } } }
+      responses:
+        "200": { description: Signed in., content: { application/json: { schema: { type: object, required: [token], properties: { token: { type: string } } } } } }
+        "403": { $ref: "#/components/responses/Refused" }
+        "404": { $ref: "#/components/responses/NotFound" }
+  /api/revocations:
+    get:
+      tags: [sign-in]
+      summary: The revoked users that this node knows of.
+      responses:
+        "200": { description: By name., content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Revocation" } } } } }
+    post:
+      tags: [sign-in]
+      summary: Voids all tokens issued to a user so far, and ends their connections.
+      requestBody: { required: true, content: { application/json: { schema: { type: object, required: [user], properties: { user: { type: string } } } } } }
+      responses:
+        "200": { description: It is on disks in two racks., content: { application/json: { schema: { $ref: "#/components/schemas/Revocation" } } } }
+        "409": { $ref: "#/components/responses/Refused" }
+
+  /ready:
+    get:
+      tags: [operations]
+      summary: Whether this node takes laptops. For a load balancer.
+      responses: { "200": { $ref: "#/components/responses/Text" } }
+  /metrics:
+    get:
+      tags: [operations]
+      summary: Prometheus text, with no story content.
+      responses: { "200": { $ref: "#/components/responses/Text" } }
+  /openapi.json:
+    get:
+      tags: [operations]
+      summary: This description.
+      responses: { "200": { $ref: "#/components/responses/Object" } }
+  /api/cluster:
+    get:
+      tags: [operations]
+      summary: Racks, nodes, shards short of a copy and save times, from all nodes that this one reaches.
+      responses:
+        "200": { description: The cluster., content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } } }
+
+  /api/status:
+    get:
+      tags: [internal]
+      summary: This node's own view of the members and the shards.
+      responses: { "200": { $ref: "#/components/responses/Object" } }
+  /api/cluster/report:
+    get:
+      tags: [internal]
+      summary: This node's roster and placements.
+      responses: { "200": { $ref: "#/components/responses/Object" } }
+  /api/cluster/roster:
+    get:
+      tags: [internal]
+      summary: Every node that has been a member.
+      responses: { "200": { $ref: "#/components/responses/Object" } }
+    post:
+      tags: [internal]
+      summary: Merges a roster into this node's, to add or retire a node.
+      requestBody: { required: true, content: { application/json: { schema: { type: object } } } }
+      responses: { "200": { $ref: "#/components/responses/Object" } }
+  /api/cluster/recover:
+    post:
+      tags: [internal]
+      summary: Rebuilds these shards from what survives.
+      requestBody: { required: true, content: { application/json: { schema: { type: array, items: { type: integer } } } } }
+      responses: { "200": { $ref: "#/components/responses/Object" } }
+  /api/backup/shards/{shard}:
+    get:
+      tags: [internal]
+      summary: The shard's stories and their digests, from a home that vouches for it.
+      parameters:
+        - { name: prefix, in: query, description: Only ids that start so., schema: { type: string } }
+      responses: { "200": { $ref: "#/components/responses/Object" } }
+  /api/backup/stories:
+    post:
+      tags: [internal]
+      summary: The first few of these stories, each with its history.
+      requestBody: { required: true, content: { application/json: { schema: { type: array, items: { type: object, required: [story, digest] } } } } }
+      responses: { "200": { description: The stories., content: { application/octet-stream: {} } } }
+
+  /:
+    get: { tags: [pages], summary: The desk., responses: { "200": { $ref: "#/components/responses/Page" } } }
+  /stories/{story}:
+    get: { tags: [pages], summary: A story in the editor., responses: { "200": { $ref: "#/components/responses/Page" } } }
+  /cluster:
+    get: { tags: [pages], summary: The admin's cluster page., responses: { "200": { $ref: "#/components/responses/Page" } } }
+  /sign-in:
+    get: { tags: [pages], summary: Where the provider sends a browser back., responses: { "200": { $ref: "#/components/responses/Page" } } }
+  /service-worker.js:
+    get: { tags: [pages], summary: Keeps the page for use offline., responses: { "200": { $ref: "#/components/responses/File" } } }
+  /icon.svg:
+    get: { tags: [pages], summary: The icon., responses: { "200": { $ref: "#/components/responses/File" } } }
+  /assets/{file}:
+    get:
+      tags: [pages]
+      summary: A script, style sheet or font.
+      responses:
+        "200": { $ref: "#/components/responses/File" }
+        "404": { $ref: "#/components/responses/NotFound" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, bearerFormat: JWT, description: From `quillhouse token` or from signing in. }
+
+  responses:
+    Text: { description: UTF-8., content: { text/plain: { schema: { type: string } } } }
+    Page: { description: The page., content: { text/html: {} } }
+    File: { description: The file., content: { "*/*": {} } }
+    Object: { description: Its shape is not promised., content: { application/json: { schema: { type: object } } } }
+    BadRequest: { description: "A bad id, parameter or body.", content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } } }
+    NoToken: { description: "No token, or one that is foreign, expired or revoked.", content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } } }
+    Forbidden: { description: The role is too low., content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } } }
+    NotFound: { description: There is no such thing., content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } } }
+    Refused: { description: The detail says why., content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } } }
+    NotNow:
+      description: Ask again, here or at another node. A node never gives old or empty text instead.
+      headers: { Retry-After: { required: true, schema: { type: integer } } }
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+
+  schemas:
+    Name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$" }
+    Strings: { type: array, items: { type: string } }
+    Time: { type: string, format: date-time }
+    Problem:
+      description: RFC 9457.
+      type: object
+      required: [type, title, status, detail]
+      properties: { type: { type: string }, title: { type: string }, status: { type: integer }, detail: { type: string } }
+    Homes:
+      type: object
+      required: [homes]
+      properties: { homes: { type: array, minItems: 3, maxItems: 3, items: { $ref: "#/components/schemas/Name" } } }
+
+    Fields: { type: object, description: "The slug, headline, embargo and so on.", additionalProperties: { type: string } }
+    Kind: { enum: [release, correction, hold, kill] }
+    Proof:
+      type: object
+      required: [version, fields, text]
+      properties: { version: { type: string }, fields: { $ref: "#/components/schemas/Fields" }, text: { type: string } }
+    Words:
+      description: A range of the text at a version, and the SHA-256 of its UTF-8. A hold or a kill has none.
+      type: [object, "null"]
+      required: [version, from, to, sha256]
+      properties:
+        version: { type: string }
+        from: { type: integer }
+        to: { type: integer }
+        sha256: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Approval:
+      type: object
+      required: [kind, signedAt]
+      properties:
+        kind: { $ref: "#/components/schemas/Kind" }
+        signedAt: { $ref: "#/components/schemas/Time", description: Keep it the same when you ask again. }
+        follows: { type: [string, "null"], description: The id of the sign-off that this one supersedes. }
+        words: { $ref: "#/components/schemas/Words" }
+        reason: { type: [string, "null"], maxLength: 2000 }
+    SignOff:
+      type: object
+      required: [id, story, uri, revision, kind, follows, by, signedAt, words, fields, reason, followedBy, conflictsWith, withdrawn]
+      properties:
+        id: { $ref: "#/components/schemas/Name" }
+        story: { $ref: "#/components/schemas/Name" }
+        uri: { type: string, description: The same for a release and all that follow it. }
+        revision: { type: integer }
+        kind: { $ref: "#/components/schemas/Kind" }
+        follows: { type: [string, "null"] }
+        by: { type: string }
+        signedAt: { $ref: "#/components/schemas/Time" }
+        words: { $ref: "#/components/schemas/Words" }
+        fields: { $ref: "#/components/schemas/Fields" }
+        reason: { type: string }
+        followedBy: { $ref: "#/components/schemas/Strings" }
+        conflictsWith: { $ref: "#/components/schemas/Strings", description: Others that follow the same sign-off. }
+        withdrawn: { type: boolean, description: "It was superseded under embargo, and never goes out." }
+    SignOffs:
+      type: object
+      required: [now, signOffs]
+      properties:
+        now: { $ref: "#/components/schemas/Time" }
+        signOffs: { type: array, items: { $ref: "#/components/schemas/SignOff" } }
+    FeedPage:
+      type: object
+      required: [items, cursor, more]
+      properties:
+        items: { type: array, items: { $ref: "#/components/schemas/SignOff" } }
+        cursor: { type: string }
+        more: { type: boolean, description: Whether to ask again at once. }
+
+    Provider: { type: object, required: [name], properties: { name: { type: [string, "null"] } } }
+    Beginning:
+      type: object
+      required: [redirectUri]
+      properties: { redirectUri: { type: string, description: "The desk's address, and then /sign-in." } }
+    Departure:
+      type: object
+      required: [url, state, verifier]
+      properties: { url: { type: string }, state: { type: string }, verifier: { type: string } }
+    Return:
+      type: object
+      required: [redirectUri, code, verifier]
+      properties: { redirectUri: { type: string }, code: { type: string }, verifier: { type: string } }
+    Revocation:
+      type: object
+      required: [user, revokedAt]
+      properties:
+        user: { type: string }
+        revokedAt: { $ref: "#/components/schemas/Time" }
+        unconfirmed: { $ref: "#/components/schemas/Strings", description: Nodes that will hear of it when they are back. }
+
+    Cluster:
+      type: object
+      required: [nodes, racks, shards, shortShards]
+      properties:
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        racks:
+          type: array
+          items:
+            type: object
+            required: [name, up, nodes]
+            properties: { name: { type: string }, up: { type: integer }, nodes: { type: integer } }
+        shards: { type: integer }
+        shortShards:
+          type: array
+          items:
+            type: object
+            required: [shard, copies, missing]
+            properties: { shard: { type: integer }, copies: { type: integer }, missing: { $ref: "#/components/schemas/Strings" } }
+    Node:
+      type: object
+      required: [name, rack, url, up, homeOf, fitFor, laptops, storiesLoaded, cannotReach, saves]
+      properties:
+        name: { type: string }
+        rack: { type: string }
+        url: { type: string }
+        up: { type: boolean }
+        homeOf: { type: integer, description: Shards that it should have. }
+        fitFor: { type: integer, description: Those that it has finished copying. }
+        laptops: { type: integer }
+        storiesLoaded: { type: integer }
+        cannotReach: { $ref: "#/components/schemas/Strings" }
+        saves:
+          description: Its laptops' edits since it started, by how long they took to save.
+          type: array
+          items:
+            type: object
+            required: [upToMillis, count]
+            properties: { upToMillis: { type: [number, "null"], description: Null for all slower ones. }, count: { type: integer } }
