@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Story;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.Launcher.Result;
@@ -32,8 +34,13 @@ class BackupTest {
   @Test
   void aNewClusterHasAllThatWasAcknowledgedAndTakesLaptopsUnsavedEdits() throws Exception {
     Path file = scratch.resolve("desk.backup");
+    String signOff;
     try (LocalCluster old = Desk.briefCluster(3).start();
         var desk = new Desk(old, scratch.resolve("laptops"))) {
+      try (var wire = new WireDesk(old, scratch.resolve("editor"))) {
+        Story flash = wire.write("flash", "Guilty.", Map.of("headline", "Verdict"));
+        signOff = wire.sign(old.node("n1"), "flash", WireDesk.release(flash));
+      }
       writeStories(old, desk);
       backUpWhileBenTypes(old, desk, file);
       assertThat(run("restore", old, file).stderr()).contains("in use");
@@ -65,6 +72,11 @@ class BackupTest {
           .nodes()
           .forEach(
               it -> assertThat(fresh.metric(it, "quillhouse_stories_repaired_total")).isZero());
+
+      try (var wire = new WireDesk(fresh, scratch.resolve("wire"))) {
+        assertThat(WireDesk.ids(wire.poll(node))).containsExactly(signOff);
+        assertThat(wire.fetch(node, "flash", signOff, "text").body()).isEqualTo("Guilty.");
+      }
 
       desk.seat("ana", node, "verdict");
       desk.seat("ben", node, "live");
