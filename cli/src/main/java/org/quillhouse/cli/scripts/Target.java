@@ -50,7 +50,7 @@ record Target(String story, LaptopOptions options, @Nullable Path ca, String clu
   }
 
   static Target at(List<String> servers, @Nullable Path ca, String story, String token) {
-    var options = LaptopOptions.of(token, servers);
+    var options = LaptopOptions.of(token, servers).onlyThose();
     return new Target(story, options, ca, options.servers().stream().sorted().toList().toString());
   }
 
