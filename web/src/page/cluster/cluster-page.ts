@@ -16,7 +16,7 @@ export async function showCluster(token: string): Promise<void> {
   const verdict = element("p", { class: "verdict", role: "status" });
   const details = element("div");
   const page = [
-    masthead(freshness, element("div", { class: "tools" }, themeButton())),
+    masthead(freshness, element("div", { class: "lone-tool" }, themeButton())),
     element(
       "main",
       { class: "cluster", tabindex: "0" },
