@@ -5,6 +5,15 @@
 A save waits for an fsync on two nodes, so the disk is on every keystroke's path. A node holds tens of thousands of stories or more, of which few
 are open. Repair must find a story's digest without reading the story. And thirty nodes must be able to share one machine, at 512 MB each.
 
+## What is stored
+
+`Layout` has the keys. A story is its [pages](pages.md), a tail of saved edits that fill no page yet, and a log of what was applied since, all under one prefix. So loading
+it is one scan, and the values are batches just as the wire has them. A snapshot is taken when a page fills, after 2,048 log records, and when the story leaves memory; it writes
+only the new page and the tail. Writing the whole story each time was ruled out beforehand, since earlier trials had traced Hocuspocus's tail to just that.
+
+Each write also puts the story's digest under its shard and bucket. Repair lists a bucket without reading a story, and a start adds the digests up without loading one.
+Keeping each story's digest in memory would have been simpler, but a node's memory would then grow with the archive.
+
 ## RocksDB
 
 One store a node, with one log, makes one fsync serve every story that was typed into meanwhile. A file for each story would need an fsync for each. A log of
