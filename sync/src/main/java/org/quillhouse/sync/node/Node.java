@@ -49,10 +49,10 @@ public final class Node {
   final Supervisor supervisor;
   final Meters meters = new Meters();
   final Allowances allowances = new Allowances();
-  final Tempo tempoForLaptops = new Tempo(0);
+  final Tempo tempoForLaptops = new Tempo(0.6);
 
   /// Quicker, because a guest's acknowledgements wait for this rest, and its readers for both.
-  final Tempo tempoForNodes = new Tempo(0);
+  final Tempo tempoForNodes = new Tempo(0.3);
 
   final Memory memory;
   final GroupCommit commit;
