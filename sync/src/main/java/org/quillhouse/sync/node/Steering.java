@@ -17,7 +17,7 @@ final class Steering {
 
   /// Nodes decide apart and on old reports, so each sends only a few. A crowd that comes at once
   /// stays.
-  private static final int LOCAL_CROWD = 0;
+  private static final int LOCAL_CROWD = 3;
 
   private Steering() {}
 
