@@ -1,4 +1,5 @@
 import { randomUUID } from "node:crypto";
+import { dirname } from "node:path";
 import { type BrowserContext, type BrowserContextOptions, chromium } from "playwright-core";
 import { afterAll, afterEach, beforeEach, expect, inject } from "vitest";
 import { Cluster } from "./cluster";
@@ -39,10 +40,11 @@ export class Machine {
   static async start(options: BrowserContextOptions = {}, profile?: string): Promise<Machine> {
     const line = new Line();
     const settings = { ...options, proxy: await line.open() };
-    const context = profile
-      ? await chromium.launchPersistentContext(profile, { ...launchOptions, ...settings })
-      : await browser.newContext(settings);
-    return new Machine(context, line);
+    if (!profile) return new Machine(await browser.newContext(settings), line);
+    // A browser that is killed leaves its temporary files, so they go where the profile does.
+    const env = { ...process.env, TMPDIR: dirname(profile) };
+    const persistent = { ...launchOptions, ...settings, env };
+    return new Machine(await chromium.launchPersistentContext(profile, persistent), line);
   }
 
   async visit(url: string): Promise<Tab> {
