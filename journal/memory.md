@@ -1,0 +1,35 @@
+# Keeping a node inside its heap
+
+## The problem
+
+Every queue on a node had a bound, but the stories did not. One that somebody had open stayed in memory, a laptop may open 1,024, and repair
+copies 32 at once whatever their size. We found this by reading, not by a crash.
+
+## What is done
+
+`Memory` shares out the heap, by bytes that are measured from the history's arrays. Weight would not do: a character takes one to three bytes.
+
+| Stories take, of the heap | What happens |
+| --- | --- |
+| Over 1/8 | Those that nobody has open leave at once, and not after 20 s. |
+| 3/8 | No more big stories (over 512 KB) are let in. Ordinary ones are. |
+| Over 1/2 | None is let in, pastes are refused retryably while typing goes on, and each second the largest guest copy is dropped. |
+| 3/4, with texts being built for HTTP | A read gets 503. |
+
+A story that alone takes over a quarter has its edits refused, retryably, until the node is given a larger heap. A read from disk gives up when it
+outgrows the room. A download knows its size, and takes all its room at the start.
+
+## First come, first served deadlocks
+
+The first version let in whichever waiting story asked when there was room. `FullMemoryTest` has 40 stories of about 5.6 MB opened at once on four nodes with
+96 MB each. No node died, and the opens did not end in three minutes. An open needs the story in memory on the node that the laptop reached and on
+two homes, so each node can be full of stories that wait for the others.
+
+| Option | Why, or why not |
+| --- | --- |
+| Give up after a random time | With forty stories and room for six, three nodes would seldom choose the same one. Not built. |
+| Serve pages and votes from disk, without loading | It would remove the problem for readers, but is a second way to do everything that a story does. Not built. |
+| **One order for all nodes** | Chosen. A story's rank is a hash of its id and the half minute. The first in line pushes out later ones in which nothing has been saved for 3 s. |
+
+With that the test passes, a wiped node's refill included. What is left: a node that is full of big stories in which people are typing lets in no other big one,
+nor repairs one, until some fall quiet. Its laptops move on to other nodes.
