@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
@@ -17,8 +18,8 @@ import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Role;
 
-/// Asks other nodes on their public ports, as an admin. A node that never needs to never loads an
-/// HTTP client. Any thread may call it.
+/// Asks other nodes as an admin, on their public ports, where no keystroke between nodes can queue
+/// behind an answer. A node that never needs to never loads an HTTP client. Any thread may call it.
 public final class NodeClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -31,16 +32,28 @@ public final class NodeClient {
 
   /// The answer as JSON, or nothing if it is anything but 200, or does not come.
   public <T> CompletableFuture<Optional<T>> get(Member other, String path, Class<T> type) {
+    return send(request(other, path), type);
+  }
+
+  /// Like [#get], with `body` sent as JSON.
+  public <T> CompletableFuture<Optional<T>> post(
+      Member other, String path, Object body, Class<T> type) {
+    var json = HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body));
+    return send(request(other, path).header("Content-Type", "application/json").POST(json), type);
+  }
+
+  private HttpRequest.Builder request(Member other, String path) {
     String token =
         new Tokens(config.secret(), InstantSource.system())
             .issue("(node)", Role.ADMIN, Duration.ofHours(1));
-    var request =
-        HttpRequest.newBuilder(URI.create(other.url() + path))
-            .timeout(TIMEOUT)
-            .header("Authorization", "Bearer " + token)
-            .build();
+    return HttpRequest.newBuilder(URI.create(other.url() + path))
+        .timeout(TIMEOUT)
+        .header("Authorization", "Bearer " + token);
+  }
+
+  private <T> CompletableFuture<Optional<T>> send(HttpRequest.Builder request, Class<T> type) {
     return http()
-        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
         .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .thenApply(response ->
             Optional.of(response)
@@ -55,6 +68,7 @@ public final class NodeClient {
           HttpClient.newBuilder()
               .version(HttpClient.Version.HTTP_1_1)
               .proxy(HttpClient.Builder.NO_PROXY)
+              .executor(Executors.newVirtualThreadPerTaskExecutor())
               .connectTimeout(TIMEOUT);
       if (config.tls() != null) {
         builder.sslContext(Pem.trusting(config.tls().ca()));
