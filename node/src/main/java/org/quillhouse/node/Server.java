@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.desk.Desk;
+import org.quillhouse.node.desk.WatchedDisk;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.http.EditorRoutes;
@@ -54,6 +56,7 @@ public final class Server {
   private final Metrics metrics;
   private final Revocations revocations;
   private final RocksDisk disk;
+  private final Desk desk;
   private final PeerNetwork peers;
   private final Membership membership;
   private final Node node;
@@ -70,6 +73,7 @@ public final class Server {
     var pendingTokens = inBackground(() -> warmTokens(config, revocations));
     Tls tls = config.tls() == null ? null : new Tls(config.tls());
     disk = new RocksDisk(folder, core, this::onDiskFailure, this::onDiskWrite);
+    var watchedDisk = new WatchedDisk(disk);
     peers = new PeerNetwork(core, config, tls, dismissals);
     Tokens tokens = pendingTokens.join();
     metrics = pendingMetrics.join();
@@ -84,8 +88,9 @@ public final class Server {
                 config.members(),
                 config.secret().checksumKey(),
                 Runtime.getRuntime().maxMemory()),
-            new Surroundings(core, random, disk, peers, tokens, membership, new Watch()));
+            new Surroundings(core, random, watchedDisk, peers, tokens, membership, new Watch()));
 
+    desk = new Desk(config, watchedDisk, core, node);
     stories = new StoryRoutes(core, node);
     List<Route> routes = new ArrayList<>(stories.routes());
     routes.addAll(new HealthRoutes(config, core, node, metrics::saveTimes).routes());
@@ -95,6 +100,7 @@ public final class Server {
     routes.addAll(new RevocationRoutes(core, node, revocations).routes());
     routes.addAll(new SignInRoutes(config.signIn(), tokens).routes());
     routes.addAll(new BackupRoutes(core, node).routes());
+    routes.addAll(desk.routes());
     routes.add(metrics.route());
     routes.add(new OpenApi(routes).route());
     var router = new Router(routes, tokens);
@@ -139,6 +145,7 @@ public final class Server {
         ManagementFactory.getRuntimeMXBean().getUptime());
     // Only now, so that loading ZooKeeper and Helix never delays the first laptop.
     membership.start(node);
+    desk.start();
   }
 
   private void addMeters() {

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /// lock          held while a node runs
 /// stamp.json    the format, the cluster and the node
 /// store/        RocksDB
+/// index/        Lucene, for the desk; built again from the store if it is missing
 /// damaged-N/    a store that could not be trusted
 /// ```
 ///

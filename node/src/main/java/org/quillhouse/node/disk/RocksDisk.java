@@ -67,6 +67,12 @@ public final class RocksDisk implements Disk, AutoCloseable {
     });
   }
 
+  /// Reads on the caller's thread, which is not the core's. A failure is only thrown: the core will
+  /// find out for itself if it matters.
+  public <T> T readNow(byte[] prefix, Function<Iterator<Entry>, T> decode) {
+    return store.read(prefix, decode);
+  }
+
   /// Any thread may ask.
   public int readsWaiting() {
     return readsWaiting.get();

@@ -6,12 +6,17 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.text.Batch;
 import org.quillhouse.text.ByteWriter;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.Edit;
 
 /// What is where on a node's [Disk].
 ///
@@ -39,6 +44,14 @@ public final class Layout {
     LOG
   }
 
+  /// Is told what a write means for the stories.
+  public interface Observer {
+    /// The digest is the same as before if only the form of the story has changed.
+    void onStoryWritten(String story, long digest);
+
+    void onShardDeleted(int shard);
+  }
+
   static final byte[] FACTS = {'n'};
   static final byte[] DIGESTS = {'d'};
   static final byte[] NOTHING = {};
@@ -57,6 +70,16 @@ public final class Layout {
     return fact(Fact.FIT, shard);
   }
 
+  /// A short story as it would lie on its homes once `edits` were saved, to fill a stopped node.
+  public static List<Disk.Change> savedStory(String story, List<Edit> edits, Checksum checksum) {
+    var copy = new Copy(checksum);
+    if (!edits.stream().allMatch(copy::addSaved)) {
+      throw new IllegalArgumentException("the edits do not apply in this order");
+    }
+    var tail = new Disk.Put(batch(story, Section.TAIL, 0), Batch.encode(edits));
+    return List.of(tail, digest(story, copy.digest()));
+  }
+
   public static byte[] storyPrefix(String story) {
     return keyOf('s', story, 0).array();
   }
@@ -66,6 +89,28 @@ public final class Layout {
     var batches = new ArrayList<byte[]>();
     entries.forEachRemaining(entry -> batches.add(entry.value()));
     return batches;
+  }
+
+  public static byte[] digestsPrefix(int shard) {
+    return new byte[] {'d', (byte) shard};
+  }
+
+  /// Each story's digest, from the entries under a [#digestsPrefix].
+  public static Map<String, Long> digests(Iterator<Disk.Entry> entries) {
+    var digests = new LinkedHashMap<String, Long>();
+    entries.forEachRemaining(entry -> digests.put(storyOf(entry), digestOf(entry)));
+    return digests;
+  }
+
+  public static void explain(List<Disk.Change> changes, Observer observer) {
+    for (Disk.Change change : changes) {
+      if (change instanceof Disk.Put(byte[] key, byte[] value) && key[0] == 'd') {
+        var entry = new Disk.Entry(key, value);
+        observer.onStoryWritten(storyOf(entry), digestOf(entry));
+      } else if (change instanceof Disk.DeleteRange(byte[] from, byte[] _) && from[0] == 'd') {
+        observer.onShardDeleted(Byte.toUnsignedInt(from[1]));
+      }
+    }
   }
 
   static byte[] batch(String story, Section section, int index) {

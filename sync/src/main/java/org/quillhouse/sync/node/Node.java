@@ -1,7 +1,9 @@
 package org.quillhouse.sync.node;
 
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -135,6 +137,18 @@ public final class Node {
   /// Any thread may call this.
   public Memory memory() {
     return memory;
+  }
+
+  /// Who has each of these stories open, for those that this node has in memory.
+  public Map<String, List<String>> usersIn(List<String> ids) {
+    var users = new LinkedHashMap<String, List<String>>();
+    for (String id : ids) {
+      Story story = stories.find(id);
+      if (story != null) {
+        story.withRoom(room -> users.put(id, room.users()));
+      }
+    }
+    return users;
   }
 
   public Placement placementOf(String story) {

@@ -92,6 +92,10 @@ final class Room {
     send(link, present().stream().map(Entry::presence).toList());
   }
 
+  List<String> users() {
+    return present().stream().map(entry -> entry.presence().user()).distinct().toList();
+  }
+
   void sweep() {
     long now = node.clock.nowMillis();
     for (Entry entry : List.copyOf(entries.values())) {

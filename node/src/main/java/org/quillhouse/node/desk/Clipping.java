@@ -1,0 +1,98 @@
+package org.quillhouse.node.desk;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.node.Disk;
+import org.quillhouse.sync.node.Layout;
+import org.quillhouse.sync.node.Memory;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.Stamp;
+
+/// A story as the desk reads it off this node's disk: with all that is durable there, which for a
+/// moment may be more than is saved.
+///
+/// @param typedAtMillis when its latest burst began, by its author's clock
+record Clipping(
+    String id, Map<String, String> fields, String text, Set<String> writers, long typedAtMillis) {
+
+  /// A story is read only as far as fits in this: with the usual heap, several million characters.
+  private static final long MAX_BUILD_BYTES = Runtime.getRuntime().maxMemory() / 6;
+
+  private static final int MEMORY_RETRY_MILLIS = 1_000;
+  private static final int MAX_FIELD_CHARS = 300;
+
+  /// A burst lasts ten seconds. The rest is for a laptop's clock and line.
+  private static final long LIVE_MILLIS = 30_000;
+
+  /// Waits, if need be, until `memory` has room for it.
+  static Clipping read(String id, RocksDisk disk, Memory memory) throws InterruptedException {
+    List<byte[]> batches = disk.readNow(Layout.storyPrefix(id), Clipping::firstBatches);
+    long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
+    while (!memory.tryBorrow(bytes)) {
+      Thread.sleep(MEMORY_RETRY_MILLIS);
+    }
+    try {
+      return build(id, batches);
+    } finally {
+      memory.giveBack(bytes);
+    }
+  }
+
+  private static List<byte[]> firstBatches(Iterator<Disk.Entry> entries) {
+    var batches = new ArrayList<byte[]>();
+    for (long bytes = 0; entries.hasNext() && bytes < MAX_BUILD_BYTES; ) {
+      batches.add(entries.next().value());
+      bytes += Batch.bytesToBuild(batches.getLast());
+    }
+    return batches;
+  }
+
+  private static Clipping build(String id, List<byte[]> batches) {
+    var replica = new Replica();
+    var writers = new HashSet<String>();
+    long typedAtSeconds = 0;
+    for (byte[] batch : batches) {
+      for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
+        replica.apply(edit);
+        Stamp stamp = edit.stamp();
+        if (stamp != null) {
+          writers.add(edit.author().user());
+          typedAtSeconds = Math.max(typedAtSeconds, stamp.epochSeconds());
+        }
+      }
+    }
+    return new Clipping(
+        id, replica.history().fields(), replica.text(), writers, typedAtSeconds * 1000);
+  }
+
+  /// When the story last changed, given that it had by `seenAtMillis`. A disk is also written by
+  /// repairs and moves, which must not bring old stories to the top, so the node's own exact time
+  /// counts only if the author's rough one is near it.
+  long changedAtMillis(long seenAtMillis) {
+    return seenAtMillis - typedAtMillis < LIVE_MILLIS ? seenAtMillis : typedAtMillis;
+  }
+
+  Card card(long changedAtMillis) {
+    return new Card(
+        id,
+        field("slug"),
+        field("headline"),
+        field("byline"),
+        field("urgency"),
+        Words.excerpt(text, 0),
+        changedAtMillis,
+        List.of(),
+        0);
+  }
+
+  String field(String name) {
+    return Words.beginning(fields.getOrDefault(name, ""), MAX_FIELD_CHARS);
+  }
+}

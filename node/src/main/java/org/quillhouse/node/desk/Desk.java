@@ -1,0 +1,33 @@
+package org.quillhouse.node.desk;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.node.Node;
+
+/// Joins the desk's parts to a node. Making it touches neither the disk nor Lucene.
+public final class Desk {
+  /// In the data folder. It may be deleted whenever the node is stopped.
+  private static final String FOLDER = "index";
+
+  private final Indexer indexer;
+  private final DeskRoutes routes;
+
+  public Desk(NodeConfig config, WatchedDisk watched, CoreLoop core, Node node) {
+    Path folder = config.data().resolve(FOLDER);
+    indexer = new Indexer(folder, watched.disk, watched.changes, node.memory());
+    var catalogue = new Catalogue(core, node, watched.changes, indexer);
+    routes = new DeskRoutes(config.self(), core, node, catalogue, new NodeClient(config));
+  }
+
+  public List<Route> routes() {
+    return routes.routes();
+  }
+
+  public void start() {
+    indexer.start();
+  }
+}

@@ -1,0 +1,115 @@
+package org.quillhouse.node.desk;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.Problem;
+import org.quillhouse.node.http.Request;
+import org.quillhouse.node.http.Response;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Role;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ShardStatus;
+
+/// `GET /api/stories`, and the request by which nodes ask each other for their parts of it.
+final class DeskRoutes {
+  private static final String PART_PATH = "/api/desk/part";
+  private static final int MAX_CANVASSES = 64;
+  private static final String DEFAULT_LIMIT = "50";
+
+  private final Member self;
+  private final CoreLoop core;
+  private final Node node;
+  private final Catalogue catalogue;
+  private final NodeClient others;
+  private final Semaphore canvasses = new Semaphore(MAX_CANVASSES);
+  private final SharedAnswers<Question, Response> shared = new SharedAnswers<>(this::begin);
+
+  DeskRoutes(Member self, CoreLoop core, Node node, Catalogue catalogue, NodeClient others) {
+    this.self = self;
+    this.core = core;
+    this.node = node;
+    this.catalogue = catalogue;
+    this.others = others;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/api/stories", Role.READER, this::list),
+        Route.post(PART_PATH, Role.ADMIN, this::part));
+  }
+
+  private Response list(Request request) throws InterruptedException {
+    boolean mine = parameter(request, "mine", "false").equals("true");
+    Question question;
+    try {
+      question =
+          new Question(
+              parameter(request, "q", ""),
+              mine ? Objects.requireNonNull(request.pass()).user() : "",
+              Integer.parseInt(parameter(request, "limit", DEFAULT_LIMIT)));
+    } catch (NumberFormatException _) {
+      throw Problem.badRequest("The limit is not a number.");
+    } catch (IllegalArgumentException e) {
+      throw Problem.badRequest(String.valueOf(e.getMessage()));
+    }
+    return await(shared.get(question));
+  }
+
+  private Response part(Request request) throws InterruptedException {
+    Part.Request asked = request.json(Part.Request.class);
+    return Response.json(await(catalogue.ask(asked)));
+  }
+
+  private CompletableFuture<Response> begin(Question question) {
+    if (!canvasses.tryAcquire()) {
+      return CompletableFuture.failedFuture(Problem.notNow("This node has too many searches."));
+    }
+    return CompletableFuture.supplyAsync(
+            () -> Response.json(canvass(question)), Thread::startVirtualThread)
+        .whenComplete((_, _) -> canvasses.release());
+  }
+
+  private Listing canvass(Question question) {
+    try {
+      List<Member> inReach =
+          core.ask(() -> node.members().stream().filter(m -> node.isReachable(m.name())).toList());
+      List<ShardStatus> shards = core.ask(node::shards);
+      if (shards.size() < Shards.COUNT) {
+        throw Problem.notNow("This node is starting.");
+      }
+      var placements = shards.stream().map(ShardStatus::placement).toList();
+      return new Canvass(question, self, inReach, placements, this::ask).run();
+    } catch (CoreBusyException | InterruptedException _) {
+      throw Problem.notNow("This node is too busy to answer.");
+    }
+  }
+
+  private CompletableFuture<Part> ask(Member home, Part.Request request) {
+    return home.name().equals(self.name())
+        ? catalogue.ask(request)
+        : others
+            .post(home, PART_PATH, request, Part.class)
+            .thenApply(part -> part.orElse(Part.NOTHING));
+  }
+
+  private static <T> T await(CompletableFuture<T> answer) throws InterruptedException {
+    try {
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Problem problem ? problem : new CompletionException(e);
+    }
+  }
+
+  private static String parameter(Request request, String name, String otherwise) {
+    return request.query().getOrDefault(name, List.of(otherwise)).getFirst();
+  }
+}
