@@ -2,7 +2,7 @@ import { Laptop } from "../laptop";
 import { storyIdIn } from "./addresses";
 import { showCluster } from "./cluster/cluster-page";
 import { button, element } from "./element";
-import { showHome } from "./home";
+import { showHome } from "./home/home-page";
 import { renewOrSwitchUser } from "./laptop-notices";
 import { masthead } from "./masthead";
 import { passThroughSignIn, SIGN_IN_PATH } from "./provider";
@@ -22,7 +22,7 @@ async function start(): Promise<void> {
   addEventListener("online", () => laptop.retryNow());
 
   const id = storyIdIn(location.pathname);
-  if (id === undefined) await showHome(laptop);
+  if (id === undefined) showHome(laptop);
   else await showStory(laptop, await laptop.open(id));
 
   // Both are missing on plain HTTP to another machine, where the page needs a network to load.

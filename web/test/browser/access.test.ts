@@ -30,7 +30,10 @@ test.each([
   await expectNothingFromAxe(ana);
 
   await ana.page.getByRole("link", { name: "all stories" }).click();
-  await ana.page.getByText("Untitled").waitFor();
+  await ana.page
+    .getByRole("img", { name: /^Open by/ })
+    .first()
+    .waitFor();
   await expectNothingFromAxe(ana);
 });
 

@@ -1,0 +1,178 @@
+import type { Laptop, StorySummary } from "../../laptop";
+import { button, element, fill, say } from "../element";
+import { icon } from "../icons";
+import { throttle } from "../throttle";
+import { DeskFeed, type Listing } from "./desk-feed";
+import { wordsOf } from "./marked";
+import { type Row, StoryList } from "./story-list";
+
+const VIEWS = { all: "All", mine: "Mine", laptop: "On this laptop" };
+type View = keyof typeof VIEWS;
+
+const PAGE = 50;
+const MAX_ROWS = 200;
+const TYPING_MILLIS = 250;
+
+/**
+ * The list of stories, with its search and its views. What is asked is kept in the address, so the
+ * way back from a story leads to the same list. With no cluster it shows this laptop's stories.
+ */
+export class Desk {
+  readonly element: HTMLElement;
+  readonly #search = element("input", {
+    type: "search",
+    "aria-label": "Search all stories",
+    placeholder: "Search words, or a “phrase”",
+    maxlength: "200",
+  });
+  readonly #views = new Map<View, HTMLElement>();
+  readonly #caveat = element("p", { class: "caveat", role: "status" });
+  readonly #list = new StoryList();
+  readonly #foot = element("div", { class: "desk-foot" });
+  readonly #more = button({ class: "button" }, () => this.#ask(this.#limit + PAGE), "Show more");
+  readonly #feed = new DeskFeed((listing) => {
+    this.#listing = listing;
+    this.#draw();
+  });
+  #view: View;
+  #words = "";
+  #limit = PAGE;
+  #listing: Listing | "unreachable" | undefined;
+  #local: StorySummary[] = [];
+
+  constructor(laptop: Laptop) {
+    const asked = new URLSearchParams(location.search);
+    const view = asked.get("view") ?? "";
+    this.#view = Object.hasOwn(VIEWS, view) ? (view as View) : "all";
+    this.#search.value = (asked.get("q") ?? "").slice(0, this.#search.maxLength);
+    this.element = element(
+      "section",
+      { class: "desk", "aria-label": "Stories" },
+      element("div", { class: "desk-bar" }, this.#viewButtons(), this.#searchForm()),
+      this.#caveat,
+      this.#list.element,
+      this.#foot,
+    );
+    const readLocal = async () => {
+      this.#local = await laptop.stories();
+      this.#draw();
+    };
+    laptop.onStatus(throttle(100, readLocal));
+    void readLocal();
+    this.#ask(PAGE);
+  }
+
+  #viewButtons(): HTMLElement {
+    for (const [view, label] of Object.entries(VIEWS) as [View, string][]) {
+      const choose = () => {
+        this.#view = view;
+        this.#ask(PAGE);
+      };
+      this.#views.set(view, button({ class: "tool" }, choose, label));
+    }
+    return element("div", { role: "group", "aria-label": "Show" }, ...this.#views.values());
+  }
+
+  #searchForm(): HTMLElement {
+    let typing: ReturnType<typeof setTimeout> | undefined;
+    const askAfter = (millis: number) => {
+      clearTimeout(typing);
+      typing = setTimeout(() => this.#ask(PAGE), millis);
+    };
+    this.#search.addEventListener("input", () => askAfter(TYPING_MILLIS));
+    const form = element("form", { role: "search" }, icon("find"), this.#search);
+    form.addEventListener("submit", (event) => {
+      event.preventDefault();
+      askAfter(0);
+    });
+    return form;
+  }
+
+  /** The rows on screen stay until the answer comes. */
+  #ask(limit: number): void {
+    this.#words = this.#search.value.trim().toWellFormed();
+    this.#limit = limit;
+    if (this.#listing !== "unreachable") this.#listing = undefined;
+    const address = new URL("/", location.origin);
+    if (this.#view !== "all") address.searchParams.set("view", this.#view);
+    if (this.#words) address.searchParams.set("q", this.#words);
+    history.replaceState(null, "", address);
+    for (const [view, control] of this.#views) {
+      control.setAttribute("aria-pressed", String(view === this.#view));
+    }
+    const question = { words: this.#words, mine: this.#view === "mine", limit };
+    this.#feed.follow(this.#view === "laptop" ? undefined : question);
+    this.#list.release();
+    this.#draw();
+  }
+
+  #draw(): void {
+    const listing = this.#view === "laptop" ? "laptop" : this.#listing;
+    if (listing === undefined) return;
+    const rows = typeof listing === "string" ? this.#localRows() : this.#deskRows(listing);
+    say(this.#caveat, caveatFor(listing));
+    this.#list.show(rows, this.#words);
+    if (rows.length === 0) {
+      fill(this.#foot, this.#nothing(typeof listing === "string"));
+    } else if (typeof listing === "string" || listing.stories.length < this.#limit) {
+      fill(this.#foot);
+    } else if (this.#limit >= MAX_ROWS) {
+      fill(this.#foot, element("p", { class: "remark" }, "Search to find older stories."));
+    } else if (!this.#more.isConnected) {
+      fill(this.#foot, this.#more);
+    }
+  }
+
+  /** Work that only this laptop has is never out of sight. */
+  #deskRows({ stories }: Listing): Row[] {
+    const unsaved = new Map(this.#local.map((story) => [story.id, story.unsaved]));
+    const listed = new Set(stories.map(({ id }) => id));
+    const onlyHere = this.#localRows().filter((row) => row.unsaved > 0 && !listed.has(row.id));
+    return [
+      ...onlyHere,
+      ...stories.map((card) => ({ ...card, unsaved: unsaved.get(card.id) ?? 0 })),
+    ];
+  }
+
+  #localRows(): Row[] {
+    const wanted = [...wordsOf(this.#words)];
+    const matches = ({ id, slug, headline, opening }: StorySummary) => {
+      const words = wordsOf([id, slug, headline, opening].join(" "));
+      return wanted.every((word) => words.has(word));
+    };
+    return (wanted.length > 0 ? this.#local.filter(matches) : this.#local)
+      .toSorted((a, b) => b.changedAtMillis - a.changedAtMillis)
+      .map(({ opening, ...story }) => ({ ...story, ...UNKNOWN_HERE, excerpt: opening }));
+  }
+
+  #nothing(local: boolean): HTMLElement {
+    const [title, hint] = this.#words
+      ? NOTHING[local ? "localSearch" : "search"]
+      : NOTHING[local ? "laptop" : this.#view];
+    const words = [element("h2", {}, title), element("p", {}, hint)];
+    return element("div", { class: "nothing-yet" }, ...words);
+  }
+}
+
+const UNKNOWN_HERE = { byline: "", urgency: "", present: [], presentCount: 0 };
+
+const NOTHING = {
+  all: ["No stories yet", "Start one, and send its address to a colleague to write together."],
+  mine: ["None of yours yet", "Every story that you write in will be listed here."],
+  laptop: [
+    "No stories on this laptop",
+    "Every story that you open stays here, for when there is no network.",
+  ],
+  search: ["No story matches", "A story must have all of these words, each of them whole."],
+  localSearch: ["No story matches", "On this laptop, only headlines and openings are searched."],
+} as const;
+
+function caveatFor(listing: Listing | "unreachable" | "laptop"): string {
+  if (listing === "laptop") return "";
+  if (listing === "unreachable") {
+    return "The desk cannot be reached. These are the stories on this laptop.";
+  }
+  return listing.partial
+    ? "Some stories may be missing: part of the cluster is out of reach, or catching up."
+    : "";
+}

@@ -1,0 +1,87 @@
+import type { Laptop } from "../../laptop";
+import { newStoryId, STORY_ID, storyAddress } from "../addresses";
+import { avatar } from "../avatar";
+import { button, element, say } from "../element";
+import { icon } from "../icons";
+import { reportLaptopTrouble } from "../laptop-notices";
+import { masthead } from "../masthead";
+import { Notices } from "../notices";
+import { themeButton } from "../theme";
+import { keepToken } from "../token";
+import { Desk } from "./desk";
+
+const FIRST_DIAL_MILLIS = 2_000;
+
+/** The front page: the desk, and the ways to start or open a story. */
+export function showHome(laptop: Laptop): void {
+  const notices = new Notices();
+  const link = element("p", { class: "save-state" });
+  const start = button(
+    { class: "button primary" },
+    () => location.assign(storyAddress(newStoryId())),
+    icon("plus"),
+    "New story",
+  );
+
+  let dialling = true;
+  const refresh = () => {
+    const absent = dialling ? ["busy", "Connecting"] : ["offline", "Offline"];
+    const [kind, words = ""] = laptop.node === undefined ? absent : ["saved", "Connected"];
+    link.dataset.kind = kind;
+    say(link, words);
+  };
+  refresh();
+  laptop.onStatus(refresh);
+  setTimeout(() => {
+    dialling = false;
+    refresh();
+  }, FIRST_DIAL_MILLIS);
+  reportLaptopTrouble(laptop, notices, {});
+
+  document.body.replaceChildren(
+    masthead(link, element("div", { class: "tools" }, themeButton(), ...account(laptop))),
+    element(
+      "main",
+      { class: "home" },
+      element(
+        "div",
+        { class: "home-head" },
+        element("h1", {}, "The desk"),
+        openByName(),
+        laptop.role !== "reader" && start,
+      ),
+      new Desk(laptop).element,
+    ),
+    notices.element,
+  );
+  start.focus();
+}
+
+function account(laptop: Laptop): HTMLElement[] {
+  const signOut = () => {
+    keepToken(undefined);
+    location.reload();
+  };
+  return [
+    element("span", { class: "account" }, avatar(laptop.user), laptop.user),
+    button({ class: "tool" }, signOut, "Sign out"),
+  ];
+}
+
+function openByName(): HTMLElement {
+  const id = element("input", {
+    "aria-label": "Story id",
+    placeholder: "Story id",
+    pattern: STORY_ID,
+    title: "Letters, digits, dots, hyphens and underscores",
+    required: "",
+    autocapitalize: "none",
+    spellcheck: "false",
+  });
+  const form = element("form", {}, id, element("button", { class: "button" }, "Open"));
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    location.assign(storyAddress(id.value));
+  });
+  return form;
+}

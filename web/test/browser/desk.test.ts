@@ -1,0 +1,71 @@
+import { expect, test } from "vitest";
+import { arrive, cluster, Machine, story, tokenOf } from "./support/newsroom";
+import type { Tab } from "./support/tab";
+
+async function atTheDesk(user: string): Promise<Tab> {
+  return (await Machine.start()).visit(`${cluster.node(2).url}/#token=${tokenOf(user)}`);
+}
+
+const rowOf = ({ page }: Tab) => page.locator(`.stories a[href$="${story}"]`);
+
+test("a colleague's new story appears on the desk, with who is in it", async () => {
+  const ben = await atTheDesk("ben");
+  const ana = await arrive("ana");
+  await ana.type("The jury has returned.");
+  await ana.page.getByRole("textbox", { name: "Headline" }).fill("Verdict due");
+
+  await rowOf(ben).getByText("Verdict due").waitFor();
+  await rowOf(ben).getByText("The jury has returned.").waitFor();
+  await rowOf(ben).getByRole("img", { name: "Open by ana" }).waitFor();
+
+  await ana.page.close();
+  await rowOf(ben).getByRole("img").waitFor({ state: "detached" });
+  await rowOf(ben).click();
+  await ben.shows("The jury has returned.");
+});
+
+test("mine has only the stories that I have written in", async () => {
+  const ana = await arrive("ana");
+  await ana.type("By Ana alone.");
+  const [anasDesk, bensDesk] = await Promise.all([atTheDesk("ana"), atTheDesk("ben")]);
+  await rowOf(bensDesk).waitFor();
+
+  await bensDesk.button("Mine").click();
+  await anasDesk.button("Mine").click();
+  await anasDesk.page.reload();
+
+  await rowOf(bensDesk).waitFor({ state: "detached" });
+  await rowOf(anasDesk).waitFor();
+  expect(await anasDesk.button("Mine").getAttribute("aria-pressed")).toBe("true");
+});
+
+test("a search shows the passage that matched, deep in a story", async () => {
+  const ana = await arrive("ana");
+  await ana.paste(`${"Nothing happened. ".repeat(100)}Then <b>Ørsted</b> bought the Café Noir.`);
+  await ana.says("Saved");
+  const ben = await atTheDesk("ben");
+
+  await ben.page.getByRole("searchbox").fill('"cafe noir"');
+
+  await expect
+    .poll(() => ben.page.locator("mark").allTextContents(), { timeout: 40_000 })
+    .toEqual(["Café", "Noir"]);
+  await rowOf(ben).getByText("<b>Ørsted</b>").waitFor();
+  await ben.page.getByRole("searchbox").fill('"noir cafe"');
+  await ben.page.getByText("No story matches").waitFor();
+});
+
+test("with no cluster the desk says so, shows this laptop's stories, and recovers", async () => {
+  const ana = await arrive("ana");
+  await ana.type("Kept here.");
+  await ana.says("Saved");
+  await ana.readyForOffline();
+  ana.line.cut();
+
+  await ana.page.getByRole("link", { name: "all stories" }).click();
+
+  await ana.page.getByText("The desk cannot be reached").waitFor();
+  await rowOf(ana).getByText("Kept here.").waitFor();
+  ana.line.mend();
+  await ana.page.getByText("The desk cannot be reached").waitFor({ state: "detached" });
+});
