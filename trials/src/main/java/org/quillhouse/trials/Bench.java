@@ -10,6 +10,7 @@ import org.quillhouse.trials.bench.HotBench;
 import org.quillhouse.trials.bench.OpenBench;
 import org.quillhouse.trials.bench.OverloadBench;
 import org.quillhouse.trials.bench.ReconnectBench;
+import org.quillhouse.trials.bench.SearchBench;
 import org.quillhouse.trials.bench.TrainBench;
 import org.quillhouse.trials.text.TextBench;
 import picocli.CommandLine.Command;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
       ElectionBench.class,
       CapacityBench.class,
       AgedBench.class,
+      SearchBench.class,
       OverloadBench.class,
       BrowserBench.class,
     })

@@ -14,11 +14,12 @@ public final class Prose {
   private static final String VOWELS = "aaeeeiioouy";
 
   private final RandomGenerator random;
-  private final String[] words = new String[VOCABULARY];
+  private final String[] words;
   private final StringBuilder pending = new StringBuilder();
 
   public Prose(RandomGenerator random) {
     this.random = random;
+    this.words = new String[VOCABULARY];
     for (int rank = 0; rank < VOCABULARY; rank++) {
       var word = new StringBuilder();
       // Common words are short.
@@ -30,6 +31,12 @@ public final class Prose {
       }
       words[rank] = word + (rank == ENDS_PARAGRAPH ? "\n" : " ");
     }
+  }
+
+  /// Other prose in the same words.
+  public Prose(Prose language, RandomGenerator random) {
+    this.random = random;
+    this.words = language.words;
   }
 
   /// The next `length` characters.
