@@ -20,7 +20,7 @@ final class Changes {
   /// What the indexer made of a story when it last read it.
   ///
   /// @param card null unless somebody was typing then. A repair needs no place at the top.
-  /// @param restMillis how long to leave it alone, which follows what reading it cost
+  /// @param restMillis how long to leave it alone, which follows its size
   record Reading(
       long digest, long atMillis, long restMillis, @Nullable Card card, Set<String> writers) {}
 

@@ -19,8 +19,14 @@ import org.quillhouse.text.Stamp;
 /// moment may be more than is saved.
 ///
 /// @param typedAtMillis when its latest burst began, by its author's clock
+/// @param buildBytes the memory that reading it took, which is also a measure of the work
 record Clipping(
-    String id, Map<String, String> fields, String text, Set<String> writers, long typedAtMillis) {
+    String id,
+    Map<String, String> fields,
+    String text,
+    Set<String> writers,
+    long typedAtMillis,
+    long buildBytes) {
 
   /// A story is read only as far as fits in this: with the usual heap, several million characters.
   private static final long MAX_BUILD_BYTES = Runtime.getRuntime().maxMemory() / 6;
@@ -39,7 +45,7 @@ record Clipping(
       Thread.sleep(MEMORY_RETRY_MILLIS);
     }
     try {
-      return build(id, batches);
+      return build(id, batches, bytes);
     } finally {
       memory.giveBack(bytes);
     }
@@ -54,7 +60,7 @@ record Clipping(
     return batches;
   }
 
-  private static Clipping build(String id, List<byte[]> batches) {
+  private static Clipping build(String id, List<byte[]> batches, long bytes) {
     var replica = new Replica();
     var writers = new HashSet<String>();
     long typedAtSeconds = 0;
@@ -69,7 +75,7 @@ record Clipping(
       }
     }
     return new Clipping(
-        id, replica.history().fields(), replica.text(), writers, typedAtSeconds * 1000);
+        id, replica.history().fields(), replica.text(), writers, typedAtSeconds * 1000, bytes);
   }
 
   /// When the story last changed, given that it had by `seenAtMillis`. A disk is also written by

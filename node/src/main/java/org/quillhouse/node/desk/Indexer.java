@@ -44,11 +44,11 @@ final class Indexer {
   private static final int COMMIT_MILLIS = 60_000;
   private static final int RETRY_MILLIS = 5_000;
 
-  /// A story is left alone for this many times as long as it took to read, within these limits.
-  private static final int STORY_REST_FACTOR = 200;
+  /// A story is left alone for this long after it was read, and for longer if it is big: the
+  /// largest for a few minutes. Its size decides, since one pause would make any time look long.
+  private static final int STORY_REST_MILLIS = 3_000;
 
-  private static final int MIN_STORY_REST_MILLIS = 3_000;
-  private static final int MAX_STORY_REST_MILLIS = 300_000;
+  private static final int BYTES_A_MILLI_OF_REST = 400;
 
   /// How long to rest after a turn: a multiple of its length, within limits.
   private enum Pace {
@@ -207,13 +207,10 @@ final class Indexer {
       changes.forget(change);
       return;
     }
-    long began = now();
     Clipping story = Clipping.read(change.story(), disk, memory);
     Card card = story.card(story.changedAtMillis(change.atMillis()));
     index.put(story, card, change.digest());
-    long restMillis =
-        Math.clamp(
-            (now() - began) * STORY_REST_FACTOR, MIN_STORY_REST_MILLIS, MAX_STORY_REST_MILLIS);
+    long restMillis = STORY_REST_MILLIS + story.buildBytes() / BYTES_A_MILLI_OF_REST;
     changes.onRead(
         change.story(),
         card.changedAtMillis() == change.atMillis()
