@@ -1,7 +1,7 @@
 import type { Laptop } from "../../laptop";
 import { newStoryId, STORY_ID, storyAddress } from "../addresses";
 import { avatar } from "../avatar";
-import { button, element, say } from "../element";
+import { button, type Child, element, say } from "../element";
 import { icon } from "../icons";
 import { reportLaptopTrouble } from "../laptop-notices";
 import { masthead } from "../masthead";
@@ -57,12 +57,13 @@ export function showHome(laptop: Laptop): void {
   start.focus();
 }
 
-function account(laptop: Laptop): HTMLElement[] {
+function account(laptop: Laptop): Child[] {
   const signOut = () => {
     keepToken(undefined);
     location.reload();
   };
   return [
+    laptop.role === "admin" && element("a", { class: "tool", href: "/cluster" }, "Cluster"),
     element("span", { class: "account" }, avatar(laptop.user), laptop.user),
     button({ class: "tool" }, signOut, "Sign out"),
   ];
