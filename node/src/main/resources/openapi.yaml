@@ -17,6 +17,17 @@ tags:
   - { name: pages }
 
 paths:
+  /api/stories:
+    get:
+      tags: [stories]
+      summary: The latest stories, or the latest that match a search.
+      parameters:
+        - { name: q, in: query, description: All must occur; those in quotation marks together., schema: { type: string, maxLength: 200 } }
+        - { name: mine, in: query, description: Only those that the caller has edited., schema: { type: boolean } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200, default: 50 } }
+      responses:
+        "200": { description: Latest first., content: { application/json: { schema: { $ref: "#/components/schemas/Listing" } } } }
+        "400": { $ref: "#/components/responses/BadRequest" }
   /api/stories/{story}/text:
     get:
       tags: [stories]
@@ -179,6 +190,12 @@ paths:
       summary: The first few of these stories, each with its history.
       requestBody: { required: true, content: { application/json: { schema: { type: array, items: { type: object, required: [story, digest] } } } } }
       responses: { "200": { description: The stories., content: { application/octet-stream: {} } } }
+  /api/desk/part:
+    post:
+      tags: [internal]
+      summary: One home's share of a list of stories.
+      requestBody: { required: true, content: { application/json: { schema: { type: object } } } }
+      responses: { "200": { $ref: "#/components/responses/Object" } }
 
   /:
     get: { tags: [pages], summary: The desk., responses: { "200": { $ref: "#/components/responses/Page" } } }
@@ -232,6 +249,25 @@ components:
       type: object
       required: [homes]
       properties: { homes: { type: array, minItems: 3, maxItems: 3, items: { $ref: "#/components/schemas/Name" } } }
+    Listing:
+      type: object
+      required: [stories, partial]
+      properties:
+        stories: { type: array, items: { $ref: "#/components/schemas/Card" } }
+        partial: { type: boolean, description: Whether stories may be missing. }
+    Card:
+      type: object
+      required: [id, slug, headline, byline, urgency, excerpt, changedAtMillis, present, presentCount]
+      properties:
+        id: { $ref: "#/components/schemas/Name" }
+        slug: { type: string }
+        headline: { type: string }
+        byline: { type: string }
+        urgency: { type: string }
+        excerpt: { type: string, description: "The opening, or the passage that matched." }
+        changedAtMillis: { type: integer }
+        present: { $ref: "#/components/schemas/Strings", description: Some of those who have it open. }
+        presentCount: { type: integer }
 
     Fields: { type: object, description: "The slug, headline, embargo and so on.", additionalProperties: { type: string } }
     Kind: { enum: [release, correction, hold, kill] }

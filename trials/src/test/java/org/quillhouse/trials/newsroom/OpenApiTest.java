@@ -1,6 +1,7 @@
 package org.quillhouse.trials.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.newsroom.Eventually.eventually;
 
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
@@ -65,10 +66,12 @@ class OpenApiTest {
     var words = Map.of("version", version, "from", 0, "to", 7, "sha256", Desk.sha256("Guilty."));
     var release = Map.of("kind", "release", "signedAt", Instant.now().toString(), "words", words);
     signOff = call("post /api/stories/{story}/sign-offs", release, 200).get("id").asString();
+    eventually(() -> assertThat(call("get /api/stories", "", 200).get("stories")).isNotEmpty());
     call("post /api/revocations", Map.of("user", "mallory"), 200);
     call("post /api/cluster/roster", call("get /api/cluster/roster", "", 200), 200);
     call("post /api/cluster/recover", List.of(), 200);
     call("post /api/backup/stories", List.of(), 200);
+    call("post /api/desk/part", Map.of(), 400);
     String back = "https://desk.example/sign-in";
     call("post /sign-in/begin", Map.of("redirectUri", back), 404);
     call(
