@@ -116,7 +116,7 @@ public final class Batch {
         form == PACKED
             ? Columns.from(in::readInt).inOrder().stream().mapToLong(size -> size).sum()
             : batch.length;
-    return 4 * plainBytes + 100 * edits;
+    return 4 * plainBytes + 60 * edits;
   }
 
   private static void read(EditReader reader, int count, int maxWeight, Consumer<Edit> each) {
