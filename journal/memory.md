@@ -33,3 +33,13 @@ two homes, so each node can be full of stories that wait for the others.
 
 With that the test passes, a wiped node's refill included. What is left: a node that is full of big stories in which people are typing lets in no other big one,
 nor repairs one, until some fall quiet. Its laptops move on to other nodes.
+
+## The heap is bounded, and resident memory is not under 512 MB
+
+One run each, on a shared machine at a load average of 120 to 190, with the default heap of 512 MB:
+
+- One laptop typed 20M characters in bursts, and nine more opened the story on four nodes. It took 87 to 96 MB on a node, each node served its text over
+  HTTP, and none died. Their resident memory was then 660 to 800 MB. Our first estimate of what building a text takes, 100 bytes an edit, refused that read; it is now 60.
+- Three nodes took in 100,000 stories at 540 a second, which is each node's share of a million on thirty. The largest was 780 MB resident. One that we looked at had
+  only 85 MB live: G1 had grown the heap to its limit and kept it. A restart was ready in 6.0 s, against 2.3 s with an empty disk. A wiped node vouched for
+  all its shards again after 65 s and 71 s of CPU, having made 178,000 copies, since it copies from both peers at once.
