@@ -30,3 +30,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A forgery could stop a shard from being refilled. | A newcomer had to take a side in each dispute before it was fit, also in one where it had barred the author. | The simulator's second version, seed 116367 |
 | **Open.** On a starved machine, a rack that had been killed and restarted still had old copies 10.8 s after it was ready. | Not known for sure: [fault-runs.md](fault-runs.md) has the evidence. | The fault run, seed 5, `rack-loss` |
 | A browser never sent unsaved edits that lay behind a damaged entry of its log, until the page was loaded again. | Once a node has filled the gap, the log is replayed from its start. A read that was already under way moved the cursor back to the end. | The first run of the whole suite, on a busy machine |
+| The desk's search missed stories of a shard that had just moved, and did not say so. | Copied stories got the three seconds of grace that are meant for new ones. | `FindingStoriesTest` |
+| A new story's headline could take minutes to reach the desk. | A story rested in proportion to the time that reading it took, and the first reading loads the classes. | A browser test |
