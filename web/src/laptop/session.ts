@@ -27,11 +27,14 @@ export class Session implements Receiver {
   readonly #connection: Connection;
   readonly #links = new Map<number, Link>();
   #lastLinkNumber = 0;
+  #hellos = 0;
+  #welcomes = 0;
   #heardAtMillis = 0;
   #downloadingAtMillis = -Infinity;
   #sampledAtMillis = 0;
   #pingId = 0;
   #pingedAtMillis = -Infinity;
+  #awaitsPong = false;
 
   constructor(
     readonly url: string,
@@ -48,6 +51,16 @@ export class Session implements Receiver {
     const message = encodeRequest(request);
     this.#connection.send(message);
     return message.length;
+  }
+
+  greet(token: string): void {
+    this.#hellos++;
+    this.send({ kind: "hello", protocol: Wire.PROTOCOL, token });
+  }
+
+  /** Whether a token has been sent after another, and not yet answered. */
+  get isRenewing(): boolean {
+    return this.#hellos > 1 && this.#welcomes < this.#hellos;
   }
 
   close(): void {
@@ -87,8 +100,30 @@ export class Session implements Receiver {
     this.#sampledAtMillis = this.#clock.nowMillis();
   }
 
+  /** One ping at a time. In trouble they come often, to find out whether the node still hears. */
+  pingIfDue(isTroubled: boolean): void {
+    const now = this.#clock.nowMillis();
+    const gapMillis = isTroubled ? Wire.HEARTBEAT_MILLIS : PING_EVERY_MILLIS;
+    if (this.#awaitsPong || now - this.#pingedAtMillis < gapMillis) return;
+    this.#awaitsPong = true;
+    this.#pingedAtMillis = now;
+    this.send({ kind: "ping", id: ++this.#pingId });
+  }
+
   get silentAtMillis(): number {
     return this.#heardAtMillis + SILENCE_MILLIS + 2 * this.uplink.roundTrip.usualMillis;
+  }
+
+  /**
+   * When the connection will look dead in one direction or the other. After a cut, TCP may resume
+   * one of them half a minute before the other.
+   */
+  get brokenAtMillis(): number {
+    if (!this.#awaitsPong) return this.silentAtMillis;
+    const allowedMillis =
+      Wire.HEARTBEAT_MILLIS + 2 * this.uplink.roundTrip.usualMillis + this.uploadMillis;
+    const since = Math.max(this.#pingedAtMillis, this.#downloadingAtMillis);
+    return Math.min(this.silentAtMillis, since + allowedMillis);
   }
 
   /** When the node will have been silent, or have kept a story waiting, for too long. */
@@ -130,11 +165,9 @@ export class Session implements Receiver {
       this.uplink.onRejected(this, reply);
       return;
     }
-    if (now - this.#pingedAtMillis >= PING_EVERY_MILLIS) {
-      this.#pingedAtMillis = now;
-      this.send({ kind: "ping", id: ++this.#pingId });
-    }
+    this.pingIfDue(false);
     if (reply.kind === "welcome") {
+      this.#welcomes++;
       if (this.node === undefined) {
         this.node = reply.node;
         this.welcomedAtMillis = now;
@@ -142,6 +175,7 @@ export class Session implements Receiver {
       }
       this.uplink.onWelcome(this, reply);
     } else if (reply.kind === "pong") {
+      if (reply.id === this.#pingId) this.#awaitsPong = false;
       // Acknowledgements say more than pings, since they include the disks.
       const wanted =
         now - this.#sampledAtMillis >= PING_EVERY_MILLIS || !this.uplink.roundTrip.isKnown;

@@ -4,7 +4,6 @@ import { RoundTrip } from "./round-trip";
 import { Routes } from "./routes";
 import { Session } from "./session";
 import type { Refusal, Welcome } from "./wire/reply";
-import { Wire } from "./wire/wire";
 
 /** How long a dial has before a second is raced against it. The wait doubles with each. */
 const RACE_MILLIS = 200;
@@ -91,7 +90,7 @@ export class Uplink {
 
   renew(token: string): void {
     this.#token = token;
-    if (this.current) this.#sayHello(this.current);
+    this.current?.greet(token);
     // The answer to a dial would be about the old token.
     this.dialAfresh();
   }
@@ -119,7 +118,7 @@ export class Uplink {
     this.#hangUpAdvised();
     const session = new Session(url, this.#premises, this);
     this.#advised = session;
-    this.#sayHello(session);
+    session.greet(this.#token);
     // A browser makes one connection at a time to an address, so this must not hang for long.
     this.#premises.clock.schedule(LONGEST_GAP_MILLIS, () => {
       if (this.#advised === session) this.#hangUpAdvised();
@@ -164,7 +163,8 @@ export class Uplink {
   }
 
   onRejected(session: Session, { retryable, reason }: Refusal): void {
-    if (retryable) {
+    // A rejection that crosses a new token may be about the old one. A new connection will tell.
+    if (retryable || session.isRenewing) {
       session.abandon();
     } else {
       this.disconnect();
@@ -222,6 +222,7 @@ export class Uplink {
         // A moment earlier than the dials that follow, so that its turn comes round again.
         this.routes.doubt(session.url, now - 1);
       }
+      session.pingIfDue(true);
       this.#homes = session.homesOfLongestWait;
       if (now >= session.silentAtMillis + GIVE_UP_MILLIS && this.#dials.length > 0) {
         this.#replaceCurrent(undefined);
@@ -232,9 +233,9 @@ export class Uplink {
   }
 
   #dialAnother(now: number): void {
-    // A node that is heard gains nothing from a new connection. A silent one may: TCP can take half
-    // a minute to notice that a cut has healed.
-    const heard = this.current && now < this.current.silentAtMillis ? this.current : undefined;
+    // A node that hears and is heard gains nothing from a new connection. Any other may: TCP can
+    // take half a minute to notice that a cut has healed.
+    const heard = this.current && now < this.current.brokenAtMillis ? this.current : undefined;
     const url = this.routes.choose(this.#homes, heard?.url, now);
     let gap = LONGEST_GAP_MILLIS;
     if (url !== undefined) {
@@ -243,7 +244,7 @@ export class Uplink {
       if (this.#makeWayFor(url, raceMillis, now)) this.#dial(url);
     }
     const next = now + gap * (1 - this.#premises.random() / 4);
-    this.#dialAtMillis = Math.min(next, heard?.silentAtMillis ?? Infinity);
+    this.#dialAtMillis = Math.min(next, heard?.brokenAtMillis ?? Infinity);
   }
 
   /** Hangs up on a dial if that is needed, and says whether `url` may now be dialled. */
@@ -269,11 +270,7 @@ export class Uplink {
     this.routes.doubt(url, this.#now);
     const session = new Session(url, this.#premises, this);
     this.#dials.push(session);
-    this.#sayHello(session);
-  }
-
-  #sayHello(session: Session): void {
-    session.send({ kind: "hello", protocol: Wire.PROTOCOL, token: this.#token });
+    session.greet(this.#token);
   }
 
   #dialAt(atMillis: number): void {

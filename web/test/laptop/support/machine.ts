@@ -114,7 +114,7 @@ class FallibleStorage extends IndexedDbStorage {
 /** A tab's way to the cluster. */
 export class Line {
   readonly dialled: string[] = [];
-  readonly #open = new Set<{ silent: boolean; drop(): void }>();
+  readonly #open = new Set<{ silent: boolean; unheard: boolean; drop(): void }>();
 
   /** @param route where a dial really goes, or that it is "refused", or "lost" without a word */
   constructor(public route: (url: string) => string = (url) => url) {}
@@ -124,6 +124,7 @@ export class Line {
     const target = this.route(url);
     const state = {
       silent: false,
+      unheard: false,
       drop: () => {
         if (!this.#open.delete(state)) return;
         connection?.close();
@@ -139,7 +140,7 @@ export class Line {
         })
       : undefined;
     return {
-      send: (message) => state.silent || connection?.send(message),
+      send: (message) => state.silent || state.unheard || connection?.send(message),
       close: () => {
         this.#open.delete(state);
         connection?.close();
@@ -159,5 +160,10 @@ export class Line {
   /** The connections that are open carry nothing more, and neither end is told. */
   silence(): void {
     for (const connection of this.#open) connection.silent = true;
+  }
+
+  /** The connections that are open still bring the node's messages, but take none to it. */
+  stallUpward(): void {
+    for (const connection of this.#open) connection.unheard = true;
   }
 }

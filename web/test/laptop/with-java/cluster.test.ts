@@ -6,7 +6,7 @@ import type { Clock, Story } from "../../../src/laptop";
 import { systemClock } from "../../../src/laptop/clock";
 import { Cluster } from "../../browser/support/cluster";
 import { JavaLaptop } from "../../browser/support/java-laptop";
-import { Line, Machine } from "../support/machine";
+import { Line, Machine, unsignedToken } from "../support/machine";
 
 const { dir, tokens } = inject("cluster");
 const cluster = new Cluster(dir);
@@ -193,6 +193,17 @@ test("edits outlast a token that expires, and are saved with the next", async ()
   expect([tab.laptop.rejection, await savedText()]).toEqual([undefined, "Markets fall"]);
 });
 
+test("the rejection of an old token is not taken for the answer to a new one", async () => {
+  const { tab, editor } = await typingBehindDoor();
+
+  tab.laptop.renew(unsignedToken("ana"));
+  tab.laptop.renew(tokens.ana as string);
+  editor.type(" fall");
+
+  await saved(editor);
+  expect([tab.laptop.rejection, await savedText()]).toEqual([undefined, "Markets fall"]);
+});
+
 test("a reader's edits are refused and kept, and saved once she is a reporter", async () => {
   const tab = await machineOf("rui").tab();
   const editor = await tab.open(id);
@@ -268,6 +279,18 @@ test("a laptop whose node goes silent moves to another", async () => {
 
   await saved(editor);
   expect(tab.laptop.node).not.toBe(cluster.node(0).name);
+  expect(await savedText()).toBe("Markets fall");
+});
+
+test("a laptop that hears its only node, but is not heard, dials that node again", async () => {
+  const machine = machineOf("ana");
+  const line = new Line((url) => (url === machine.url ? url : "refused"));
+  const { editor } = await typing(machine, line);
+
+  line.stallUpward();
+  editor.type(" fall");
+
+  await saved(editor);
   expect(await savedText()).toBe("Markets fall");
 });
 
