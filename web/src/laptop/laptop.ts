@@ -3,6 +3,7 @@ import { Alarm } from "./alarm";
 import { type Clock, systemClock } from "./clock";
 import { Copy, type CopyOwner } from "./copy";
 import { IndexedDbStorage } from "./indexed-db-storage";
+import { knockingFirst } from "./knock";
 import { Listeners } from "./listeners";
 import { type Network, webSockets } from "./network";
 import type { Premises } from "./premises";
@@ -64,7 +65,7 @@ export class Laptop {
     this.#premises = {
       user,
       clock: new WakefulClock(clock),
-      network: network ?? webSockets(WebSocket),
+      network: network ?? knockingFirst(webSockets(WebSocket)),
       storage: storage ?? new IndexedDbStorage(user),
       random: Math.random,
     };

@@ -41,3 +41,22 @@ test("a node killed in mid-word costs no letter", async () => {
   await ben.shows("The minister has resigned tonight.");
   expect(await savedText()).toBe("The minister has resigned tonight.");
 });
+
+test("a long cut runs up no failed WebSockets, for which Chromium would delay the next", async () => {
+  const ana = await arrive("ana");
+  await ana.readyForOffline();
+  const tries = { sockets: 0, knocks: 0 };
+  ana.page.on("websocket", () => tries.sockets++);
+  ana.page.on("requestfailed", () => tries.knocks++);
+
+  ana.line.cut();
+  await ana.type("Markets");
+  await expect.poll(() => tries.knocks).toBeGreaterThan(8);
+  expect(tries.sockets).toBeLessThan(8);
+
+  // The page's own node stays away, so the knock that is answered is at another origin.
+  ana.line.route = (port) => (port === portOf(0) ? undefined : port);
+  ana.line.mend();
+  await ana.says("Saved");
+  expect(await savedText()).toBe("Markets");
+});
