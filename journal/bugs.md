@@ -32,3 +32,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A browser never sent unsaved edits that lay behind a damaged entry of its log, until the page was loaded again. | Once a node has filled the gap, the log is replayed from its start. A read that was already under way moved the cursor back to the end. | The first run of the whole suite, on a busy machine |
 | The desk's search missed stories of a shard that had just moved, and did not say so. | Copied stories got the three seconds of grace that are meant for new ones. | `FindingStoriesTest` |
 | A new story's headline could take minutes to reach the desk. | A story rested in proportion to the time that reading it took, and the first reading loads the classes. | A browser test |
+| After ZooKeeper lost its data during two moves, a shard saved nothing until an operator came. | Two rival placements had one number. The one that two old homes had taken could be renumbered only by two fit *homes*, but its newcomer had taken the rival. The replaced home now counts too. | The simulator's third version, seed 147563 |

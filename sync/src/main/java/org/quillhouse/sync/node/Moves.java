@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -96,11 +97,10 @@ final class Moves {
   }
 
   void tick() {
-    if (hasRival && shard.vouches() && shard.otherHomes().stream().anyMatch(this::isFit)) {
-      // Two fit homes share this placement, so two homes of the last one took it, and not the
-      // rival.
-      overruleRival();
-    } else if (isFormerHome() && shard.otherHomes().stream().allMatch(this::holds)) {
+    if (hasRival && shard.standing() == Standing.FIT) {
+      lookForSupport();
+    }
+    if (isFormerHome() && shard.otherHomes().stream().allMatch(this::holds)) {
       // This disk has not changed since it stopped being a home's, so old confirmations still hold.
       shard.delete();
     } else if (isFormerHome() && node.clock.nowMillis() >= handOverAtMillis) {
@@ -109,6 +109,21 @@ final class Moves {
           .filter(home -> !holds(home))
           .forEach(home ->
               node.peers.get(home).send(new Request.Handover(shard.index, shard.fingerprint())));
+    }
+  }
+
+  /// If a second node is fit under this placement, two homes of the last one took it and not the
+  /// rival. The home that is replaced counts: the newcomer may itself have taken the rival.
+  private void lookForSupport() {
+    var others = new ArrayList<>(shard.otherHomes());
+    String replaced = shard.placement().replaced();
+    if (replaced != null && !replaced.equals(node.name)) {
+      others.add(replaced);
+    }
+    if (others.stream().anyMatch(this::isFit)) {
+      overruleRival();
+    } else {
+      others.forEach(other -> node.peers.get(other).repair.inquire(shard));
     }
   }
 
