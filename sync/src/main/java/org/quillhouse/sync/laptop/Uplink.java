@@ -271,8 +271,7 @@ final class Uplink {
       dials.remove(1).close();
     }
     // A node that hears and is heard gains nothing from a new connection. Any other may: TCP can
-    // take
-    // half a minute to notice that a cut has healed.
+    // take half a minute to notice that a cut has healed.
     boolean heard = current != null && now < current.brokenAtMillis();
     String url = routes.choose(homes, current != null && heard ? current.url() : null, now);
     long gap = LONGEST_GAP_MILLIS;

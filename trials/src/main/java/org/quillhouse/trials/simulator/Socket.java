@@ -122,7 +122,6 @@ final class Socket implements Connection {
     outgoing.clear();
     if (!closed) {
       time.note(() -> life.host + " is hung up on by " + remote);
-      life.host.sockets.remove(this);
       life.run(() -> {
         if (!closed) {
           shut();
