@@ -43,6 +43,10 @@ final class Copier {
     return waiting.size() + underWay;
   }
 
+  boolean isBehind() {
+    return waiting.size() > STORIES_AT_ONCE;
+  }
+
   /// Tells `done` whether this node's disk now has all that `peer` has of `stories`.
   void copy(List<String> stories, String peer, BooleanSupplier isWanted, Consumer<Boolean> done) {
     if (stories.isEmpty()) {

@@ -26,6 +26,9 @@ final class Repair {
   private static final int HURRIED_ROUND_MILLIS = 100;
   private static final int BUCKETS_AT_ONCE = 4;
 
+  /// A fit home lacks only a story or two in a bucket, so its time goes in round trips.
+  private static final int FIT_BUCKETS_AT_ONCE = 32;
+
   private static final class Pass {
     final Shard shard;
     final int generation;
@@ -168,7 +171,7 @@ final class Repair {
   }
 
   private void listMore() {
-    while (underWay.size() < BUCKETS_AT_ONCE && !toList.isEmpty()) {
+    while (!toList.isEmpty() && hasRoomFor(toList.getFirst())) {
       Bucket bucket = toList.removeFirst();
       if (isValid(bucket.pass())) {
         underWay.add(bucket);
@@ -177,6 +180,11 @@ final class Repair {
         countOff(bucket.pass());
       }
     }
+  }
+
+  private boolean hasRoomFor(Bucket bucket) {
+    boolean small = bucket.pass().shard.isFit() && !node.copier.isBehind();
+    return underWay.size() < (small ? FIT_BUCKETS_AT_ONCE : BUCKETS_AT_ONCE);
   }
 
   private void onBucketDone(Bucket bucket, boolean copied) {
