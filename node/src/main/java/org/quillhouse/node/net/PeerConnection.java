@@ -45,6 +45,12 @@ final class PeerConnection extends Outlet {
     this.receiver = receiver;
   }
 
+  void onPickedUp() {
+    if (!hasEnded() && receiver != null) {
+      receiver.onPickedUp();
+    }
+  }
+
   void onProven() {
     proven = true;
     bulletins.tell(this);

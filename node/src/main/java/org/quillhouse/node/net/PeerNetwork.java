@@ -97,11 +97,12 @@ public final class PeerNetwork implements Network {
       socket.pipeline().addLast(tls.toNode(address));
     }
     register(peer, new Introduction(Introduction.Side.CALLER, key, url, peer::onProven), url);
-    hostNames.resolve(address, host -> connect(socket, url, host, address.peerPort()));
+    hostNames.resolve(address, host -> connect(peer, url, host, address.peerPort()));
     return peer;
   }
 
-  private void connect(Channel socket, String url, @Nullable InetAddress host, int port) {
+  private void connect(PeerConnection peer, String url, @Nullable InetAddress host, int port) {
+    Channel socket = peer.channel();
     if (host == null) {
       socket.close();
       return;
@@ -120,6 +121,7 @@ public final class PeerNetwork implements Network {
         .connect(new InetSocketAddress(host, port), from)
         .addListener(connected -> {
           if (connected.isSuccess()) {
+            peer.onPickedUp();
             watchHandshake(socket, url);
           } else {
             socket.close();

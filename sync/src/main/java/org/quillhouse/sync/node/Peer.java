@@ -33,6 +33,12 @@ final class Peer {
   private static final int NOT_ANSWERING_MILLIS = 600;
   private static final int SILENT_MILLIS = 1_000;
   private static final int HANG_UP_MILLIS = 2_000;
+
+  /// A node that has just started is slow, and to dial again would only give it more to do. Should
+  /// this be a cut instead, TCP's own retries are still at most two seconds apart.
+  private static final int YOUNG_HANG_UP_MILLIS = 4_000;
+
+  private static final int YOUNG_MILLIS = 20_000;
   private static final long MAX_QUEUED_BYTES = 64L << 20;
   private static final long NO_RUN = -1;
 
@@ -44,6 +50,7 @@ final class Peer {
   private @Nullable String url;
   private @Nullable Connection connection;
   private int connectionNumber;
+  private boolean pickedUp;
   private boolean connected;
   private boolean hasGreeted;
   private boolean answering;
@@ -55,6 +62,7 @@ final class Peer {
 
   private long idleMillis;
   private long sincePingMillis;
+  private long sinceDialMillis;
   private Progress remembered = Progress.NONE;
   private Progress stored = Progress.NONE;
 
@@ -94,6 +102,11 @@ final class Peer {
     return silentMillis >= SILENT_MILLIS;
   }
 
+  /// Whether there is reason to think that it will answer soon.
+  boolean isExpected() {
+    return connection != null && (pickedUp || !isSilent());
+  }
+
   /// Whether it has said, since this node started, how far it remembers this node's disk.
   boolean hasGreeted() {
     return hasGreeted;
@@ -111,13 +124,14 @@ final class Peer {
     }
   }
 
-  /// It has just reached this node, so a dial that is hanging was made while it could not. And a
-  /// connection to another run of it is half open, with votes on it that its disk may have lost.
+  /// It has just reached this node, so a dial that nobody picked up was made while it could not.
+  /// And a connection to another run of it is half open, with votes on it that its disk may have
+  /// lost.
   void onGreeting(long run) {
     if (connected && connectedRun != NO_RUN && connectedRun != run) {
       hangUp("it has started again");
     }
-    if (!connected && (connection == null || idleMillis >= SILENT_MILLIS)) {
+    if (!connected && (connection == null || (!pickedUp && idleMillis >= SILENT_MILLIS))) {
       hangUp("");
       dial();
     }
@@ -154,6 +168,7 @@ final class Peer {
     silentMillis += elapsedMillis;
     idleMillis += elapsedMillis;
     sincePingMillis += elapsedMillis;
+    sinceDialMillis += elapsedMillis;
     if (answering && silentMillis >= NOT_ANSWERING_MILLIS) {
       answering = false;
       upstreams.forEach(Upstream::onSilent);
@@ -162,7 +177,7 @@ final class Peer {
       if (idleMillis >= REDIAL_MILLIS) {
         dial();
       }
-    } else if (idleMillis >= HANG_UP_MILLIS || connection.queuedBytes() > MAX_QUEUED_BYTES) {
+    } else if (idleMillis >= patienceMillis() || connection.queuedBytes() > MAX_QUEUED_BYTES) {
       hangUp("it does not answer");
       dial();
     } else if (connected) {
@@ -182,11 +197,16 @@ final class Peer {
     }
   }
 
+  private int patienceMillis() {
+    return pickedUp && sinceDialMillis < YOUNG_MILLIS ? YOUNG_HANG_UP_MILLIS : HANG_UP_MILLIS;
+  }
+
   private void dial() {
     if (url == null) {
       return;
     }
     idleMillis = 0;
+    sinceDialMillis = 0;
     connection =
         node.network.dial(
             url,
@@ -194,6 +214,16 @@ final class Peer {
               @Override
               public void onMessage(byte[] message) {
                 receive(message);
+              }
+
+              @Override
+              public void onPickedUp() {
+                pickedUp = true;
+              }
+
+              @Override
+              public void onPartOfMessage() {
+                idleMillis = 0;
               }
 
               @Override
@@ -212,6 +242,7 @@ final class Peer {
     }
     connection.close();
     connection = null;
+    pickedUp = false;
     connectionNumber++;
     idleMillis = 0;
     if (connected) {
@@ -227,6 +258,7 @@ final class Peer {
   }
 
   private void receive(byte[] message) {
+    pickedUp = true;
     idleMillis = 0;
     try {
       onReply(Replies.decode(message));
