@@ -1,6 +1,5 @@
 package org.quillhouse.node;
 
-import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.security.Security;
 import java.time.InstantSource;
@@ -48,7 +47,6 @@ import org.slf4j.LoggerFactory;
 /// same.
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
-  private static final int READY_POLL_MILLIS = 5;
 
   private final NodeConfig config;
   private final CoreLoop core = new CoreLoop(Server::onBroken);
@@ -60,6 +58,7 @@ public final class Server {
   private final PeerNetwork peers;
   private final Membership membership;
   private final Node node;
+  private final StartUp startUp;
   private final StoryRoutes stories;
   private final PublicPort publicPort;
 
@@ -72,6 +71,9 @@ public final class Server {
     var pendingMetrics = inBackground(() -> new Metrics(core));
     var pendingTokens = inBackground(() -> warmTokens(config, revocations));
     Tls tls = config.tls() == null ? null : new Tls(config.tls());
+    if (tls != null) {
+      Thread.ofPlatform().name("tls-warm-up").daemon().start(() -> tls.warmUp(config.address()));
+    }
     disk = new RocksDisk(folder, core, this::onDiskFailure, this::onDiskWrite);
     var watchedDisk = new WatchedDisk(disk);
     peers = new PeerNetwork(core, config, tls, dismissals);
@@ -91,9 +93,11 @@ public final class Server {
             new Surroundings(core, random, watchedDisk, peers, tokens, membership, new Watch()));
 
     desk = new Desk(config, watchedDisk, core, node);
+    startUp = new StartUp(config.self(), core, node, this::startChores);
     stories = new StoryRoutes(core, node);
     List<Route> routes = new ArrayList<>(stories.routes());
-    routes.addAll(new HealthRoutes(config, core, node, metrics::saveTimes).routes());
+    routes.addAll(
+        new HealthRoutes(config, core, node, startUp::isOver, metrics::saveTimes).routes());
     routes.addAll(new EditorRoutes(tls != null).routes());
     routes.addAll(new ClusterRoutes(core, node, membership).routes());
     routes.addAll(new SignOffRoutes(core, node, InstantSource.system()).routes());
@@ -126,24 +130,10 @@ public final class Server {
     peers.listen(node::acceptNode);
     Logs.neverBlock();
     Runtime.getRuntime().addShutdownHook(new Thread(this::onAskedToStop, "stop"));
-    core.execute(() -> {
-      node.start();
-      awaitReady();
-    });
+    core.execute(startUp::begin);
   }
 
-  private void awaitReady() {
-    if (!node.isReady()) {
-      core.schedule(READY_POLL_MILLIS, this::awaitReady);
-      return;
-    }
-    LOG.info(
-        "{} of rack {} is ready at {}, after {} ms",
-        config.self().name(),
-        config.self().rack(),
-        config.self().url(),
-        ManagementFactory.getRuntimeMXBean().getUptime());
-    // Only now, so that loading ZooKeeper and Helix never delays the first laptop.
+  private void startChores() {
     membership.start(node);
     desk.start();
   }

@@ -2,6 +2,7 @@ package org.quillhouse.node.http;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.net.CoreBusyException;
@@ -17,14 +18,20 @@ public final class HealthRoutes {
   private final String name;
   private final CoreLoop core;
   private final Node node;
+  private final BooleanSupplier hasStarted;
   private final NodeClient others;
   private final Supplier<List<NodeView.Bucket>> saveTimes;
 
   public HealthRoutes(
-      NodeConfig config, CoreLoop core, Node node, Supplier<List<NodeView.Bucket>> saveTimes) {
+      NodeConfig config,
+      CoreLoop core,
+      Node node,
+      BooleanSupplier hasStarted,
+      Supplier<List<NodeView.Bucket>> saveTimes) {
     this.name = config.self().name();
     this.core = core;
     this.node = node;
+    this.hasStarted = hasStarted;
     this.others = new NodeClient(config);
     this.saveTimes = saveTimes;
   }
@@ -35,6 +42,9 @@ public final class HealthRoutes {
             "/ready",
             _ -> {
               requireReady();
+              if (!hasStarted.getAsBoolean()) {
+                throw Problem.notNow("This node is fetching what it missed.");
+              }
               return Response.text(name + " is ready\n");
             }),
         Route.get(STATUS, Role.ADMIN, _ -> Response.json(view())),

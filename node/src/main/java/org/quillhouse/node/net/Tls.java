@@ -1,5 +1,7 @@
 package org.quillhouse.node.net;
 
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -28,6 +30,25 @@ public final class Tls {
     context = Pem.contextOf(files);
   }
 
+  /// Shakes hands with itself in memory. A JVM's first handshake is mostly loading classes, and
+  /// every other node would queue behind it.
+  public void warmUp(Address own) {
+    var caller = new EmbeddedChannel();
+    var listener = new EmbeddedChannel();
+    try {
+      listener.pipeline().addLast(new SslHandler(engineFromNode()));
+      caller.pipeline().addLast(new SslHandler(engineToNode(own)));
+      pass(caller, listener);
+      pass(listener, caller);
+      pass(caller, listener);
+    } catch (DecoderException _) {
+      // A certificate that will not do is reported by the first real call.
+    } finally {
+      caller.close();
+      listener.close();
+    }
+  }
+
   SslHandler forVisitor() {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(false);
@@ -36,21 +57,35 @@ public final class Tls {
   }
 
   SslHandler fromNode() {
+    return new SslHandler(engineFromNode(), nodeHandshakes);
+  }
+
+  SslHandler toNode(Address address) {
+    return new SslHandler(engineToNode(address), nodeHandshakes);
+  }
+
+  private SSLEngine engineFromNode() {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(false);
     engine.setEnabledProtocols(NODE_PROTOCOLS);
     engine.setNeedClientAuth(true);
-    return new SslHandler(engine, nodeHandshakes);
+    return engine;
   }
 
-  SslHandler toNode(Address address) {
+  private SSLEngine engineToNode(Address address) {
     SSLEngine engine = context.createSSLEngine(address.host(), address.peerPort());
     engine.setUseClientMode(true);
     SSLParameters parameters = engine.getSSLParameters();
     parameters.setProtocols(NODE_PROTOCOLS);
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     engine.setSSLParameters(parameters);
-    return new SslHandler(engine, nodeHandshakes);
+    return engine;
+  }
+
+  private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
+    while (to.isOpen() && !from.outboundMessages().isEmpty()) {
+      to.writeInbound(from.<Object>readOutbound());
+    }
   }
 
   private static Executor threads(String name, int count) {

@@ -109,6 +109,12 @@ public final class Node {
     return state == State.READY;
   }
 
+  /// Whether it is still fetching what it missed while it was down. Shards that it must copy whole
+  /// do not count, and nor do peers that cannot be reached.
+  public boolean isRejoining() {
+    return shards.all().stream().anyMatch(Shard::isRejoining);
+  }
+
   public Receiver acceptLaptop(Connection connection) {
     return closedUnlessReady(sessions.acceptLaptop(connection));
   }

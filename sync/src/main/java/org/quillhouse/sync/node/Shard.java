@@ -106,6 +106,14 @@ final class Shard {
     return settled && isFit() && synced;
   }
 
+  /// Whether this home has the shard, but has yet to hear what it missed from one that is there.
+  boolean isRejoining() {
+    return isFit()
+        && !synced
+        && otherHomes.stream()
+            .anyMatch(home -> !syncedWith.containsKey(home) && node.peers.get(home).isExpected());
+  }
+
   List<String> otherHomes() {
     return otherHomes;
   }
