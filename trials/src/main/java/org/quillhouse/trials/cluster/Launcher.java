@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /// Starts `./quillhouse` and other commands, and sees that none outlives this JVM. Any thread may
 /// call it.
@@ -101,7 +102,7 @@ public final class Launcher {
     return process;
   }
 
-  /// Sends a signal, such as `STOP`, to a process that is still there.
+  /// Sends a signal, such as `CONT`, to a process that is still there.
   public static void signal(Process process, String signal) {
     signal(List.of(process), signal);
   }
@@ -113,10 +114,30 @@ public final class Launcher {
     }
   }
 
+  /// Sends `STOP`, and on Linux waits for it to take hold: a process's other threads go on working
+  /// until the one that was signalled has had a turn on a core.
+  public static void pause(List<Process> processes) {
+    signal(processes, "STOP");
+    for (Process process : processes) {
+      while (isStillRunning(process)) {
+        LockSupport.parkNanos(1_000_000);
+      }
+    }
+  }
+
   /// Kills a process as `kill -9` does, leaves its output to be read, and waits for its end.
   public static void kill(Process process) {
     process.toHandle().destroyForcibly();
     process.onExit().join();
+  }
+
+  private static boolean isStillRunning(Process process) {
+    try {
+      return process.isAlive()
+          && !Files.readString(Path.of("/proc/" + process.pid() + "/status")).contains("State:\tT");
+    } catch (IOException goneOrNotLinux) {
+      return false;
+    }
   }
 
   private static Process fork(ProcessBuilder builder) {

@@ -171,16 +171,16 @@ public final class LocalCluster extends ClusterDirectory {
   }
 
   public void pause(Node node) {
-    Launcher.signal(process(node), "STOP");
+    pause(List.of(node));
   }
 
   public void resume(Node node) {
     Launcher.signal(process(node), "CONT");
   }
 
-  /// Pauses all of them in the same instant.
+  /// Pauses all of them in the same instant, and waits until they stand still.
   public void pause(List<Node> nodes) {
-    Launcher.signal(nodes.stream().map(this::process).toList(), "STOP");
+    Launcher.pause(nodes.stream().map(this::process).toList());
   }
 
   public void resume(List<Node> nodes) {
