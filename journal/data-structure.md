@@ -94,9 +94,23 @@ order does not help them. "Before" is one invocation at 584f093; A, B and C are 
 | Size on the wire, kB | 1,483 (1,757) | 1,483 | 1,483 | 1,483 | | | 1,500: met |
 | Size in memory, MB | 12.0 (36) | 12.5 | 12.5 | 12.5 | | | 16: met |
 
-The table is from before 3733a76, which is aimed at its one miss and has not been timed on an idle machine.
+Then came 3733a76, and two more invocations. A third met our limit of 165 s (the others took 136 and 139)
+while the host was short of CPU, and left no figures.
 
-Loading and the scattered keys were met by the quiet machine, and not by a change. The peers are timed
+| Case | D | E | Worst run | Target |
+| --- | --: | --: | --: | --- |
+| Replay automerge-paper | 16.3 (106) | 17.1 (92) | 24 | met, 6.5x and 5.4x |
+| 40,000 offline edits, one batch | 10.3 (92) | 10.6 (109) | 15 | met |
+| The same, one by one | 17.6 (568) | 17.7 (596) | 18 | met |
+| The big story into the reporter's | 77 (560) | 78 (593) | 90 | met |
+| Load the big story | 81.9 (163) | 81.2 (170) | 84 | **missed in D**, 1.99x; 2.1x in E |
+| Tally, each batch standing alone | 16.7 (183) | 17.8 (205) | 19 | met, 11.0x and 11.5x |
+| 100,000 authors in one gap | 181 | 171 | 233 | met |
+| 100,000 edits reversed | 62 | 61 | 75 | met |
+| An edit at 20M: in bursts; scattered | 1.7x; 2.1x | 1.3x; 2.2x | 2.7x | met |
+
+Loading has no margin, and neither it nor the scattered keys gained from a change: the idle machine did that.
+The peers are timed
 cold, each in a new process, and four at a time on two cores each; our targets are for warm. Cold against
 cold we are slower than the best peer on replay and loading, and about level on the tally and on one batch.
 The row for one stream was added after the tally had missed; it is what a laptop's connection carries.
