@@ -13,6 +13,8 @@ import org.quillhouse.sync.node.ShardStatus;
 /// register's placements, late; writes back what the register has lost; and asks to join the shards
 /// that the node has been assigned.
 final class Mover {
+  static final String REPLACED_UNHEARD = "a home was replaced unheard during a dispute";
+
   private static final int SHARDS_AT_ONCE = 32;
 
   /// Shards that cannot move must not keep the others waiting for ever.
@@ -100,7 +102,7 @@ final class Mover {
     if (former != null
         && looks > 1
         && world.oracle.mayDecideADispute(cluster.server(former).platter())) {
-      throw new Simulation.OutsideThePromises("a home was replaced unheard during a dispute");
+      throw new Simulation.OutsideThePromises(REPLACED_UNHEARD);
     }
   }
 

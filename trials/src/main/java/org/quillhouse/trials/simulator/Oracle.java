@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Version;
@@ -17,9 +18,13 @@ import org.quillhouse.text.Version;
 /// A step is *published* once any node has acknowledged it, streamed it to a laptop or given it in
 /// a read. From that very moment it must be on two disks, and in every later open and read.
 final class Oracle {
+  /// The disk of a home that was replaced during a dispute while it was down, and still is down.
+  private record Unheard(Platter disk, int shard) {}
+
   private final Map<String, Script> scripts = new LinkedHashMap<>();
   private final Sightings sightings;
   private final List<Platter> disks = new ArrayList<>();
+  private final List<Unheard> unheard = new ArrayList<>();
 
   /// The disk that was lost, as it last was. It counts as one of the two until it is made good.
   private @Nullable Platter lost;
@@ -43,6 +48,16 @@ final class Oracle {
   void onDiskLost(Platter disk) {
     disks.remove(disk);
     lost = disk;
+  }
+
+  void onReplacedWhileDown(Platter disk, int shard) {
+    if (mayDecideADispute(disk)) {
+      unheard.add(new Unheard(disk, shard));
+    }
+  }
+
+  void onStarted(Platter disk) {
+    unheard.removeIf(each -> each.disk() == disk);
   }
 
   /// Until they are made good, one copy must do.
@@ -169,8 +184,12 @@ final class Oracle {
   private void checkSaved(Script script, Author author, int count, String when) {
     int copies = copies(script, author, count);
     int lostCopies = lost != null && holds(lost, script, author, count) ? 1 : 0;
+    boolean kept = copies + lostCopies >= 2 || (twoDisksAreLost && copies > 0);
+    if (!kept && wasOutvotedUnheard(script, author, count)) {
+      throw new Simulation.OutsideThePromises(Mover.REPLACED_UNHEARD);
+    }
     Violation.unless(
-        copies + lostCopies >= 2 || (twoDisksAreLost && copies > 0),
+        kept,
         () ->
             "step "
                 + (count - 1)
@@ -182,6 +201,16 @@ final class Oracle {
                 + copies
                 + " disks "
                 + when);
+  }
+
+  /// Whether forged steps that had been saved are left only with a home that nobody could ask.
+  private boolean wasOutvotedUnheard(Script script, Author author, int count) {
+    return Intruder.isForger(author)
+        && count <= script.published.getOrDefault(author, 0)
+        && unheard.stream()
+            .anyMatch(each ->
+                each.shard() == Shards.of(script.story)
+                    && holds(each.disk(), script, author, count));
   }
 
   private int copies(Script script, Author author, int count) {

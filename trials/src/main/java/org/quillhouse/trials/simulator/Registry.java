@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Register;
 
@@ -55,7 +55,7 @@ final class Registry {
   }
 
   /// A request that is on its way is carried out even if its sender has died.
-  Register registerFor(Life life, IntConsumer onGranted) {
+  Register registerFor(Life life, Consumer<Placement> onGranted) {
     return (expected, next, holds) ->
         time.after(
             delayMicros(),
@@ -64,7 +64,7 @@ final class Registry {
                 Placement now = compareAndSet(expected, next);
                 if (now == next) {
                   granted.add(next);
-                  onGranted.accept(next.shard());
+                  onGranted.accept(next);
                 }
                 life.after(delayMicros(), () -> holds.accept(now));
               }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.node.Charter;
 import org.quillhouse.sync.node.Disk;
@@ -91,6 +92,7 @@ final class Server {
       return;
     }
     world.time.note(() -> this + " starts");
+    world.oracle.onStarted(platter);
     var life = new Life(host, world.time, dice);
     var shell = new Shell(life);
     var disk = new NodeDisk(this, life, world, reason -> shell.node().onDiskFailure(reason));
@@ -213,8 +215,12 @@ final class Server {
     return name();
   }
 
-  private void onJoined(int shard) {
-    neverFit.add(shard);
+  private void onJoined(Placement placement) {
+    neverFit.add(placement.shard());
+    String replaced = placement.replaced();
+    if (replaced != null && world.cluster.server(replaced).running == null) {
+      world.oracle.onReplacedWhileDown(world.cluster.server(replaced).platter, placement.shard());
+    }
   }
 
   private void checkBound(Node node, Meter meter, long most) {
