@@ -4,28 +4,53 @@ The simulator cannot show what Netty, RocksDB, Helix, TCP and a JVM that has jus
 can. It and its checker were written from the contract alone, by someone who wrote none of the product and did not read
 the CRDT. [docs/promises.md](../docs/promises.md) says what it does and what it cannot see.
 
-## Open: a restarted rack can miss the five seconds on a starved machine
+## A restarted rack on a starved machine
 
-After `rack-loss`, copies still differed 10.8 s after the last node was ready (run 8). Nothing was lost and no answer was
-wrong. The test has not been changed, and the product has not been fixed yet. Three runs of that fault alone, at the same
-commit, with 12 nodes, 400 laptops and seed 5, looked for the cause:
+After `rack-loss`, copies still differed 10.8 s after the last node was ready (run 8). Nothing was lost and no answer was wrong.
+The test has not been changed. The product has, and now holds where it failed; **starved further, it still fails** (the last row).
 
-| Setting | Copies last seen to differ, each round | Verdict |
-| --- | --- | --- |
-| TLS, on 6 shared cores | 8.3 s, 4.5 s | broken |
-| No TLS, on 6 shared cores | 4.0 s, 10.0 s | broken |
-| TLS, on all cores, under `nice -n -10` | 4.0 s, 2.1 s, 5.5 s | broken |
+**Where the seconds went.** The kernel's figures for each thread showed the core's thread waiting about ten times as long as it ran.
+A new JVM needs a second or so of that thread to catch up, and half a second of another for its first TLS handshakes. It said that it
+was ready before either, and started Helix and ZooKeeper just then. Peers hung up after 2 s, and so made it do the handshakes again.
+The first guess was that TLS alone was to blame; the run without it showed otherwise.
 
-The machine's load average was 100 to 160 on 32 cores throughout. A node took 7 to 16 s to start, against 2 to 6 s in the
-runs where the same fault passed (2 and 6). So starvation is part of it; it has not been tried on a quiet machine.
+**What changed** (7f2aa5b, e4e821b, 0619729):
+- `/ready` waits until the node has fetched what it missed, for 5 s at most ([node.md](../docs/node.md#starting)).
+- Helix, ZooKeeper and the search index start after that.
+- A young connection that was picked up gets 4 s of silence, not 2.
+- A fit home lists 32 buckets at once, not 4.
+- A node shakes hands with itself while its disk opens.
 
-What the logs and the record show:
-- Those that are late are mostly restarted nodes, worst the one that also starts ZooKeeper, and laptops that may use no other node.
-- A restarted node joins Helix 20 s after it is ready, so that work runs just when it should be catching up.
-- Peers give up on it after 2 s without an answer, dial again, and so throw away the repair or the TLS handshake under way.
-- The roll call adds to this: it opens up to a few hundred HTTP connections, some to nodes that have only just started.
+Every run, with 12 nodes, 400 laptops, seed 5 and `rack-loss` for each round. The machine's load average was 90 to 190 on 32 cores,
+and pinned cores were shared with that, so no two runs were starved alike. Times are seconds, one for each round.
 
-The first guess was that TLS handshakes alone were to blame. The run without TLS showed otherwise.
+| Code | Setting | Start to ready | Copies last seen to differ | Seen to match by | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| Before | TLS, 6 cores | 16.6, 10.2 | 8.3, 4.5 | 10.2, 5.5 | **broken** |
+| Before | No TLS, 6 cores | 7.0, 11.9 | 4.0, 10.0 | 5.2, 15.9 | **broken** |
+| Before | TLS, all cores, `nice -n -10` | | 4.0, 2.1, 5.5 | | **broken** |
+| Before (34c6e7a) | TLS, 6 cores | 28.7, 24.0 | 8.0, 8.0 | 10.1, 10.1 | **broken** |
+| All but the warm handshake | TLS, 6 cores | 27.4, 21.1 | 0.5, 5.0 | 4.8, 7.0 | held, but only 77% were seen to by 5 s in the second round |
+| All | TLS, 6 cores | 21.7, 17.6 | never | 2.6, 2.3 | held |
+| All | TLS, all cores | 19.7, 19.2 | never | 4.3, 2.2 | held |
+| All | No TLS, 6 cores | 14.9, 14.8 | never | 2.9, 3.6 | held |
+| All but the wait before `/ready` | TLS, 6 cores | 24.1, 14.3 | 6.0, 5.4 | 8.5, 6.5 | **broken** |
+| All | TLS, 4 cores | 55.5, 72.9 | 11.0, 11.3 | 16.4, 16.8 | **broken** |
+
+The five seconds count from `/ready`, so holding that back moves the start of the clock, and the last row but one shows that this is
+much of the gain. It is right all the same, as the rolling restart shows below. What the other changes gave, each alone, was not measured.
+
+**It still fails** when a node is so starved that it takes about a minute to start, where a busy machine takes 1.2 s. Seven of the eight nodes
+then vouched for no shard when their 5 s ran out. It held with starts of up to 22 s, marginally at 21 to 27 s, and was not tried between.
+About half of a node's processor time in its first minutes goes to the JVM's compilers. The ahead-of-time cache in
+[threads.md](threads.md#starting) is the next thing to try.
+
+**The 8 s save in the rolling restart** very likely had the same cause. The logs show the next node being stopped 2 s after one had said that it
+was ready, while that one was still failing handshakes. Their common shards then had one home that could vote. Two of the runs above
+went on to a rolling restart, and the worst saves took 497 and 643 ms.
+
+The longer patience could have slowed the healing of a cut. So 0619729 also had 6 nodes, 200 laptops and TLS under four kinds of cut, `pause`,
+`old-witness`, `mixed` and `blackout`. All held, and copies matched within 2.1 s of each cut.
 
 ## The runs
 
@@ -63,7 +88,7 @@ The worst wait for a save, in ms, from the laptops that were free to fail over:
 | `partial-cut` | 146 | 115 |
 | `long-rack-cut` | 617, 270 | 242 |
 
-The 8 s in the rolling restart has not been explained. Under the other faults no two homes can be reached, or the laptops
+The 8 s in the rolling restart is explained above. Under the other faults no two homes can be reached, or the laptops
 themselves restart, and a save waits for as long as that lasts.
 
 ## Planted bugs
