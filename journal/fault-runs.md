@@ -7,7 +7,7 @@ the CRDT. [docs/promises.md](../docs/promises.md) says what it does and what it 
 ## A restarted rack on a starved machine
 
 After `rack-loss`, copies still differed 10.8 s after the last node was ready (run 8). Nothing was lost and no answer was wrong.
-The test has not been changed. The product has, and now holds where it failed; **starved further, it still fails** (the last row).
+The test has not been changed. The product has, but **on a machine as starved as that it still misses the five seconds**: see the row "All but the wait".
 
 **Where the seconds went.** The kernel's figures for each thread showed the core's thread waiting about ten times as long as it ran.
 A new JVM needs a second or so of that thread to catch up, and half a second of another for its first TLS handshakes. It said that it
@@ -15,8 +15,8 @@ was ready before either, and started Helix and ZooKeeper just then. Peers hung u
 The first guess was that TLS alone was to blame; the run without it showed otherwise.
 
 **What changed** (7f2aa5b, e4e821b, 0619729):
-- `/ready` waits until the node has fetched what it missed, for 5 s at most ([node.md](../docs/node.md#starting)).
-- Helix, ZooKeeper and the search index start after that.
+- `/ready` waited until the node had fetched what it missed, for 5 s at most. This was taken out again; see below.
+- Helix, ZooKeeper and the search index start only after that fetch.
 - A young connection that was picked up gets 4 s of silence, not 2.
 - A fit home lists 32 buckets at once, not 4.
 - A node shakes hands with itself while its disk opens.
@@ -38,16 +38,16 @@ and pinned cores were shared with that, so no two runs were starved alike. Times
 | All | TLS, 4 cores | 55.5, 72.9 | 11.0, 11.3 | 16.4, 16.8 | **broken** |
 
 The five seconds count from `/ready`, so holding that back moves the start of the clock, and the last row but one shows that this is
-much of the gain. It is right all the same, as the rolling restart shows below. What the other changes gave, each alone, was not measured.
+much of the gain. It also broke the meaning of `/ready`, since the node took laptops meanwhile. So it was removed, and that row is the code as it stands. What the other changes gave, each alone, was not measured.
 
-**It still fails** when a node is so starved that it takes about a minute to start, where a busy machine takes 1.2 s. Seven of the eight nodes
+Even with that wait it failed when a node is so starved that it takes about a minute to start, where a busy machine takes 1.2 s. Seven of the eight nodes
 then vouched for no shard when their 5 s ran out. It held with starts of up to 22 s, marginally at 21 to 27 s, and was not tried between.
 About half of a node's processor time in its first minutes goes to the JVM's compilers. The ahead-of-time cache in
 [threads.md](threads.md#starting) is the next thing to try.
 
 **The 8 s save in the rolling restart** very likely had the same cause. The logs show the next node being stopped 2 s after one had said that it
 was ready, while that one was still failing handshakes. Their common shards then had one home that could vote. Two of the runs above
-went on to a rolling restart, and the worst saves took 497 and 643 ms.
+went on to a rolling restart, and the worst saves took 497 and 643 ms. That was with the wait; without it, whoever restarts nodes in turn must wait for `status`, not for `/ready`.
 
 The longer patience could have slowed the healing of a cut. So 0619729 also had 6 nodes, 200 laptops and TLS under four kinds of cut, `pause`,
 `old-witness`, `mixed` and `blackout`. All held, and copies matched within 2.1 s of each cut.

@@ -132,7 +132,7 @@ paths:
   /ready:
     get:
       tags: [operations]
-      summary: Whether this node takes laptops, and has had up to 5 s to fetch what it missed. For a load balancer.
+      summary: Whether this node takes laptops. For a load balancer.
       responses: { "200": { $ref: "#/components/responses/Text" } }
   /metrics:
     get:

@@ -96,8 +96,7 @@ public final class Server {
     startUp = new StartUp(config.self(), core, node, this::startChores);
     stories = new StoryRoutes(core, node);
     List<Route> routes = new ArrayList<>(stories.routes());
-    routes.addAll(
-        new HealthRoutes(config, core, node, startUp::isOver, metrics::saveTimes).routes());
+    routes.addAll(new HealthRoutes(config, core, node, metrics::saveTimes).routes());
     routes.addAll(new EditorRoutes(tls != null).routes());
     routes.addAll(new ClusterRoutes(core, node, membership).routes());
     routes.addAll(new SignOffRoutes(core, node, InstantSource.system()).routes());

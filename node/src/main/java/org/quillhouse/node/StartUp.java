@@ -8,16 +8,14 @@ import org.quillhouse.sync.node.Node;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The order in which a node starts: it reads its disk, fetches what it missed, says that it is
-/// ready, lets its laptops come back, and only then begins the work that can wait.
+/// The order in which a node starts: it reads its disk and takes laptops, fetches what it missed,
+/// lets its laptops come back, and only then begins the work that can wait.
 ///
-/// A new JVM is slow at everything, and whoever restarts nodes in turn stops the next when this one
-/// is ready. Each wait is bounded, and a node with an empty disk has none. It runs on the core's
-/// thread; any thread may ask [#isOver].
+/// A new JVM is slow at everything, and has five seconds to match the others. Each wait is bounded,
+/// and a node with an empty disk has none. It runs on the core's thread.
 final class StartUp {
   private static final Logger LOG = LoggerFactory.getLogger(StartUp.class);
   private static final int POLL_MILLIS = 10;
-  private static final int READY_WITHIN_MILLIS = 5_000;
   private static final int CHORES_WITHIN_MILLIS = 10_000;
 
   /// A laptop that has no other node dials every second, and then has its own catching up to do.
@@ -28,7 +26,6 @@ final class StartUp {
   private final Node node;
   private final Runnable chores;
   private long openedMillis;
-  private volatile boolean over;
 
   StartUp(Member self, Clock clock, Node node, Runnable chores) {
     this.self = self;
@@ -42,40 +39,33 @@ final class StartUp {
     awaitDisk();
   }
 
-  boolean isOver() {
-    return over;
-  }
-
   private void awaitDisk() {
     if (!node.isReady()) {
       clock.schedule(POLL_MILLIS, this::awaitDisk);
       return;
     }
     openedMillis = clock.nowMillis();
-    afterRejoining(READY_WITHIN_MILLIS, this::onReady);
-  }
-
-  private void onReady() {
-    over = true;
     LOG.info(
-        "{} of rack {} is ready at {}, after {} ms, of which {} to catch up on {} of {} shards",
+        "{} of rack {} is ready at {}, after {} ms",
         self.name(),
         self.rack(),
         self.url(),
-        ManagementFactory.getRuntimeMXBean().getUptime(),
-        clock.nowMillis() - openedMillis,
-        node.meter(Meter.SHARDS_VOUCHED),
-        node.meter(Meter.SHARDS_HOME));
-    boolean missedSome = node.isRejoining() || node.meter(Meter.STORIES_REPAIRED_TOTAL) > 0;
-    clock.schedule(
-        missedSome ? LAPTOPS_RETURN_MILLIS : 0, () -> afterRejoining(CHORES_WITHIN_MILLIS, chores));
+        ManagementFactory.getRuntimeMXBean().getUptime());
+    awaitRejoining();
   }
 
-  private void afterRejoining(int withinMillis, Runnable next) {
-    if (node.isRejoining() && clock.nowMillis() - openedMillis < withinMillis) {
-      clock.schedule(POLL_MILLIS, () -> afterRejoining(withinMillis, next));
-    } else {
-      next.run();
+  private void awaitRejoining() {
+    long waitedMillis = clock.nowMillis() - openedMillis;
+    if (node.isRejoining() && waitedMillis < CHORES_WITHIN_MILLIS) {
+      clock.schedule(POLL_MILLIS, this::awaitRejoining);
+      return;
     }
+    LOG.info(
+        "Caught up on {} of {} shards in {} ms",
+        node.meter(Meter.SHARDS_VOUCHED),
+        node.meter(Meter.SHARDS_HOME),
+        waitedMillis);
+    boolean missedSome = node.meter(Meter.STORIES_REPAIRED_TOTAL) > 0;
+    clock.schedule(missedSome ? LAPTOPS_RETURN_MILLIS : 0, chores);
   }
 }

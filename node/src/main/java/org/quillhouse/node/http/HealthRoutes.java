@@ -2,7 +2,6 @@ package org.quillhouse.node.http;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.net.CoreBusyException;
@@ -18,20 +17,14 @@ public final class HealthRoutes {
   private final String name;
   private final CoreLoop core;
   private final Node node;
-  private final BooleanSupplier hasStarted;
   private final NodeClient others;
   private final Supplier<List<NodeView.Bucket>> saveTimes;
 
   public HealthRoutes(
-      NodeConfig config,
-      CoreLoop core,
-      Node node,
-      BooleanSupplier hasStarted,
-      Supplier<List<NodeView.Bucket>> saveTimes) {
+      NodeConfig config, CoreLoop core, Node node, Supplier<List<NodeView.Bucket>> saveTimes) {
     this.name = config.self().name();
     this.core = core;
     this.node = node;
-    this.hasStarted = hasStarted;
     this.others = new NodeClient(config);
     this.saveTimes = saveTimes;
   }
@@ -42,9 +35,6 @@ public final class HealthRoutes {
             "/ready",
             _ -> {
               requireReady();
-              if (!hasStarted.getAsBoolean()) {
-                throw Problem.notNow("This node is fetching what it missed.");
-              }
               return Response.text(name + " is ready\n");
             }),
         Route.get(STATUS, Role.ADMIN, _ -> Response.json(view())),
