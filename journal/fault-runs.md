@@ -47,7 +47,7 @@ About half of a node's processor time in its first minutes goes to the JVM's com
 
 **The 8 s save in the rolling restart** very likely had the same cause. The logs show the next node being stopped 2 s after one had said that it
 was ready, while that one was still failing handshakes. Their common shards then had one home that could vote. Two of the runs above
-went on to a rolling restart, and the worst saves took 497 and 643 ms. That was with the wait; without it, whoever restarts nodes in turn must wait for `status`, not for `/ready`.
+went on to a rolling restart, and the worst saves took 497 and 643 ms. That was with the wait; without it, whoever restarts nodes in turn must wait until the last has caught up, not for `/ready`.
 
 The longer patience could have slowed the healing of a cut. So 0619729 also had 6 nodes, 200 laptops and TLS under four kinds of cut, `pause`,
 `old-witness`, `mixed` and `blackout`. All held, and copies matched within 2.1 s of each cut.

@@ -9,8 +9,9 @@ Mallory gives one id two contents, P on home A and Q on home B. A second edit na
 is the same on both, so it was saved, though what it refers to was not, and means something different on each.
 
 Now an edit is saved only after all that it refers to. And a laptop may refer only to saved edits and to its own user's, so that nobody else's
-typing can hang on a dispute. The first idea was to apply that stricter test between homes too. It deadlocks: after a restart a home's log is all unsaved, a peer
-would hold those edits until they were saved, and they cannot be saved until that peer has them and vouches.
+typing can hang on a dispute. At first homes did not apply that stricter test to each other, because it would deadlock: after a restart a home's log was all unsaved, a peer
+would hold those edits until they were saved, and they cannot be saved until that peer has them and vouches. That was a mistake, and the simulator found a forgery taking an honest edit off a
+disk with it. Now the test is the same everywhere, and a log that is read back counts as saved whatever another user's edit was built on.
 
 The simulator then showed that the stricter test is needed between homes after all ([simulator.md](simulator.md#forgeries)). The deadlock goes once a home
 reads its log as evidence: an edit that is there was taken when what it needs of other users was saved.
@@ -40,6 +41,8 @@ cluster whose data folders were not copied from `init` must start. Peers' memory
 
 A node learns that its disk is old from a peer's greeting, but may be asked for its shard sooner, by a newcomer that has no memory of it. It now claims nothing until the other homes
 have greeted it or been silent for a second.
+
+The memory can also be wiped out before it is used: a peer that dials first hears the new disk's progress. So a greeting carries the memory in both directions. A test on real processes found that.
 
 ## R11: a pause looked like everybody else's silence
 

@@ -47,5 +47,5 @@ it already, and a plain duplicate would stop there and wait for that relay; so a
 
 ## The log does not say what is saved
 
-Writing that down would be a second record for each keystroke. After a crash everything since the last snapshot comes back unsaved, and the homes vote again. No read
+Writing that down would be a second record for each keystroke. After a crash what was logged since the last snapshot comes back unsaved, unless another user built on it, and the homes vote again. No read
 can see the step back, because the gate (R10) waits for all that two homes have on *disk*, not for what they remember as saved.

@@ -1,0 +1,25 @@
+# The baseline
+
+**9b1b1ad** is the first commit at which the main job worked from start to finish, with the benchmarks to show it. Nothing had been tuned. Later versions are measured against it.
+
+## `desk`
+
+30 servers on separate virtual machines in three racks, without TLS; 4,200 laptops on others. Each column is one run of 20 s after 15 s of warm-up, on a new cluster. Every copy was equal, and nothing was refused.
+
+| ms | 2-core servers, 8 load machines | The same, under a profiler | 4-core servers, 22 load machines |
+| --- | --: | --: | --: |
+| Hot story: saved p50, p99 | 5.3, 16.9 | 6.7, 28.0 | 8.9, 18.8 |
+| Hot story: seen p50, p99 | 14.6, **37.0** | 20.0, **48.6** | 18.0, **342** |
+| Other stories: saved p50, p99 | 4.4, 16.5 | 4.6, 26.8 | 6.7, 17.3 |
+| Other stories: seen p50, p99 | 5.5, **25.8** | 6.7, **36.4** | 8.5, **22.1** |
+| Floor p50, p99 | 1.4, 4.0 | 1.8, 14.4 | 2.7, 7.3 |
+| Largest node, MB | 354 | 316 | 290 |
+
+With all 30 nodes and all the laptops on one machine that was busy with other work (load 120 on 32 cores), `desk` also completed with every copy equal, at the commit's near ancestor bc6aaec. Its times, p99 of 2.7 s
+saved and 4.6 s seen, measure that machine.
+
+## `open`
+
+On one quiet 32-core machine, three runs: the big story alone in 546, 485 and 467 ms; 600 at once in 32.4, 29.0 and 29.1 s. See [opening.md](opening.md).
+
+`reconnect` has no baseline figure: its one run at this commit was stopped early.
