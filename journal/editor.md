@@ -5,8 +5,19 @@ only what is on screen, and no framework: everything else is a few dozen element
 
 ## Figures
 
-`./quillhouse bench browser --nodes 3 --warm-up 5`, headless Chromium with no GPU. **Every run was on a 32-core machine that other work had
-overloaded four or five times, and the targets for opening and for p99 were missed.** What a quiet machine gives is not known.
+`./quillhouse bench browser --nodes 3 --runs 1`, three times, at 3d531b2: headless Chromium with no GPU, on 32 cores (AMD EPYC) that ran only the
+benchmark, with its nodes and its 150 typists. **The first open missed its target in two runs of three.** The rest were met in every run.
+
+| Milliseconds | Target | Run 1 | Run 2 | Run 3 |
+| --- | --: | --: | --: | --: |
+| Opens, new to the browser | 1,000 | 968 | **1,028** | **1,084** |
+| Opens, from its own copy | 1,000 | 823 | 883 | 888 |
+| Key to paint, median | | 13 | 14 | 14 |
+| Key to paint, p99 | 32 | 26 | 27 | 26 |
+| Key to paint, worst | 100 | 26 | 33 | 28 |
+| The same while 40,000 edits merge | 100 | 25 | 27 | 24 |
+
+Earlier runs, with `--warm-up 5`, were on a machine that other work had overloaded four or five times. They missed the targets for opening and for p99.
 
 | Milliseconds | Target | 7d783b4, one run, load 137 | 4bd85a9, median (worst) of three, load 158 |
 | --- | --: | --: | --: |
@@ -19,7 +30,7 @@ overloaded four or five times, and the targets for opening and for p99 were miss
 
 A throwaway script that typed 100 keys at a load of 87 saw a median of 12 and a worst of 23, with the page's thread 44% busy. It timed from
 the key's arrival in the browser, not from when it was due, so it flatters. In a profile of opening, applying edits is about half of the script
-time, decoding a fifth, and building the editor a tenth. Ordering a first download in one pass, and not edit by edit, is the thing to try next.
+time, decoding a fifth, and building the editor a tenth. Ordering a first download in one pass [gained nothing](twin.md).
 
 ## The replica is on the page's thread
 

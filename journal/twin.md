@@ -28,6 +28,9 @@ So it opens within the second on a machine with a core to spare, and not on one 
 **A wrong guess.** Finding a character's piece is the top of the profile (68 ms of 645), so shorter blocks in the index should have helped.
 At a load of 85, applying took 533-554 ms with blocks of 64 steps, 567-775 with 32 and 487-560 with 16. That is noise, and 16 makes 37% more pieces. It stays at 64.
 
+**Another.** Java orders a first download in one pass, several times faster. The same walk here (8a94d00, removed in eec7df2) gained nothing: in seven new tabs each,
+at a load of about 110, from bytes to text took a median of 1,064 ms (973-1,152) against 999 (903-1,141) edit by edit. And 440 to 510 ms of it was one task that cannot be sliced.
+
 With a listener, the whole story merges in about 290 slices: median 4 to 5 ms, worst 29 to 35 ms. A remote keystroke, decoded and
 turned into a change, costs 4 to 5 µs, so 700 a second are a third of a percent of a core.
 
@@ -73,9 +76,19 @@ After some dozens of failed WebSockets, Chromium delays each new one by seconds.
 | --- | --- |
 | One load balancer | 1.1, 2.4, 2.6, 2.6, 2.6 and 3.4 s |
 
-The laptop dials each second, so the rest is the browser's. **This is not fixed**, and can take most of the five seconds that copies have to match.
-Knocking with `fetch` before dialling should avoid it, but the page's security policy lets it fetch only from its own node. Knocking there alone
-would make a page whose own node has died much slower to find another.
+The laptop dials each second, so the rest was the browser's, and it took most of the five seconds that copies have to match. Now, after four
+dials with no answer, each begins with a `fetch` of the node's `/ready`, which may fail for free. The page's security policy allows that path on any host.
+
+Seconds from the heal to a node's first message: three nodes, six browsers a cell, one cut a column, made with nftables at a load of about 115.
+
+| | 45 s, refused | 45 s, packets dropped | 250 s, packets dropped |
+| --- | --- | --- | --- |
+| Never knock | 0.5-2.4 | 0.1-0.6 | 0.0-0.6 |
+| Dial only when the knock is answered | not run | 0.2-1.0 | 4.0-10.2 |
+| **Dial unless the knock fails within 333 ms** | 0.2-0.8 | 0.0-0.2 | 0.0-0.6 |
+
+**The obvious fix was worse than the bug**, and a cut of 45 s does not show it. The likely reason is that Chromium goes on connecting for a `fetch` that is lost,
+so later ones queue behind it. Dials that are lost, and not refused, drew no penalty, even 77 of them. The load balancer's case was not timed again.
 
 ## How the two languages are held together
 
