@@ -18,6 +18,10 @@
 With all 30 nodes and all the laptops on one machine that was busy with other work (load 120 on 32 cores), `desk` also completed with every copy equal, at the commit's near ancestor bc6aaec. Its times, p99 of 2.7 s
 saved and 4.6 s seen, measure that machine.
 
+## `hot`
+
+On one quiet 32-core machine with 30 nodes, one run. Scattered: saved p50 3.1 and p99 5.7 ms, seen 4.1 and 10.5 ms. On the tally line: saved 2.6 and 4.6 ms, seen 3.3 and 6.7 ms. The largest node had 488 MB.
+
 ## `open`
 
 On one quiet 32-core machine, three runs: the big story alone in 546, 485 and 467 ms; 600 at once in 32.4, 29.0 and 29.1 s. See [opening.md](opening.md).
