@@ -1,4 +1,5 @@
 import { execFileSync, spawn } from "node:child_process";
+import { createSocket, type Socket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -13,13 +14,27 @@ declare module "vitest" {
   }
 }
 
+/** Thirty ports below those that the system hands out. Other runs see a UDP socket on the first. */
+async function claimPorts(): Promise<Socket> {
+  for (let port = 18_000; port < 18_900; port += 30) {
+    const claim = createSocket("udp4").bind(port, "127.0.0.1").unref();
+    try {
+      await once(claim, "listening");
+      return claim;
+    } catch {
+      claim.close();
+    }
+  }
+  throw new Error("no free block of ports from 18000 up");
+}
+
 /** Runs `quillhouse up` once for all the browser tests. */
 export default async function start(project: TestProject): Promise<() => Promise<void>> {
   execFileSync(LAUNCHER, ["build"], { stdio: "inherit" });
+  const claim = await claimPorts();
   const scratch = mkdtempSync(join(tmpdir(), "quillhouse-browser-"));
   const dir = join(scratch, "cluster");
-  // Below the ports that the system hands out, and apart from another run's.
-  const port = 17_000 + 30 * (process.pid % 30);
+  const { port } = claim.address();
   const up = spawn(LAUNCHER, ["up", "--dir", dir, "--port", String(port)]);
   let log = "";
   up.stderr.on("data", (data) => {
@@ -47,6 +62,7 @@ export default async function start(project: TestProject): Promise<() => Promise
       }
     }
     await ended;
+    claim.close();
     rmSync(scratch, { recursive: true, force: true, maxRetries: 5 });
   };
 }
