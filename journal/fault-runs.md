@@ -91,6 +91,56 @@ The worst wait for a save, in ms, from the laptops that were free to fail over:
 The 8 s in the rolling restart is explained above. Under the other faults no two homes can be reached, or the laptops
 themselves restart, and a save waits for as long as that lasts.
 
+## An independent check of a75ed88
+
+By someone who wrote none of the product or its tests, on virtual machines of 4 cores, whose speeds differ by up to twice. Each run was made once.
+No saved edit was lost and no answer was wrong. **The five seconds were missed in three places:**
+
+- **A restarted rack, with TLS, on one small machine.** `faults --tls --nodes 12 --laptops 400 --hot-characters 100000 --seconds 8 --seed 5 --faults rack-loss,rack-loss`.
+  In the first round, where the rack took 23 s to start, a laptop was still behind at 5.8 s and a restarted home at 5.5 s. All matched by 7.3 s; in the second round, by 5.3 s.
+- **Simulator seeds 49000483 and 49000181.** In both, all three founders have been replaced, and a laptop knows no living node, so it stays behind. In the first it had been
+  connected all along, but hears of members only when it is welcomed. In the second it had heard of them and was restarted. Its edits stay on its disk.
+
+| Run | Faults | Edits checked | Verdict |
+| --- | --- | --: | --- |
+| 30 machines, TLS, 4,200 laptops, 130 s | Power cuts of a node, a ZooKeeper member and a rack; a pause; a rack cut off from the nodes, and one from everybody | 598,976 | held; the worst save took 1.8 s |
+| The same, 45 s | The power of all 30 cut 5 to 18 s before the laptops were killed. Read from two racks alone, and then from all | 191,335 | held, both times |
+| 6 nodes and 100 laptops on one machine: seeds 138 to 145, the last with TLS | All 25 kinds between them, none left out | 117,541 | held; copies matched by 2.2 s |
+| 12 nodes and 400 laptops on one machine, seed 5 | `rack-loss` twice | 26,563 | held; matched by 2.8 and 3.9 s |
+| The same with TLS | `rack-loss` twice | 31,557 | **FIVE_SECONDS broken** |
+| Simulator: 5,000 seeds from each of 0, 49, 50, 51 and 53 million | | | **2 of 25,000 failed** |
+
+- The 4,200 laptops were eight `faults load`s, each with its own stories and a hot story of 100,000 characters. So no story had 150 typists.
+- Their last cut healed 15 s or more before the typing stopped. Copies matched within 2.2 s of that, which says little about the time to heal.
+- The power cuts were real: a file written without fsync 5 s earlier came back empty. No laptop's power was cut.
+- Twice in five power cuts of a ZooKeeper member, it found a log with no snapshot and emptied itself. In the end all 30 nodes had joined, and every shard had three copies.
+- The simulator let reads be old in 1,269 seeds (5%), after a rollback that nobody could notice. It ended 31 early, for a home replaced during a dispute.
+
+### Tests that were changed after a failure
+
+| Change | Verdict |
+| --- | --- |
+| `RevocationTest` waits for the file before the kill (9904fe8) | Sound. Nothing promises that this node has written yet, and one that never writes still fails. |
+| `FindingStoriesTest` asks a moved shard's new home directly | As strict: the first answer that claims every shard must have every story. |
+| The twin's two tests that count dials (8e6b7dd) | **A little looser.** A needless dial before the first save is no longer seen. What their names claim is still checked exactly. |
+| The browser's typist is kept on the doomed node (bcab64d); a pause is waited for (1068d0d) | As strict. Both make sure that the fault happens. |
+| Three heartbeats are 1,200 ms (c110903) | As strict: still exact to the millisecond. |
+| Unhurried messages in the simulator (1953f18) | Stricter. They wait up to 250 ms, not 20, and die with their process. |
+| A reopened story's unsaved edits (58cf103) | Sound. They must now be saved within the same five seconds, not at the instant of going live. |
+| Process tests on C1 alone (d687049) | The same assertions and limits. Timing differs from production; the runs above use the shipped options. |
+| The simulator's stalled forger and failed disk (95e9170), and its dead paused node (13c4ad0) | Sound: these were faults of the model. |
+| A disk lost after a home was replaced before it was fit (95e9170); a third rival placement (13c4ad0) | **Looser.** The system was not fixed: each case was put outside the promises. Both end in "not now" until an operator acts. |
+| A forged id outvoted by a newcomer (4b2465d) | **Looser, narrowly.** Only a forger's steps, in a case that was already outside the promises. |
+| `SimulationTest` went from 1,000–5,000 seeds to 600–4,000 (95e9170) | **Looser**, and the commit does not say so. Nothing bounds how many seeds may end excused. |
+
+### What is promised, and not checked
+
+[promises.md](../docs/promises.md) has every promise of the brief. Other pages promise more:
+- **Tested, but not listed there:** revocation, sign-in, backup and restore, `put` run again, and a search that is whole or says that it is not.
+- **No test found:** a restore that is interrupted and run again; an upgrade from one build to another; that the alerts fire
+  (only their metrics' names are checked); the systemd unit and the HAProxy file; the order and bounds of a node's start.
+- **Never under the fault run's load:** sign-offs, the feed, revocation, search, overload and browsers.
+
 ## Planted bugs
 
 `trials/planted/run-faults` gives each the same ten rounds on 6 nodes with 120 laptops. With nothing planted, all held.
