@@ -1,0 +1,102 @@
+# The simulator
+
+## The problem
+
+A fault run on real processes tries a few dozen faults in a quarter of an hour, and sees a node only from outside. It cannot tell whether an edit was on two
+disks *at the moment* of its acknowledgement, and it cannot repeat a race. The node and the laptop are state machines that are handed their clock, disk and
+network, so the code that we ship can run in a made-up world instead, on one thread, from one seed.
+
+```
+./quillhouse simulate                      2,000 seeds; --seeds N, --endless, --sightings
+./quillhouse simulate --seed 7 --trace     one run again, message by message
+trials/planted/run-simulator               shows that it can fail
+```
+
+A run is a storm of typing and troubles (the 38 kinds are in `Trouble`), a healing, five quiet seconds and an inquest. Most have 3 to 9 nodes and 2 to 8
+laptops; one in 300 has 12 to 30 nodes and 50 to 300 laptops. A seed replays only on the code that it ran on, so the seeds here and in [bugs.md](bugs.md) are a record, and mean other runs today.
+
+## Choices
+
+**The oracle listens on the wire and reads the disks.** Asking nodes what they have saved would check their opinion. So each reply to a laptop is decoded as it
+is sent, and each disk's contents are worked out from its bytes. A step that any node has called saved must be on two disks then and after every later write,
+and in every later open and read. Every text is compared with a second, naive build of the tree, with one object for each character.
+
+**The network is TCP, not datagrams.** Dropping and shuffling single messages would test a protocol that we do not have. A cut stalls a stream, and the stream
+retries at doubling intervals, so it stays dead long after the cut has healed, and longer in one direction than in the other. That found a laptop that never redialled a node which it could hear.
+
+**Each seed allows a few troubles, and half of the seeds have a theme.** With the kinds drawn evenly, seeds 1,000 to 3,499 showed one new bug, and one that a real cluster had
+just shown too. A theme is one thing to test (moves, lost disks, forgeries) with a few things that make it hard (cuts, crashes, slow disks). With themes, seeds 0 to 11,999 then had
+12 failures from at least four new bugs. That is no controlled comparison, since there were more seeds too; but nearly all of the failures had the forgery theme.
+
+**Limits are kept by the saboteur, not forgiven by the oracle,** where that can be done. A second disk is lost only when the cluster itself says that the first has been made
+good, and the oracle holds it to that word. Three cases outside the promises cannot be foreseen, so they are detected and counted as `excused`. In one, reads may be old
+until the rolled-back disk is made good, and all else is still checked. The other two end the run. The register never gives one number out three times, which would need the operator.
+
+## The long run
+
+`./quillhouse simulate --from 140000 --seeds 100000 --threads 12 --failures 100 --sightings`, at commit 13c4ad0, took 22.5 minutes and 210 CPU-minutes on a shared machine
+with 32 cores. That is 1.68 billion steps and 448 simulated hours (fingerprint 47394e7b17e84b60). **Nine seeds failed.** None lost an honest edit or gave an old read.
+
+| Seeds | What happened | Whose fault |
+| --- | --- | --- |
+| 207522, 239177 | All three founders died and were replaced, one by one, while a laptop stayed connected. It hears of members only when it is welcomed, so it knew no live node, and stayed unsaved. | The system's. **Open.** A node should tell its laptops when the members change. |
+| 229557 | A laptop was told to reopen a story, and its Open never arrived; it had had one-way cuts. It was still behind after five seconds, probably because it allows a catch-up 3 s before its usual patience begins. | The system's. **Open.** |
+| 182086, 186470, 205999, 225950 | A forged id was in dispute, and a home was replaced that its successor had not heard for a second. A saved forged step was then set aside, or saved with other content. | The hole described below. The simulator looks for it too seldom to excuse every case. |
+| 209712, 228299 | A connection that had been reset went on sending, so its stream had a gap. The node hung up, as it should. | The simulator's. Both pass if `Socket` sends nothing after a reset, which is not yet committed. |
+
+Of these seeds 20,576 wiped a disk, 13,269 rolled one back, 7,971 lost a node for good, 42,373 deleted a shard after a move, 17,953 had a dispute, 5,229 a slow reader and 1,674 sent a page.
+Each kind of trouble came up in at least 9,259. Old reads were excused for part of 5,094 runs, and 149 runs ended early as outside the promises.
+
+Three earlier attempts were stopped, to change the code or the simulator. They passed 10,000, 15,000 and 55,000 seeds, with four, no and three failures.
+
+## Forgeries
+
+Half of the bugs that it found come from one id with two contents, which looked like a corner and is really consensus. In the worst case honest people lost acknowledged
+edits from a disk: a home took an edit that built on a forged id while it had the *other* content under that id, voted for it, and later set both aside. Now no unsaved edit
+rests on another user's unsaved ones. That rule had been [rejected](holes-in-the-rules.md) because it deadlocks after a restart. It does not, once a log is read as evidence.
+
+One hole stays. Homes A and B have X and Y, and C's disk is lost: C may have voted for either, and only C may have known the result. Closing it would take a second round of
+fsyncs before any keystroke is shown. Leaving both unsaved for ever would instead strand everybody who had typed after X. So it is [outside the promises](../docs/design.md#outside-the-promises).
+
+## Where the simulator itself was wrong
+
+- It started the monotonic clock below zero, and 291 of the first 500 seeds failed. Both real clocks start at zero, so `Clock` now says so.
+- It took two disks that agree as deciding a forgery, though they were one seat's old and new holder. Now the first content that is given out decides.
+- It called a page that repeats steps of the one before a fault. R4 forbids only gaps.
+- It wanted a reopened story to count as saved before the laptop had synced its own file; it judged a disk failure after the disk had been mended; and it let a forger's stalled connection type after the healing.
+- It delivered messages to a node that had been killed while paused.
+- Its stand-in for membership asked for each shard too seldom for any move to start.
+
+## Planted bugs
+
+Each is a patch in `trials/planted`. The seed is the first from 0 that fails, at commit 2c144f9.
+
+| Bug | Seed | What fails |
+| --- | --: | --- |
+| `acknowledge-one-copy` | 0 | a step is on one disk when it is called saved |
+| `skip-fsync` | 0 | the same |
+| `answer-before-catching-up` | 1 | a read lacks what was saved |
+| `answer-on-one-home` | 0 | the same |
+| `plain-fugue` | 0 | the text is not that of R2 |
+| `plain-fugue-parent` | 11 | a run is split |
+| `drop-held-edit` | 34 | a laptop is unsaved after five seconds |
+| `delete-shard-early` | 69 | a move never ends (on an earlier commit, seed 37: a saved step is on one disk) |
+| `delete-the-neighbour` | 0 | the text is wrong for its edits |
+| `copy-from-one-home`, `trust-old-disk` | 1 | a read is answered with two disks lost |
+| `count-any-content` | 12 | an id is given out with two contents |
+| `hold-without-bound` | 61 | 45 MB are held |
+| `laptop-reuses-author` | 20 | an id is used twice |
+| `laptop-skips-fsync` | 41 | a laptop has lost an edit that it reported saved |
+| `repair-only-at-start` | 150 | copies differ after five seconds |
+
+Two of them passed 2,000 seeds at first, and each showed a blind spot. Laptops' disks were as fast as nodes', so an acknowledgement never overtook the laptop's own fsync. And laptops
+that vanished kept their stories in memory for two minutes, so live links did all the mending and repair was hardly needed.
+
+## What it does not reach
+
+JaCoCo, over the first 2,000 or so seeds, saw 2,586 of 2,652 lines of `sync.node` run, and 1,116 of 1,192 of `sync.laptop`. Pages, parking, snapshots, unloading and rival placements are
+among them. The rest is malformed input, roles, the limits on size and rate, a laptop's failed disk or more than 1,024 stories, and a laptop resending what a cluster lost after acknowledging it.
+Sign-offs were written later, and are not driven.
+
+Work takes no time here, so it says nothing about overload of the processor. RocksDB, Netty, TLS and Helix are not in it: a node's write is whole or absent, and a corrupt disk is one that reports it.
+Slow readers are mostly made by pretending that a queue is long. The stale vote in bugs.md was found by reading, and no seed has hit it.
