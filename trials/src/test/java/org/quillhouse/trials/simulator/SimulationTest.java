@@ -14,7 +14,7 @@ import org.quillhouse.trials.Trials;
 
 class SimulationTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int SEEDS = Math.clamp(150L * CORES, 2_000, 4_000);
+  private static final int SEEDS = Math.clamp(250L * CORES, 2_000, 5_000);
 
   @BeforeAll
   static void silenceLogs() {
