@@ -26,4 +26,13 @@ On one quiet 32-core machine with 30 nodes, one run. Scattered: saved p50 3.1 an
 
 On one quiet 32-core machine, three runs: the big story alone in 546, 485 and 467 ms; 600 at once in 32.4, 29.0 and 29.1 s. See [opening.md](opening.md).
 
-`reconnect` has no baseline figure: its one run at this commit was stopped early.
+## `reconnect`
+
+On one 32-core machine with 30 nodes, one run.
+
+| | Saved | Caught up | The others: saved p99; seen p99; seen worst |
+| --- | --: | --: | --: |
+| One reporter | 132 ms | 1,138 ms | **66**; **91**; 103 ms |
+| 50 reporters | 4.1 s | **13.5 s** | **3.3**; **6.4**; **7.3 s** |
+
+The generator was 835 ms late at p99, and the largest node had 555 MB.
