@@ -35,3 +35,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | After ZooKeeper lost its data during two moves, a shard saved nothing until an operator came. | Two rival placements had one number. The one that two old homes had taken could be renumbered only by two fit *homes*, but its newcomer had taken the rival. The replaced home now counts too. | The simulator's third version, seed 147563 |
 | After a cut of 45 s, a tab took up to 4.2 s to connect again. | Chromium delays a page's WebSockets once many have been refused. The page now knocks with a `fetch` first. | Timing real tabs after a long cut |
 | A browser with a good token stayed off the cluster, and one with one server stayed unsaved when it could hear but not be heard. | The twin was written from the Java laptop before these two were fixed there. | The simulator's seeds 132 and 8541, and then a test of the twin for each |
+| A laptop was stranded with its edits once all the nodes that it had first met were replaced. | It heard of members only when it was welcomed, and the Java one forgot them at a restart. Nodes now send Members, and the list is on the laptop's disk. | The simulator, seeds 207522, 239177, 49000483 and 49000181 |

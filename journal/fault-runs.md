@@ -99,7 +99,7 @@ No saved edit was lost and no answer was wrong. **The five seconds were missed i
 - **A restarted rack, with TLS, on one small machine.** `faults --tls --nodes 12 --laptops 400 --hot-characters 100000 --seconds 8 --seed 5 --faults rack-loss,rack-loss`.
   In the first round, where the rack took 23 s to start, a laptop was still behind at 5.8 s and a restarted home at 5.5 s. All matched by 7.3 s; in the second round, by 5.3 s.
 - **Simulator seeds 49000483 and 49000181.** In both, all three founders have been replaced, and a laptop knows no living node, so it stays behind. In the first it had been
-  connected all along, but hears of members only when it is welcomed. In the second it had heard of them and was restarted. Its edits stay on its disk.
+  connected all along, but hears of members only when it is welcomed. In the second it had heard of them and was restarted. Its edits stay on its disk. Both are [fixed](bugs.md) since.
 
 | Run | Faults | Edits checked | Verdict |
 | --- | --- | --: | --- |

@@ -13,7 +13,7 @@ import { Story } from "./story";
 import { claimsOf } from "./token";
 import { Uplink } from "./uplink";
 import { WakefulClock } from "./wakeful-clock";
-import type { Role, Welcome } from "./wire/reply";
+import type { Member, Role } from "./wire/reply";
 import { Wire } from "./wire/wire";
 
 const STORY_ID = /^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$/;
@@ -72,7 +72,11 @@ export class Laptop {
     this.#sweeping = new Alarm(this.#premises.clock, () => this.#sweep(SWEEP_MILLIS));
     this.#uplink = new Uplink(this.#premises, servers, token, {
       onSession: () => this.#onSession(),
-      onWelcome: (welcome) => this.#onWelcome(welcome),
+      onWelcome: ({ role }) => {
+        this.#role = role;
+        this.#listeners.tell();
+      },
+      onMembers: (members) => this.#rememberMembers(members),
       onRejected: (reason) => {
         this.#rejection = reason;
         this.#listeners.tell();
@@ -208,8 +212,7 @@ export class Laptop {
     this.#listeners.tell();
   }
 
-  #onWelcome({ role, members }: Welcome): void {
-    this.#role = role;
+  #rememberMembers(members: readonly Member[]): void {
     if (JSON.stringify(members) !== this.#rememberedMembers) {
       this.#rememberedMembers = JSON.stringify(members);
       this.#premises.storage.rememberMembers(members).then(
@@ -217,7 +220,6 @@ export class Laptop {
         (cause) => this.#onStorageFailure(WHOLE_STORAGE, describeFailure(cause)),
       );
     }
-    this.#listeners.tell();
   }
 
   async #recallMembers(): Promise<void> {

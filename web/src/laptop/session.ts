@@ -174,6 +174,8 @@ export class Session implements Receiver {
         this.#sampledAtMillis = now;
       }
       this.uplink.onWelcome(this, reply);
+    } else if (reply.kind === "members") {
+      this.uplink.onMembers(reply.members);
     } else if (reply.kind === "pong") {
       if (reply.id === this.#pingId) this.#awaitsPong = false;
       // Acknowledgements say more than pings, since they include the disks.

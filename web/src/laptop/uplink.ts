@@ -3,7 +3,7 @@ import type { Premises } from "./premises";
 import { RoundTrip } from "./round-trip";
 import { Routes } from "./routes";
 import { Session } from "./session";
-import type { Refusal, Welcome } from "./wire/reply";
+import type { Member, Refusal, Welcome } from "./wire/reply";
 
 /** How long a dial has before a second is raced against it. The wait doubles with each. */
 const RACE_MILLIS = 200;
@@ -25,6 +25,7 @@ export interface UplinkOwner {
   /** `session` carries the stories from now on. The one before it, if any, has ended. */
   onSession(session: Session | undefined): void;
   onWelcome(welcome: Welcome): void;
+  onMembers(members: readonly Member[]): void;
   /** The token was turned down. Nothing is dialled until `connect`. */
   onRejected(reason: string): void;
 }
@@ -140,7 +141,7 @@ export class Uplink {
       this.onRejected(session, { retryable: false, reason: `the token is not ${user}'s` });
       return;
     }
-    this.routes.learn(welcome.members);
+    this.onMembers(welcome.members);
     this.#owner.onWelcome(welcome);
     if (session === this.current) return;
     const now = this.#now;
@@ -160,6 +161,11 @@ export class Uplink {
     this.routes.trust(session.url);
     this.#replaceCurrent(session);
     this.reviewBy(now);
+  }
+
+  onMembers(members: readonly Member[]): void {
+    this.routes.learn(members);
+    this.#owner.onMembers(members);
   }
 
   onRejected(session: Session, { retryable, reason }: Refusal): void {

@@ -47,6 +47,7 @@ test("replies are read as Java means them", () => {
     { kind: "elsewhere", link: 1 },
     { kind: "company", link: 1, presences },
     { kind: "nearer", link: 1, node: "n2" },
+    { kind: "members", members },
   ];
 
   expect(golden("sync", "replies.hex").map(decodeReply)).toEqual(replies);

@@ -20,6 +20,7 @@ export interface Presence {
 /** What a node says to a laptop. `docs/protocol.md` gives the meaning of each. */
 export type Reply =
   | Welcome
+  | { kind: "members"; members: Member[] }
   | ({ kind: "rejected" } & Refusal)
   | { kind: "pong"; id: number }
   | ({ link: number } & LinkReply);
@@ -65,6 +66,8 @@ function readReply(kind: number, input: ByteReader): Reply {
       return { kind: "rejected", ...readRefusal(input) };
     case 3:
       return { kind: "pong", id: input.readVarint() };
+    case 14:
+      return { kind: "members", members: readMembers(input) };
     default:
       return { link: input.readInt(), ...readLinkReply(kind, input) };
   }
@@ -110,12 +113,15 @@ function readWelcome(input: ByteReader): Welcome {
   const user = input.readString();
   const role = ROLES[input.readInt()];
   if (!role) throw new MalformedError("a role is unknown");
-  const members = input.readList(() => ({
+  return { kind: "welcome", node, user, role, members: readMembers(input) };
+}
+
+function readMembers(input: ByteReader): Member[] {
+  return input.readList(() => ({
     name: input.readString(),
     rack: input.readString(),
     url: input.readString(),
   }));
-  return { kind: "welcome", node, user, role, members };
 }
 
 function readRefusal(input: ByteReader): Refusal {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Network;
 import org.quillhouse.text.Author;
@@ -24,6 +25,7 @@ public final class LaptopMachine {
   private final Premises premises;
   private final Uplink uplink;
   private final Turns turns;
+  private final AddressBook addresses;
   private final Copy.Owner copyOwner = new CopyOwner();
   private final Map<String, Copy> copies = new LinkedHashMap<>();
   private final Map<String, OpenStory> open = new LinkedHashMap<>();
@@ -50,6 +52,7 @@ public final class LaptopMachine {
     premises = new Premises(settings, clock, random, storage, shelf, listener);
     uplink = new Uplink(settings, clock, random, network, new UplinkOwner());
     turns = new Turns(clock, copies.values(), copy -> openers.containsKey(copy.story()));
+    addresses = new AddressBook(storage);
     offline = settings.offline();
   }
 
@@ -64,6 +67,9 @@ public final class LaptopMachine {
             return;
           }
           outOfOrder = null;
+          if (files.contains(AddressBook.FILE)) {
+            addresses.recall(uplink.routes()::learn);
+          }
           premises.shelf().storiesWithUnsavedEdits().forEach(this::load);
           if (!offline) {
             uplink.connect();
@@ -132,7 +138,7 @@ public final class LaptopMachine {
     closing++;
     List.copyOf(open.values()).forEach(OpenStory::close);
     List.copyOf(copies.values()).forEach(this::release);
-    onClosed();
+    addresses.close(this::onClosed);
   }
 
   /// The storage will answer no more. The stories can still be read.
@@ -247,6 +253,11 @@ public final class LaptopMachine {
     public void onSession(@Nullable Session session) {
       premises.listener().onLink(session == null ? null : session.node());
       turns.moveTo(session);
+    }
+
+    @Override
+    public void onMembers(List<Member> members) {
+      addresses.remember(members);
     }
 
     @Override

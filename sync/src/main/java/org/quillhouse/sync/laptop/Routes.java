@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
-import org.quillhouse.sync.wire.Reply.Welcome;
 
 /// The URLs that a laptop may dial, and which of them it has lately had reason to doubt.
 ///
@@ -39,14 +38,16 @@ final class Routes {
     return given.getFirst();
   }
 
-  /// `url` may be a proxy's, and so differ from the one that the node gives for itself.
-  void learn(String url, Welcome welcome) {
+  /// `url` led to `node`. It may be a proxy's, and so differ from the node's own.
+  void learn(List<Member> members, String url, String node) {
+    learn(members);
+    members.stream().filter(it -> it.name().equals(node)).forEach(it -> memberAt.put(url, it));
+  }
+
+  void learn(List<Member> members) {
     var known = new LinkedHashSet<>(given);
-    for (Member member : welcome.members()) {
+    for (Member member : members) {
       memberAt.put(member.url(), member);
-      if (member.name().equals(welcome.node())) {
-        memberAt.put(url, member);
-      }
       if (!only) {
         known.add(member.url());
       }

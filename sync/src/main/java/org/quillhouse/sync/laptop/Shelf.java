@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.TreeSet;
 import org.quillhouse.sync.Shards;
 
-/// What the names in a laptop's folder say, so that starting reads no file.
+/// What the names in a laptop's folder say, so that starting reads no story that is saved.
 ///
 /// | Name | Meaning |
 /// | --- | --- |
 /// | `STORY-HASH.story` | The story's [Logbook]. The hash keeps `Vote` from `vote` on any disk. |
 /// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
 /// | `HASH.user` | Empty. Whose folder this is (R8). |
+/// | `members` | The [AddressBook]. |
 ///
 /// A name becomes durable with the next fsync of any story, so before any edit that depends on it.
 final class Shelf {

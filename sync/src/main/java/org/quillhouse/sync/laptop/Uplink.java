@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.wire.Reply.Rejected;
 import org.quillhouse.sync.wire.Reply.Welcome;
@@ -43,6 +44,8 @@ final class Uplink {
   interface Owner {
     /// `session` carries the stories from now on. The one before it, if any, has ended.
     void onSession(@Nullable Session session);
+
+    void onMembers(List<Member> members);
 
     /// The token was turned down. Nothing is dialled until [#renew] or [#connect].
     void onRejected(String reason);
@@ -130,6 +133,10 @@ final class Uplink {
     }
   }
 
+  Routes routes() {
+    return routes;
+  }
+
   RoundTrip roundTrip() {
     return roundTrip;
   }
@@ -158,7 +165,7 @@ final class Uplink {
       onRejected(session, new Rejected(false, "the token is not " + user + "'s"));
       return;
     }
-    routes.learn(session.url(), welcome);
+    onMembers(session, welcome.members());
     if (session == current) {
       return;
     }
@@ -179,6 +186,11 @@ final class Uplink {
     routes.trust(session.url());
     replaceCurrent(session);
     reviewBy(now);
+  }
+
+  void onMembers(Session session, List<Member> members) {
+    routes.learn(members, session.url(), session.node());
+    owner.onMembers(members);
   }
 
   void onRejected(Session session, Rejected rejected) {

@@ -65,6 +65,10 @@ final class LaptopSession extends Session {
     return node.allowances.isOverdrawn(caller());
   }
 
+  boolean isWelcome() {
+    return pass != null;
+  }
+
   void recheckToken() {
     if (pass != null && node.doorman.check(token) instanceof Doorman.TurnedDown(String reason)) {
       reject(false, reason);

@@ -288,7 +288,8 @@ final class Peer {
         LOG.log(Level.WARNING, "{0} turned this node away: {1}", name, rejected.reason());
         hangUp(rejected.reason());
       }
-      case Reply.Welcome _ -> throw new MalformedException("a reply that is meant for laptops");
+      case Reply.Welcome _, Reply.Members _ ->
+          throw new MalformedException("a reply that is meant for laptops");
     }
   }
 

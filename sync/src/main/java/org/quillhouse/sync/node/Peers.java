@@ -8,6 +8,7 @@ import java.util.Map;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.Layout.Fact;
 import org.quillhouse.sync.wire.Parts;
+import org.quillhouse.sync.wire.Reply;
 
 /// The other nodes. Any name has a [Peer], but only members have an address and are dialled.
 final class Peers {
@@ -41,6 +42,7 @@ final class Peers {
       node.commit.add(
           Layout.put(
               Layout.fact(Fact.MEMBERS), out -> Parts.writeList(out, members, Parts::writeMember)));
+      node.sessions.tellLaptops(new Reply.Members(members));
     }
   }
 

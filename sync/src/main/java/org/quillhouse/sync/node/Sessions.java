@@ -52,6 +52,10 @@ final class Sessions {
     nodes.stream().filter(peer -> !peer.caller().isEmpty()).forEach(peer -> peer.send(reply));
   }
 
+  void tellLaptops(Reply reply) {
+    laptops.stream().filter(LaptopSession::isWelcome).forEach(laptop -> laptop.send(reply));
+  }
+
   void recheckTokens() {
     List.copyOf(laptops).forEach(LaptopSession::recheckToken);
   }

@@ -20,6 +20,7 @@ import org.quillhouse.sync.wire.Reply.Holds;
 import org.quillhouse.sync.wire.Reply.Homes;
 import org.quillhouse.sync.wire.Reply.Listing;
 import org.quillhouse.sync.wire.Reply.Live;
+import org.quillhouse.sync.wire.Reply.Members;
 import org.quillhouse.sync.wire.Reply.Moved;
 import org.quillhouse.sync.wire.Reply.Nearer;
 import org.quillhouse.sync.wire.Reply.Pong;
@@ -59,6 +60,10 @@ public final class Replies {
         out.writeString(node);
         out.writeString(user);
         out.writeVarint(role.ordinal());
+        writeList(out, members, Parts::writeMember);
+      }
+      case Members(var members) -> {
+        out.writeByte(14);
         writeList(out, members, Parts::writeMember);
       }
       case Rejected(boolean retryable, String reason) -> {
@@ -173,6 +178,7 @@ public final class Replies {
           case 11 -> new Elsewhere(in.readInt());
           case 12 -> new Company(in.readInt(), readList(in, Parts::readPresence));
           case 13 -> new Nearer(in.readInt(), in.readString());
+          case 14 -> new Members(readList(in, Parts::readMember));
           case 32 -> new Greeted(Parts.readProgress(in), readList(in, Parts::readPlacement));
           case 33 -> new Pulse(Parts.readProgress(in));
           case 34 -> new Moved(readList(in, Parts::readPlacement));

@@ -19,6 +19,9 @@ public sealed interface Reply {
 
   record Welcome(String node, String user, Role role, List<Member> members) implements Reply {}
 
+  /// The members are no longer those that the laptop was last told.
+  record Members(List<Member> members) implements Reply {}
+
   /// The last message of a connection that the node will not keep.
   record Rejected(boolean retryable, String reason) implements Reply {}
 

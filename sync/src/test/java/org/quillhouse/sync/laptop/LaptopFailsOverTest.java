@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.Member;
 import org.quillhouse.sync.laptop.Stage.Call;
 import org.quillhouse.sync.wire.Reply;
 
 /// When a laptop leaves its node, and where it goes. The story's homes are a2, b2 and c2.
 class LaptopFailsOverTest {
+  private static final Reply ALL_REPLACED = new Reply.Members(List.of(new Member("b3", "b", "b3")));
+
   private final Stage stage = new Stage(1);
   private final OpenStory story = stage.open(stage.start(false), "budget");
   private final Call first = stage.calls.getFirst();
@@ -149,5 +152,43 @@ class LaptopFailsOverTest {
 
     assertThat(pinned.calls).hasSizeGreaterThan(10).allMatch(call -> call.node.equals("a1"));
     assertThat(pinned.events).containsExactly("link a1", "link null");
+  }
+
+  @Test
+  void itFindsANodeThatJoinedWhileItWasConnected() {
+    first.say(ALL_REPLACED);
+    story.insert(0, "Hello");
+
+    first.laptop.onClosed();
+    stage.pass(5);
+
+    assertThat(stage.calls.getLast().node).isEqualTo("b3");
+  }
+
+  @Test
+  void afterAPowerCutItStillKnowsWhereTheClusterWent() {
+    first.say(ALL_REPLACED);
+    stage.pass(10);
+    stage.cutPower();
+
+    stage.start(false);
+    stage.calls.getFirst().laptop.onClosed();
+    stage.pass(5);
+
+    assertThat(stage.calls).map(call -> call.node).containsExactly("a1", "b3");
+  }
+
+  @Test
+  void toldToKeepToItsServersItDialsNoneThatItRemembersOrHearsOf() {
+    stage.pass(10);
+    stage.cutPower();
+
+    stage.start(new Settings("ana", "token", List.of("a1"), true, false));
+    stage.pass(5_000);
+    stage.calls.getLast().welcome();
+    stage.calls.getLast().say(ALL_REPLACED);
+    stage.pass(20_000);
+
+    assertThat(stage.calls).hasSizeGreaterThan(10).allMatch(call -> call.node.equals("a1"));
   }
 }

@@ -88,7 +88,7 @@ class LaptopKeepsEditsTest {
     stage.calls.getFirst().acknowledge();
     stage.pass(1);
 
-    assertThat(stage.filesRead).containsExactly(Shelf.fileOf("verdict"));
+    assertThat(stage.filesRead).containsExactly(AddressBook.FILE, Shelf.fileOf("verdict"));
     assertThat(stage.events).containsExactly("link a1", "saved 1");
     assertThat(stage.calls.getFirst().heard.getLast()).isEqualTo(new Request.Close(1));
   }

@@ -60,7 +60,8 @@ class GoldenMessagesTest {
             new Reply.Reopen(1),
             new Reply.Elsewhere(1),
             new Reply.Company(1, company),
-            new Reply.Nearer(1, "n2"));
+            new Reply.Nearer(1, "n2"),
+            new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))));
     List<byte[]> golden = read("replies.hex");
 
     assertThat(replies.stream().map(Replies::encode)).containsExactlyElementsOf(golden);

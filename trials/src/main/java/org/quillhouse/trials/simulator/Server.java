@@ -250,7 +250,7 @@ final class Server {
       if (!socket.remote().isLaptop) {
         return node().acceptNode(socket);
       }
-      socket.listenIn(new Tap(world, name()));
+      socket.listenIn(new Tap(world, name(), node()::members));
       return node().acceptLaptop(socket);
     }
 

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.quillhouse.sync.Member;
 import org.quillhouse.sync.wire.Replies;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
@@ -34,13 +36,16 @@ final class Tap {
   private final World world;
   private final Oracle oracle;
   private final String node;
+  private final Supplier<List<Member>> members;
   private final Map<Integer, Link> links = new HashMap<>();
   private String user = "";
+  private List<Member> toldMembers = List.of();
 
-  Tap(World world, String node) {
+  Tap(World world, String node, Supplier<List<Member>> members) {
     this.world = world;
     this.oracle = world.oracle;
     this.node = node;
+    this.members = members;
   }
 
   void onRequest(byte[] message) {
@@ -53,6 +58,13 @@ final class Tap {
     Reply reply = Replies.decode(message);
     if (reply instanceof Reply.Welcome welcome) {
       user = welcome.user();
+      toldMembers = welcome.members();
+    } else if (reply instanceof Reply.Members(var latest)) {
+      toldMembers = latest;
+      world.sightings.count("sent: new members");
+    } else if (reply instanceof Reply.Pong) {
+      Violation.unless(
+          toldMembers.equals(members.get()), () -> node + " keeps new members from a laptop");
     } else if (reply instanceof Reply.OnLink onLink) {
       onReply(Objects.requireNonNull(links.get(onLink.link())), onLink);
     }

@@ -45,6 +45,7 @@ class SimulationTest {
             "sent: a page",
             "sent: company",
             "sent: go elsewhere",
+            "sent: new members",
             "sent: not now",
             "sent: try again");
     for (Trouble trouble : Trouble.values()) {
