@@ -43,7 +43,7 @@ export class Link {
     this.#catchUpAtMillis = premises.clock.nowMillis();
     const { history } = copy.replica;
     this.offers = new Offers(premises, session, this.#number, history, copy.ledger);
-    session.send({
+    session.askToCatchUp({
       kind: "open",
       link: this.#number,
       story: copy.story,
@@ -52,13 +52,16 @@ export class Link {
     this.offers.offerNow();
   }
 
+  get awaitsChunk(): boolean {
+    return !this.#editsTable && this.#waitingBytes === 0;
+  }
+
   /** Since when the node has owed an answer; infinite if it owes none. */
   get waitingSinceMillis(): number {
     if (this.#premises.clock.nowMillis() < this.#elsewhereUntilMillis) {
       return this.#session.welcomedAtMillis;
     }
-    const owesChunk = !this.#editsTable && this.#waitingBytes === 0;
-    const since = owesChunk ? this.#catchUpAtMillis + CATCH_UP_MILLIS : Infinity;
+    const since = this.awaitsChunk ? this.#catchUpAtMillis + CATCH_UP_MILLIS : Infinity;
     return Math.min(since, this.offers.waitingSinceMillis);
   }
 
@@ -120,7 +123,7 @@ export class Link {
   #onChunk(batch: Uint8Array, remainingWeight: number): void {
     this.#deliver(batch.length, false, () => {
       // Asked for first, so that the next one travels while this one is applied.
-      this.#session.send({ kind: "more", link: this.#number });
+      this.#session.askToCatchUp({ kind: "more", link: this.#number });
       this.#catchUpAtMillis = this.#premises.clock.nowMillis();
       const edits = decodeBatch(batch, Wire.MAX_BATCH_WEIGHT);
       const weight = totalWeight(edits);

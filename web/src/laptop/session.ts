@@ -110,6 +110,15 @@ export class Session implements Receiver {
     this.send({ kind: "ping", id: ++this.#pingId });
   }
 
+  /** A catch-up is given long to go on, so a ping finds out whether what asked for it was heard. */
+  askToCatchUp(request: Request): void {
+    this.send(request);
+    this.pingIfDue(true);
+    this.uplink.reviewBy(
+      Math.max(this.#pingedAtMillis, this.#downloadingAtMillis) + SILENCE_MILLIS,
+    );
+  }
+
   get silentAtMillis(): number {
     return this.#heardAtMillis + SILENCE_MILLIS + 2 * this.uplink.roundTrip.usualMillis;
   }
@@ -131,7 +140,10 @@ export class Session implements Receiver {
     const waitingSince = this.#longestWait()?.waitingSinceMillis ?? Infinity;
     // An answer cannot overtake a download that is ahead of it.
     const since = Math.max(waitingSince, this.#downloadingAtMillis);
-    return Math.min(this.silentAtMillis, since + patienceMillis);
+    const overdueAt = Math.min(this.silentAtMillis, since + patienceMillis);
+    const mayBeDeaf =
+      this.#awaitsPong && [...this.#links.values()].some((link) => link.awaitsChunk);
+    return mayBeDeaf ? Math.min(overdueAt, this.#deafAtMillis(patienceMillis)) : overdueAt;
   }
 
   get awaitsAnswer(): boolean {
@@ -187,6 +199,12 @@ export class Session implements Receiver {
       if (reply.kind === "chunk") this.#downloadingAtMillis = now;
       this.#links.get(reply.link)?.onReply(reply);
     }
+  }
+
+  /** When the last ping will have gone unanswered for too long. */
+  #deafAtMillis(patienceMillis: number): number {
+    const allowedMillis = this.uploadMillis + Math.max(SILENCE_MILLIS, patienceMillis);
+    return Math.max(this.#pingedAtMillis, this.#downloadingAtMillis) + allowedMillis;
   }
 
   #longestWait(): Link | undefined {

@@ -21,3 +21,25 @@ test("a tab finds a node that joined while it was connected, and so does the nex
     expect(later.dialled).toContain("b3");
   });
 });
+
+test.each([
+  { node: "does not hear its Open is left", pongId: 0, heartbeats: 4, dials: 2 },
+  { node: "hears is given three seconds to catch it up", pongId: 2, heartbeats: 7, dials: 1 },
+])("after a Reopen, a watcher's node that $node", async ({ pongId, heartbeats, dials }) => {
+  const [pong, live, reopen] = [3, 6, 10];
+  const stage = new Stage();
+  await (await stage.tab(new Machine(undefined, "a1"))).open("budget");
+  const first = stage.last;
+  first.welcome();
+  first.say(pong, 1);
+  first.say(live, 1, 0);
+  stage.pass(800);
+
+  first.say(reopen, 1);
+  for (let beats = 0; beats < heartbeats; beats++) {
+    first.say(pong, pongId);
+    stage.pass(beats < heartbeats - 1 ? 400 : 1);
+  }
+
+  expect(stage.dialled).toHaveLength(dials);
+});

@@ -85,7 +85,7 @@ final class Link {
     history.authorsOf(premises.settings().user()).forEach(a -> believed.put(a, history.count(a)));
     offered.putAll(copy.stored().ledger().firstUnacknowledged());
     believed.putAll(offered);
-    session.send(new Request.Open(number, copy.story(), history.version()));
+    session.askToCatchUp(new Request.Open(number, copy.story(), history.version()));
     offer();
   }
 
@@ -167,7 +167,7 @@ final class Link {
       case Reply.Saved(_, var acks) -> onSaved(acks);
       case Reply.Chunk chunk -> {
         // Asked for first, so that the next one travels while this one is applied.
-        session.send(new Request.More(number));
+        session.askToCatchUp(new Request.More(number));
         copy.onChunk(chunk.batch());
         downloadedBytes += chunk.batch().length;
         catchUpAtMillis = clock.nowMillis();

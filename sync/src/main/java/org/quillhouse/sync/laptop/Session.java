@@ -141,6 +141,13 @@ final class Session implements Receiver {
     }
   }
 
+  /// A catch-up is given long to go on, so a ping finds out whether what asked for it was heard.
+  void askToCatchUp(Request request) {
+    send(request);
+    pingIfDue(true);
+    uplink.reviewBy(Math.max(pingedAtMillis, downloadingAtMillis) + SILENCE_MILLIS);
+  }
+
   long silentAtMillis() {
     return heardAtMillis + SILENCE_MILLIS + 2 * uplink.roundTrip().usualMillis();
   }
@@ -165,7 +172,9 @@ final class Session implements Receiver {
     }
     // An answer cannot overtake a download that is ahead of it.
     long since = Math.max(link.waitingSinceMillis(), downloadingAtMillis);
-    return Math.min(silentAtMillis(), since + patienceMillis);
+    long overdueAt = Math.min(silentAtMillis(), since + patienceMillis);
+    boolean mayBeDeaf = awaitsPong && !links.values().stream().allMatch(Link::isLive);
+    return mayBeDeaf ? Math.min(overdueAt, deafAtMillis(patienceMillis)) : overdueAt;
   }
 
   boolean awaitsAnswer() {
@@ -239,6 +248,12 @@ final class Session implements Receiver {
     if (id != 0 && id == pingId && (stale || !uplink.roundTrip().isKnown())) {
       uplink.roundTrip().add(heardAtMillis - pingedAtMillis);
     }
+  }
+
+  /// When the last ping will have gone unanswered for too long.
+  private long deafAtMillis(long patienceMillis) {
+    long allowedMillis = uploadMillis() + Math.max(SILENCE_MILLIS, patienceMillis);
+    return Math.max(pingedAtMillis, downloadingAtMillis) + allowedMillis;
   }
 
   private @Nullable Link longestWait() {

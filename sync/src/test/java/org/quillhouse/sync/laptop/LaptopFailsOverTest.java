@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.laptop.Stage.Call;
 import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Wire;
 
 /// When a laptop leaves its node, and where it goes. The story's homes are a2, b2 and c2.
 class LaptopFailsOverTest {
@@ -190,5 +191,33 @@ class LaptopFailsOverTest {
     stage.pass(20_000);
 
     assertThat(stage.calls).hasSizeGreaterThan(10).allMatch(call -> call.node.equals("a1"));
+  }
+
+  @Test
+  void aWatcherWhoseOpenIsNotHeardDoesNotWaitAsForASlowCatchUp() {
+    hearHeartbeats(2, () -> {});
+
+    first.say(new Reply.Reopen(1));
+    hearHeartbeats(3, () -> {});
+
+    assertThat(stage.calls).hasSize(2);
+  }
+
+  @Test
+  void aNodeThatHearsIsGivenThreeSecondsToCatchAWatcherUp() {
+    hearHeartbeats(2, () -> {});
+
+    first.say(new Reply.Reopen(1));
+    hearHeartbeats(7, () -> first.say(new Reply.Pong(2)));
+
+    assertThat(stage.calls).hasSize(1);
+  }
+
+  private void hearHeartbeats(int count, Runnable withEach) {
+    for (int beats = 0; beats < count; beats++) {
+      stage.pass(Wire.HEARTBEAT_MILLIS);
+      first.say(new Reply.Pong(0));
+      withEach.run();
+    }
   }
 }
