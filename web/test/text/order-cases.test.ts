@@ -1,18 +1,17 @@
-import { existsSync, readFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { expect, test } from "vitest";
 import { Author, Replica } from "../../src/text";
 import { lacking, perform } from "./support/writers";
 
-const CASES = resolve(import.meta.dirname, "../../../test-data/order-cases.jsonl");
+const CASES = resolve(import.meta.dirname, "../../../text/src/test/resources/order-cases.jsonl");
 
 type Step =
   | ["insert", number, number, string]
   | ["delete", number, number, number]
   | ["receive", number, number];
 
-test("the order is that of an independent implementation", ({ skip }) => {
-  skip(!existsSync(CASES), `there is no ${CASES}`);
+test("the order is that of an independent implementation", () => {
   for (const line of readFileSync(CASES, "utf8").trim().split("\n")) {
     const { authors, steps, text }: { authors: number; steps: Step[]; text: string } =
       JSON.parse(line);

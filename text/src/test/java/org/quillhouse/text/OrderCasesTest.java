@@ -1,7 +1,6 @@
 package org.quillhouse.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,12 +9,12 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Cases recorded from an independent implementation of the tie rule, where they are to hand.
+/// 300 histories recorded from an independent, naive implementation of the tie rule. The twin
+/// replays them too. In each, the `authors` start empty, with ids in the order of their indexes.
 class OrderCasesTest {
   @Test
   void anIndependentImplementationGetsTheSameTexts() throws IOException {
-    Path file = Path.of(System.getProperty("quillhouse.root"), "test-data/order-cases.jsonl");
-    assumeTrue(Files.exists(file), "skipped, since there is no " + file);
+    Path file = Path.of("src/test/resources/order-cases.jsonl");
     for (String line : Files.readAllLines(file)) {
       JsonNode recorded = JsonMapper.shared().readTree(line);
       Desk desk = Desk.withText("");
