@@ -132,12 +132,7 @@ public final class History implements Known {
 
   /// Every field change, in an order that all replicas agree on and that puts winners last.
   public List<Edit.Field> fieldChanges() {
-    return notes.earliestFirst(Edit.Field.class);
-  }
-
-  /// Every sign-off, earliest first, in an order that all replicas agree on.
-  public List<Edit.SignOff> signOffs() {
-    return notes.earliestFirst(Edit.SignOff.class);
+    return notes.fieldChanges();
   }
 
   /// The edit that would set a field as `author`'s next step. It is not applied.
@@ -145,12 +140,6 @@ public final class History implements Known {
     Edit.Field winner = notes.winner(name);
     Stamp stamp = bursts.newStamp(author, epochSeconds, winner == null ? null : winner.author());
     return new Edit.Field(author, count(author), stamp, name, value);
-  }
-
-  /// The edit that would sign the story off as `author`'s next step. It is not applied.
-  public Edit.SignOff nextSignOff(Author author, String statement, long epochSeconds) {
-    Stamp stamp = bursts.newStamp(author, epochSeconds, null);
-    return new Edit.SignOff(author, count(author), stamp, statement);
   }
 
   /// When the burst that holds `step` began, by its author's clock.

@@ -55,11 +55,11 @@ final class Notes {
     return Collections.unmodifiableSortedMap(fields);
   }
 
-  <T extends Edit> List<T> earliestFirst(Class<T> kind) {
+  List<Edit.Field> fieldChanges() {
     return all.stream()
-        .filter(note -> kind.isInstance(note.edit()))
+        .filter(note -> note.edit() instanceof Edit.Field)
         .sorted(EARLIEST_FIRST)
-        .map(note -> kind.cast(note.edit()))
+        .map(note -> (Edit.Field) note.edit())
         .toList();
   }
 }

@@ -12,7 +12,8 @@ import java.util.Arrays;
 /// A run hangs from its *anchor*: its last character that is in the tree, which must be visible.
 /// Authors are indexes, and each has at most one open run, which ends with its latest step.
 final class OpenRuns {
-  /// Beyond this many, a pass would cost more than the tree.
+  /// Beyond this many, a pass would cost more than the tree, so further runs go straight there. An
+  /// idle run needs no eviction: it keeps 16 bytes, and any read of the text closes every run.
   private static final int MAX_RUNS = 1024;
 
   /// For each author, its slot plus one, or zero.

@@ -117,12 +117,6 @@ public final class Replica {
     return field;
   }
 
-  public Edit.SignOff signOff(Author author, String statement, long epochSeconds) {
-    Edit.SignOff signOff = history.nextSignOff(author, statement, epochSeconds);
-    history.append(signOff);
-    return signOff;
-  }
-
   public int length() {
     return order.pieces().length();
   }

@@ -7,7 +7,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -141,8 +143,14 @@ class ConvergenceTest {
       assertThat(replica.text()).isEqualTo(model.text());
       assertThat(replica.history().version()).isEqualTo(Version.EMPTY.with(edits));
       assertThat(replica.history().fields()).isEqualTo(first.history().fields());
-      assertThat(replica.history().signOffs()).isEqualTo(first.history().signOffs());
+      assertThat(replica.history().fieldChanges()).isEqualTo(first.history().fieldChanges());
+      assertThat(signOffsIn(replica.history().lacking(Version.EMPTY, Integer.MAX_VALUE)))
+          .isEqualTo(signOffsIn(edits));
     }
+  }
+
+  private static Set<Edit> signOffsIn(List<Edit> edits) {
+    return edits.stream().filter(Edit.SignOff.class::isInstance).collect(Collectors.toSet());
   }
 
   /// Reads the text after one edit in `readOneIn`, or never for 0, which decides how it is ordered.

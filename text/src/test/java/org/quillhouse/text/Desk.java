@@ -67,6 +67,14 @@ final class Desk {
       return replica.setField(author, name, value, clock);
     }
 
+    Edit.SignOff signOff(String statement) {
+      History history = replica.history();
+      Stamp stamp = history.bursts.newStamp(author, clock, null);
+      var signOff = new Edit.SignOff(author, history.count(author), stamp, statement);
+      assertThat(replica.apply(signOff)).isInstanceOf(Admission.Applied.class);
+      return signOff;
+    }
+
     Person receive(Person other) {
       for (Edit edit :
           other.replica.history().lacking(replica.history().version(), Integer.MAX_VALUE)) {

@@ -37,7 +37,8 @@ class GoldenTest {
       typed.add(zoe.delete(end - key - 1, end - key));
     }
     typed.add(List.of(zoe.type(zoe.replica.length(), "lty.".repeat(150))));
-    typed.add(List.of(zoe.replica.signOff(zoe.author, "approved", zoe.clock + 5)));
+    zoe.clock += 5;
+    typed.add(List.of(zoe.signOff("approved")));
   }
 
   @Test
