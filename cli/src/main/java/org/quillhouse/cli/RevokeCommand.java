@@ -1,7 +1,6 @@
 package org.quillhouse.cli;
 
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Path;
 import java.util.Optional;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
@@ -11,8 +10,8 @@ import org.quillhouse.node.signin.RevocationRoutes;
 import org.quillhouse.node.signin.RevocationRoutes.Outcome;
 import org.quillhouse.node.signin.Tokens;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
@@ -21,8 +20,7 @@ import picocli.CommandLine.Spec;
 final class RevokeCommand implements Runnable {
   @Spec CommandSpec spec;
 
-  @Option(names = "--dir", paramLabel = "DIR", description = "From init or up (.quillhouse).")
-  Path dir = Path.of(UpCommand.DEFAULT_DIR);
+  @Mixin FolderOption dir;
 
   @Parameters(paramLabel = "USER")
   String user;
@@ -32,7 +30,7 @@ final class RevokeCommand implements Runnable {
     if (!Tokens.isValidUser(user)) {
       throw new ParameterException(spec.commandLine(), "a user's name is " + Tokens.USER_RULE);
     }
-    Outcome outcome = revoke(new ClusterFolder(dir));
+    Outcome outcome = revoke(dir.folder());
     System.out.println("Tokens issued to " + user + " up to " + outcome.revokedAt() + " are void.");
     if (!outcome.unconfirmed().isEmpty()) {
       System.out.println(

@@ -1,18 +1,17 @@
 package org.quillhouse.cli;
 
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ClusterStatus;
 import org.quillhouse.node.http.NodeView;
 import org.quillhouse.sync.Member;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -20,21 +19,16 @@ import picocli.CommandLine.Option;
     description =
         "Shows the nodes, the racks, and shards short of a copy. Fails if no node answers.")
 final class StatusCommand implements Callable<Integer> {
-  @Option(names = "--dir", paramLabel = "DIR", description = "From init or up (.quillhouse).")
-  Path dir = Path.of(UpCommand.DEFAULT_DIR);
+  @Mixin FolderOption dir;
 
   @Option(names = "--json", description = "Prints one JSON object instead of a table.")
   boolean json;
 
   @Override
   public Integer call() {
-    var folder = new ClusterFolder(dir);
+    var folder = dir.folder();
     var members = new LinkedHashMap<String, Member>();
-    folder
-        .clusterFile()
-        .nodes()
-        .forEach(
-            node -> members.put(node.name(), new Member(node.name(), node.rack(), node.url())));
+    folder.clusterFile().nodes().forEach(node -> members.put(node.name(), node.member()));
     var views = new HashMap<String, NodeView>();
     try (var admin = new AdminClient(folder)) {
       ask(admin, members.values(), views);

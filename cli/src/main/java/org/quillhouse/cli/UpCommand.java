@@ -35,8 +35,6 @@ import picocli.CommandLine.Spec;
     name = "up",
     description = "Runs a whole cluster on this machine, and prints a link that signs you in.")
 final class UpCommand implements Callable<Integer> {
-  static final String DEFAULT_DIR = ".quillhouse";
-
   private static final int DEFAULT_PORT = 7400;
   private static final int POLL_MILLIS = 50;
   private static final int STOP_SECONDS = 5;
@@ -47,7 +45,7 @@ final class UpCommand implements Callable<Integer> {
   @Nullable Integer count;
 
   @Option(names = "--dir", paramLabel = "DIR", description = "Where all is kept (.quillhouse).")
-  Path dir = Path.of(DEFAULT_DIR);
+  Path dir = FolderOption.DEFAULT;
 
   @Option(names = "--port", paramLabel = "PORT", description = "The first node's (7400).")
   @Nullable Integer port;

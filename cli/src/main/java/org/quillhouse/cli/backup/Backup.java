@@ -14,13 +14,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.quillhouse.cli.AdminClient;
+import org.quillhouse.cli.FolderOption;
 import org.quillhouse.cli.Lifetime;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.backup.Parcel;
-import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Shards;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -36,8 +37,7 @@ public final class Backup implements Callable<Integer> {
   /// embargo noted, and its words in their story.
   private static final List<String> PREFIXES = List.of("_wire.", "_", "");
 
-  @Option(names = "--dir", paramLabel = "DIR", description = "From init or up (.quillhouse).")
-  Path dir = Path.of(".quillhouse");
+  @Mixin FolderOption dir;
 
   @Option(
       names = "--timeout",
@@ -51,7 +51,7 @@ public final class Backup implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    var folder = new ClusterFolder(dir);
+    var folder = dir.folder();
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     ExecutorService workers = Executors.newFixedThreadPool(SHARDS_AT_ONCE);
     try (var admin = new AdminClient(folder);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.quillhouse.cli.FolderOption;
 import org.quillhouse.cli.NodeSpec;
 import org.quillhouse.node.config.Address;
 import org.quillhouse.node.config.ClusterFile;
@@ -17,6 +18,7 @@ import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -32,8 +34,7 @@ import picocli.CommandLine.Spec;
 final class Add implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "What init wrote.")
-  Path dir;
+  @Mixin FolderOption dir;
 
   @Option(
       names = "--node",
@@ -48,7 +49,7 @@ final class Add implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    var folder = new ClusterFolder(dir);
+    var folder = dir.folder();
     Member member = node.member(folder.clusterFile().ca() != null);
     var progress = new Progress(spec.commandLine().getErr());
     try (var nodes = new RunningNodes(folder)) {
@@ -70,14 +71,12 @@ final class Add implements Callable<Integer> {
     }
     ClusterFile cluster = folder.clusterFile();
     Optional<ClusterFile.Entry> earlier =
-        cluster.nodes().stream()
-            .filter(entry -> RunningNodes.member(entry).equals(member))
-            .findAny();
+        cluster.nodes().stream().filter(entry -> entry.member().equals(member)).findAny();
     if (earlier.isPresent()) {
       return earlier.get();
     }
     roster.members().forEach(this::requireApartFrom);
-    cluster.nodes().forEach(other -> requireApartFrom(RunningNodes.member(other)));
+    cluster.nodes().forEach(other -> requireApartFrom(other.member()));
 
     ConfigFile model = anyConfig(cluster);
     var members = new ArrayList<>(roster.members());

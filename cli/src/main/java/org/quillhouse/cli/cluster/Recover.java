@@ -1,14 +1,13 @@
 package org.quillhouse.cli.cluster;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.cli.FolderOption;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Placement;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /// `quillhouse cluster recover`: the operator's word that what two lost disks held is not coming
@@ -23,13 +22,12 @@ import picocli.CommandLine.Spec;
 final class Recover implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "What init wrote.")
-  Path dir;
+  @Mixin FolderOption dir;
 
   @Override
   public Integer call() throws InterruptedException {
     var progress = new Progress(spec.commandLine().getErr());
-    try (var nodes = new RunningNodes(new ClusterFolder(dir))) {
+    try (var nodes = new RunningNodes(dir.folder())) {
       Survey first = nodes.survey();
       List<Placement> stranded =
           first.placements().stream().filter(it -> first.unfitHomes(it).size() > 1).toList();

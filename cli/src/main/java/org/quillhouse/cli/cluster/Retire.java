@@ -1,18 +1,17 @@
 package org.quillhouse.cli.cluster;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.quillhouse.cli.FolderOption;
 import org.quillhouse.node.config.ClusterFile;
-import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.membership.Roster;
 import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -27,15 +26,14 @@ import picocli.CommandLine.Spec;
 final class Retire implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "What init wrote.")
-  Path dir;
+  @Mixin FolderOption dir;
 
   @Parameters(paramLabel = "NAME", description = "The node.")
   String name;
 
   @Override
   public Integer call() throws InterruptedException {
-    var folder = new ClusterFolder(dir);
+    var folder = dir.folder();
     var progress = new Progress(spec.commandLine().getErr());
     try (var nodes = new RunningNodes(folder)) {
       Survey survey = nodes.survey();
@@ -61,7 +59,7 @@ final class Retire implements Callable<Integer> {
         .or(() ->
             cluster.nodes().stream()
                 .filter(entry -> entry.name().equals(name))
-                .map(RunningNodes::member)
+                .map(ClusterFile.Entry::member)
                 .findAny())
         .orElseThrow(() -> new SetupException("the cluster has no node called " + name));
   }

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.quillhouse.cli.AdminClient;
-import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
@@ -30,12 +29,8 @@ final class RunningNodes implements AutoCloseable {
     this.admin = new AdminClient(folder);
   }
 
-  static Member member(ClusterFile.Entry entry) {
-    return new Member(entry.name(), entry.rack(), entry.url());
-  }
-
   Survey survey() {
-    folder.clusterFile().nodes().forEach(entry -> members.put(entry.name(), member(entry)));
+    folder.clusterFile().nodes().forEach(entry -> members.put(entry.name(), entry.member()));
     var answers = new TreeMap<String, CompletableFuture<Optional<Report>>>();
     members.forEach(
         (name, it) -> answers.put(name, send(admin.request(it.url() + ClusterRoutes.REPORT))));

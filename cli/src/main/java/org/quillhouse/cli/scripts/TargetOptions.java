@@ -4,12 +4,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.cli.FolderOption;
 import org.quillhouse.cli.Lifetime;
 import org.quillhouse.laptop.TokenUser;
-import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.laptop.LaptopException;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -36,11 +37,7 @@ final class TargetOptions {
   @Option(names = "--ca", paramLabel = "FILE", description = "With --server: the authority.")
   @Nullable Path ca;
 
-  @Option(
-      names = "--dir",
-      paramLabel = "DIR",
-      description = "Without --server: the folder from init or up (.quillhouse).")
-  Path dir = Path.of(".quillhouse");
+  @Mixin FolderOption dir;
 
   @Option(names = "--user", paramLabel = "NAME", description = "With --dir: who (script).")
   String user = "script";
@@ -56,7 +53,7 @@ final class TargetOptions {
     require(Names.isValid(story), "a story's id is " + Names.RULE);
     if (servers.isEmpty()) {
       require(Tokens.isValidUser(user), "a user's name is " + Tokens.USER_RULE);
-      return Target.in(new ClusterFolder(dir), story, user);
+      return Target.in(dir.folder(), story, user);
     }
     String token = System.getenv().getOrDefault(TOKEN, "").strip();
     require(!token.isEmpty(), "--server needs a token in " + TOKEN);

@@ -3,6 +3,7 @@ package org.quillhouse.node.config;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Member;
 
 /// `DIR/cluster.json`, which tells scripts and commands where everything is. Paths are absolute.
 ///
@@ -10,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 public record ClusterFile(List<Entry> nodes, @Nullable String ca) {
   public static final String NAME = "cluster.json";
 
-  public record Entry(String name, String rack, String url, String config, String data) {}
+  public record Entry(String name, String rack, String url, String config, String data) {
+    public Member member() {
+      return new Member(name, rack, url);
+    }
+  }
 
   public static ClusterFile read(Path dir) {
     return Json.read(dir.resolve(NAME), ClusterFile.class);
