@@ -21,6 +21,14 @@ import picocli.CommandLine.ScopeType;
     name = "quillhouse",
     description = "A replicated text editor for a breaking-news desk.",
     synopsisSubcommandLabel = "COMMAND",
+    footerHeading = "For working on Quillhouse:%n",
+    footer = {
+      "  build     Only builds.",
+      "  test      Sets up what the tests need, and runs them all.",
+      "  simulate  Runs whole clusters in one thread, with faults drawn from a seed.",
+      "  faults    Breaks a real cluster under load, and checks every promise.",
+      "  bench     Runs a benchmark."
+    },
     subcommands = {
       UpCommand.class,
       InitCommand.class,
