@@ -9,6 +9,7 @@ import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Layout;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -63,6 +64,8 @@ final class InitCommand implements Runnable {
   }
 
   static void found(ClusterFolder folder, List<Member> founders, Duration replaceAfter) {
+    // The disks are made side by side, and SLF4J complains if it is set up in the middle of that.
+    LoggerFactory.getILoggerFactory();
     folder.found(
         founders,
         replaceAfter,
