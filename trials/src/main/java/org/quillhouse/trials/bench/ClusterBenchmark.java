@@ -23,6 +23,11 @@ abstract class ClusterBenchmark implements Callable<Integer> {
   /// Makes one run, of which only the leading part's figures count.
   abstract void run(Rig rig, Figures figures);
 
+  /// What a run that did not fail has shown.
+  String checked() {
+    return "Every copy was equal, and nothing saved was lost.";
+  }
+
   /// Makes all the runs.
   List<Figures> runAll(Meeting meeting) throws IOException {
     return onCluster(meeting, options.nodes, this::repeat);
@@ -65,7 +70,10 @@ abstract class ClusterBenchmark implements Callable<Integer> {
       if (meeting.isLeader()) {
         var report = Report.of(spec.name(), options, nodes, runs);
         var out = spec.commandLine().getOut();
-        out.println(options.json ? JsonMapper.shared().writeValueAsString(report) : report.table());
+        out.println(
+            options.json
+                ? JsonMapper.shared().writeValueAsString(report)
+                : report.table(checked()));
         out.flush();
       }
       return 0;

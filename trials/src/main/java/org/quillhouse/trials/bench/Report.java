@@ -54,7 +54,7 @@ record Report(
         runs.stream().map(Figures::details).toList());
   }
 
-  String table() {
+  String table(String checked) {
     var lines = new ArrayList<String>();
     lines.add(
         String.format(
@@ -67,7 +67,7 @@ record Report(
             details.size(),
             processors,
             loadAverage));
-    lines.add("Every copy was equal, and nothing saved was lost.");
+    lines.add(checked);
     if (!fullSize) {
       lines.add("This is not the full size, for which the targets are set.");
     }

@@ -98,6 +98,11 @@ public final class SearchBench extends ClusterBenchmark {
   }
 
   @Override
+  String checked() {
+    return "Every answer was in order, and had only stories that fit its question.";
+  }
+
+  @Override
   void run(Rig rig, Figures figures) {
     awaitIndexed(rig);
     rig.beginRun();
