@@ -46,7 +46,6 @@ public final class AgedBench extends ClusterBenchmark {
 
   private void age(Rig rig) {
     rig.beginRun();
-    rig.signIn(List.of(USER));
     int total = options.scaled(stories);
     var written = new AtomicLong();
     Waits.inParallel(

@@ -49,7 +49,6 @@ final class Audit {
 
   void checkLaptops() {
     rig.say("checking %,d copies of %,d stories".formatted(copies.size(), savedSteps.size()));
-    rig.signIn(List.of(USER));
     Laptop auditor = rig.start(USER, 0, new LaptopListener() {}).join();
     Waits.inParallel(savedSteps.keySet(), AT_ONCE, id -> fetch(auditor, id))
         .forEach(truth -> truths.put(truth.id(), truth));

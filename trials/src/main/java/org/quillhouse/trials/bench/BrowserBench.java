@@ -1,6 +1,5 @@
 package org.quillhouse.trials.bench;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.text.BigStory;
 import picocli.CommandLine.Command;
@@ -28,7 +27,6 @@ public final class BrowserBench extends ClusterBenchmark {
       String link = address + "#token=" + rig.cluster().token(USER, "reporter");
       var reporter = new Reporter(0);
       int offlineKeys = options.scaled(BigStory.OFFLINE_KEYS);
-      rig.signIn(List.of(reporter.user()));
       reporter.typeOffline(rig, shift, offlineKeys);
       shift.arrive();
       shift.showCarets();

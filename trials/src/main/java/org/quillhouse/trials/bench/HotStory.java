@@ -35,7 +35,6 @@ final class HotStory {
     this.rig = rig;
     this.id = id;
     plan = BigStory.generate(rig.random("plan").nextLong(), characters);
-    rig.signIn(USERS);
     Laptop first = rig.start(USERS.getFirst(), 0, new LaptopListener() {}).join();
     Story story = first.open(id).join();
     story.insert(0, plan.base());

@@ -27,7 +27,6 @@ public final class OpenBench extends ClusterBenchmark {
   @Override
   void run(Rig rig, Figures figures) {
     rig.beginRun();
-    rig.signIn(List.of(USER));
     String ordinary = rig.story("ordinary");
     String big = rig.story("big");
     if (rig.meeting().isLeader()) {

@@ -60,7 +60,6 @@ public final class OverloadBench extends ClusterBenchmark {
 
     Feed(Rig rig) {
       this.rig = rig;
-      rig.signIn(List.of(USER));
       laptop = rig.start(USER, 0, this).join();
       text = new Prose(rig.random(USER)).next(PASTES_A_STORY * PASTE_CHARACTERS);
     }

@@ -26,7 +26,6 @@ public final class ReconnectBench extends ClusterBenchmark {
       int keys = options.scaled(BigStory.OFFLINE_KEYS);
       rig.say("%d reporters type %,d keys each, offline".formatted(count, keys));
       List<Reporter> reporters = IntStream.range(0, count).mapToObj(Reporter::new).toList();
-      rig.signIn(reporters.stream().map(Reporter::user).toList());
       Waits.inParallel(reporters, CROWD, reporter -> reporter.typeOffline(rig, shift, keys));
       shift.arrive();
       shift.begin(options.seconds);

@@ -5,16 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
-import java.util.stream.Gatherers;
 import org.quillhouse.laptop.Fleet;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.LaptopOptions;
@@ -26,14 +21,11 @@ import org.quillhouse.trials.cluster.LocalCluster;
 
 /// What a benchmark runs on: a cluster, its own or somebody else's, and this part's laptops.
 final class Rig implements AutoCloseable {
-  private static final int TOKENS_AT_ONCE = 10_000;
-
   private final BenchOptions options;
   private final Meeting meeting;
   private final Path scratch;
   private final ClusterDirectory cluster;
   private final Fleet fleet;
-  private final Map<String, String> tokens = new ConcurrentHashMap<>();
   private final AtomicLong folders = new AtomicLong();
   private final long beganNanos = System.nanoTime();
   private volatile String prefix = "";
@@ -93,24 +85,11 @@ final class Rig implements AutoCloseable {
     return new SplittableRandom(Shards.hash(options.seed + " " + run.get() + " " + purpose));
   }
 
-  /// Gets tokens for many users at the price of one.
-  void signIn(List<String> users) {
-    users.stream()
-        .filter(user -> !tokens.containsKey(user))
-        .gather(Gatherers.windowFixed(TOKENS_AT_ONCE))
-        .forEach(some -> {
-          List<String> made = cluster.tokens(some, "reporter");
-          for (int i = 0; i < some.size(); i++) {
-            tokens.put(some.get(i), made.get(i));
-          }
-        });
-  }
-
   /// Every node, starting with the one that an even spread gives to this number.
   LaptopOptions optionsFor(String user, int number) {
     var servers = new ArrayList<>(cluster.urls());
     Collections.rotate(servers, -(number % servers.size()));
-    return LaptopOptions.of(Objects.requireNonNull(tokens.get(user), user), servers);
+    return LaptopOptions.of(cluster.token(user, "reporter"), servers);
   }
 
   Path newFolder() {
@@ -121,7 +100,6 @@ final class Rig implements AutoCloseable {
     return fleet.start(folder, how, listener);
   }
 
-  /// A new laptop for a user who has signed in.
   CompletableFuture<Laptop> start(String user, int number, LaptopListener listener) {
     return start(newFolder(), optionsFor(user, number), listener);
   }

@@ -77,7 +77,6 @@ public final class SearchBench extends ClusterBenchmark {
         options.nodes,
         rig -> {
           var cluster = (LocalCluster) rig.cluster();
-          rig.signIn(List.of(archive.writer(0)));
           token = cluster.token(archive.writer(0), "reader");
           rig.say("filling the disks");
           cluster.kill(cluster.nodes());

@@ -97,7 +97,6 @@ final class Shift implements AutoCloseable {
     }
     rig.meeting().awaitOthers();
     rig.say("starting %,d of %,d laptops".formatted(places.size(), shape.laptops()));
-    rig.signIn(places.stream().map(place -> place.seat().user()).toList());
     Waits.forEach(places, ARRIVING_AT_ONCE, this::sitDown);
     Waits.sleepMillis(SETTLE_MILLIS);
   }

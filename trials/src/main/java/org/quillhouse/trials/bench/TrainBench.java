@@ -30,7 +30,6 @@ public final class TrainBench extends ClusterBenchmark {
     }
     rig.beginRun();
     var seat = new Seat(0, false);
-    rig.signIn(List.of(seat.user()));
     try (var line = new ThinLine(rig.cluster().urls().getFirst(), rig.random("line"))) {
       String token = rig.optionsFor(seat.user(), 0).token();
       var onTheTrain = LaptopOptions.of(token, List.of(line.url())).onlyThose();

@@ -2,25 +2,23 @@ package org.quillhouse.trials.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.Pem;
+import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.sync.Role;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -29,6 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 public class ClusterDirectory implements AutoCloseable {
   private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration TOKEN_LIFETIME = Duration.ofDays(30);
 
   /// An entry of `cluster.json`.
   public record Node(String name, String rack, String url, Path config, Path data) {}
@@ -39,6 +38,7 @@ public class ClusterDirectory implements AutoCloseable {
   private final Path dir;
   private final @Nullable Path ca;
   private final HttpClient http;
+  private final Tokens issuer;
   private final String adminToken;
   private volatile List<Node> nodes;
 
@@ -49,7 +49,8 @@ public class ClusterDirectory implements AutoCloseable {
     ca = description.path("ca").isString() ? Path.of(description.get("ca").asString()) : null;
     var client =
         HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(HTTP_TIMEOUT);
-    http = (ca == null ? client : client.sslContext(trusting(ca))).build();
+    http = (ca == null ? client : client.sslContext(Pem.trusting(ca))).build();
+    issuer = new Tokens(new ClusterFolder(this.dir).secret(), InstantSource.system());
     adminToken = token("trials", "admin");
   }
 
@@ -84,14 +85,7 @@ public class ClusterDirectory implements AutoCloseable {
   }
 
   public final String token(String user, String role) {
-    return tokens(List.of(user), role).getFirst();
-  }
-
-  /// A token for each user, for the price of starting one JVM.
-  public final List<String> tokens(List<String> users, String role) {
-    var arguments = new ArrayList<>(List.of("token", "--dir", dir.toString(), "--role", role));
-    users.forEach(user -> arguments.addAll(List.of("--user", user)));
-    return Launcher.run(arguments.toArray(String[]::new)).orThrow().lines().toList();
+    return issuer.issue(user, Role.valueOf(role.toUpperCase(Locale.ROOT)), TOKEN_LIFETIME);
   }
 
   /// A request for `path` on a node, with no token yet.
@@ -189,21 +183,5 @@ public class ClusterDirectory implements AutoCloseable {
                 Path.of(node.path("config").asString()),
                 Path.of(node.path("data").asString())))
         .toList();
-  }
-
-  private static SSLContext trusting(Path ca) {
-    try (var pem = Files.newInputStream(ca)) {
-      var store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      store.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(store);
-      var context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
-    } catch (IOException | GeneralSecurityException e) {
-      throw new IllegalStateException("cannot trust " + ca, e);
-    }
   }
 }

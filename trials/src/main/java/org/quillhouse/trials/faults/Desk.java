@@ -204,7 +204,7 @@ final class Desk implements AutoCloseable {
     jobs.addAll(Collections.nCopies(shape.reporters(), Job.REPORTER));
     jobs.addAll(Collections.nCopies(Math.max(0, shape.laptops - jobs.size()), Job.READER));
     List<String> names = IntStream.range(0, shape.laptops).mapToObj(i -> "l" + i).toList();
-    List<String> tokens = cluster.tokens(names, "editor");
+    List<String> tokens = names.stream().map(name -> cluster.token(name, "editor")).toList();
     var drawn = new ArrayList<Seat>();
     for (int i = 0; i < shape.laptops; i++) {
       Job job = jobs.get(i);

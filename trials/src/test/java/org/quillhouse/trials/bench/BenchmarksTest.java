@@ -54,7 +54,6 @@ final class BenchmarksTest {
     options.scratch = scratch;
     try (var meeting = new Meeting("1/1", null);
         var rig = new Rig(options, meeting, 0)) {
-      rig.signIn(List.of("ana"));
       Story story = rig.start("ana", 0, new LaptopListener() {}).join().open("budget").join();
       story.type("Hello");
       Waits.until(() -> story.unsaved() == 0, 60, "it is not saved");

@@ -7,16 +7,11 @@ import static org.quillhouse.trials.newsroom.Eventually.eventually;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.signin.Tokens;
-import org.quillhouse.sync.Role;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Laptops;
@@ -41,7 +36,7 @@ final class Desk implements AutoCloseable {
 
   /// Starts a laptop that will use no other node, and opens stories on it.
   void seat(String name, Node node, String... stories) {
-    start(name, token(name), node);
+    start(name, node);
     for (String story : stories) {
       laptops.call(name, "open", "story", story);
     }
@@ -52,7 +47,7 @@ final class Desk implements AutoCloseable {
     List<String> names = IntStream.range(0, count).mapToObj(i -> "typist" + i).toList();
 
     for (int i = 0; i < count; i++) {
-      start(names.get(i), token(names.get(i)), cluster.nodes().get(i % cluster.nodes().size()));
+      start(names.get(i), cluster.nodes().get(i % cluster.nodes().size()));
     }
     names.forEach(name -> laptops.call(name, "open", "story", story));
     return names;
@@ -129,12 +124,8 @@ final class Desk implements AutoCloseable {
     laptops.close();
   }
 
-  private String token(String user) {
-    return new Tokens(new ClusterFolder(cluster.dir()).secret(), InstantSource.system())
-        .issue(user, Role.REPORTER, Duration.ofHours(1));
-  }
-
-  private void start(String name, String token, Node node) {
+  private void start(String name, Node node) {
+    String token = cluster.token(name, "reporter");
     laptops.call(name, "start", "token", token, "servers", List.of(node.url()), "only", true);
   }
 }
