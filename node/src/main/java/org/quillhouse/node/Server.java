@@ -16,6 +16,7 @@ import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.http.EditorRoutes;
 import org.quillhouse.node.http.HealthRoutes;
+import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.OpenApi;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Router;
@@ -80,7 +81,8 @@ public final class Server {
     Tokens tokens = pendingTokens.join();
     metrics = pendingMetrics.join();
 
-    membership = new Membership(config, core, this::onRetired);
+    var others = new NodeClient(config);
+    membership = new Membership(config, core, others, this::onRetired);
     var random = new SplittableRandom(new SecureRandom().nextLong());
     node =
         new Node(
@@ -92,11 +94,12 @@ public final class Server {
                 Runtime.getRuntime().maxMemory()),
             new Surroundings(core, random, watchedDisk, peers, tokens, membership, new Watch()));
 
-    desk = new Desk(config, watchedDisk, core, node);
+    desk = new Desk(config, watchedDisk, core, node, others);
     startUp = new StartUp(config.self(), core, node, this::startChores);
     stories = new StoryRoutes(core, node);
     List<Route> routes = new ArrayList<>(stories.routes());
-    routes.addAll(new HealthRoutes(config, core, node, metrics::saveTimes).routes());
+    routes.addAll(
+        new HealthRoutes(config.self().name(), core, node, others, metrics::saveTimes).routes());
     routes.addAll(new EditorRoutes(tls != null).routes());
     routes.addAll(new ClusterRoutes(core, node, membership).routes());
     routes.addAll(new SignOffRoutes(core, node, InstantSource.system()).routes());

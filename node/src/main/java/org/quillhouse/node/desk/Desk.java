@@ -16,11 +16,11 @@ public final class Desk {
   private final Indexer indexer;
   private final DeskRoutes routes;
 
-  public Desk(NodeConfig config, WatchedDisk watched, CoreLoop core, Node node) {
+  public Desk(NodeConfig config, WatchedDisk watched, CoreLoop core, Node node, NodeClient others) {
     Path folder = config.data().resolve(FOLDER);
     indexer = new Indexer(folder, watched.disk, watched.changes, node.memory());
     var catalogue = new Catalogue(core, node, watched.changes, indexer);
-    routes = new DeskRoutes(config.self(), core, node, catalogue, new NodeClient(config));
+    routes = new DeskRoutes(config.self(), core, node, catalogue, others);
   }
 
   public List<Route> routes() {

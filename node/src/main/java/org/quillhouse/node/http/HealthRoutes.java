@@ -3,7 +3,6 @@ package org.quillhouse.node.http;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Supplier;
-import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Role;
@@ -21,11 +20,15 @@ public final class HealthRoutes {
   private final Supplier<List<NodeView.Bucket>> saveTimes;
 
   public HealthRoutes(
-      NodeConfig config, CoreLoop core, Node node, Supplier<List<NodeView.Bucket>> saveTimes) {
-    this.name = config.self().name();
+      String name,
+      CoreLoop core,
+      Node node,
+      NodeClient others,
+      Supplier<List<NodeView.Bucket>> saveTimes) {
+    this.name = name;
     this.core = core;
     this.node = node;
-    this.others = new NodeClient(config);
+    this.others = others;
     this.saveTimes = saveTimes;
   }
 

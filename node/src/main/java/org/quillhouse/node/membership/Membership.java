@@ -81,12 +81,13 @@ public final class Membership implements Register {
   private boolean warned;
 
   /// Makes one. `onRetired` should end the process: a retired node has nothing left to do.
-  public Membership(NodeConfig config, Executor nodeThread, Runnable onRetired) {
+  public Membership(
+      NodeConfig config, Executor nodeThread, NodeClient neighbours, Runnable onRetired) {
     this.onRetired = onRetired;
     this.config = config;
     this.nodeThread = nodeThread;
     this.roster = new RosterFile(config);
-    this.neighbours = new NodeClient(config);
+    this.neighbours = neighbours;
   }
 
   public void start(Node node) {
