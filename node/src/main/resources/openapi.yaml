@@ -171,6 +171,11 @@ paths:
       summary: Merges a roster into this node's, to add or retire a node.
       requestBody: { required: true, content: { application/json: { schema: { type: object } } } }
       responses: { "200": { $ref: "#/components/responses/Object" } }
+  /api/cluster/zookeeper:
+    get:
+      tags: [internal]
+      summary: How far ZooKeeper has got, as far as this node knows.
+      responses: { "200": { $ref: "#/components/responses/Object" } }
   /api/cluster/recover:
     post:
       tags: [internal]

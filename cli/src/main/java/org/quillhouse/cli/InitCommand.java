@@ -6,6 +6,7 @@ import java.util.List;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.disk.DataFolder;
+import org.quillhouse.node.membership.MemberFolder;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Layout;
@@ -69,7 +70,10 @@ final class InitCommand implements Runnable {
     folder.found(
         founders,
         replaceAfter,
-        config -> DataFolder.prepare(config, Layout.firstMarks(config.self().name(), founders)));
+        config -> {
+          DataFolder.prepare(config, Layout.firstMarks(config.self().name(), founders));
+          MemberFolder.prepare(config);
+        });
   }
 
   private void check() {

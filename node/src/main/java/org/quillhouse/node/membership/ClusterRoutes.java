@@ -20,6 +20,9 @@ public final class ClusterRoutes {
   /// Gives the node's [Roster], or takes one to merge into it.
   public static final String ROSTER = "/api/cluster/roster";
 
+  /// Gives the node's [Recollection], to a member of ZooKeeper that wants to vote.
+  static final String ZOOKEEPER = "/api/cluster/zookeeper";
+
   /// Takes the numbers of shards, to be rebuilt from what survives.
   public static final String RECOVER = "/api/cluster/recover";
 
@@ -37,6 +40,7 @@ public final class ClusterRoutes {
     return List.of(
         Route.get(REPORT, Role.ADMIN, _ -> report()),
         Route.get(ROSTER, Role.ADMIN, _ -> Response.json(membership.roster())),
+        Route.get(ZOOKEEPER, Role.ADMIN, _ -> Response.json(membership.recollect())),
         Route.post(ROSTER, Role.ADMIN, this::mergeRoster),
         Route.post(RECOVER, Role.ADMIN, this::recover));
   }

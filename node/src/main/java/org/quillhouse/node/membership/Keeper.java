@@ -1,25 +1,35 @@
 package org.quillhouse.node.membership;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Comparator;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.membership.Recollection.Part;
 import org.quillhouse.sync.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Keeps a member of ZooKeeper running in this node for as long as the roster says so, and restarts
-/// it when the list of keepers changes. Runs on a thread of its own.
+/// it when the list of keepers changes. Runs on a thread of its own; any thread may [#recollect].
 ///
-/// A member whose files are damaged, or which the others will not have, is emptied: the nodes can
-/// restore all that it held.
+/// No start is trusted: each waits until the [Electorate] admits it. A member whose files are
+/// damaged, or which the others will not have, is emptied.
 final class Keeper implements Runnable {
   private static final Logger log = LoggerFactory.getLogger(Keeper.class);
+
+  private static final int ASK_MILLIS = 250;
+
+  /// Two members wait this long for the third before they ask whether they can do without it.
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private static final int REDIAL_SECONDS = 5;
   private static final int SHUT_OUT_SECONDS = 20;
@@ -27,16 +37,31 @@ final class Keeper implements Runnable {
 
   private final NodeConfig config;
   private final RosterFile roster;
+  private final ToldFile told;
+  private final NodeClient neighbours;
   private final BooleanSupplier hasSession;
-  private final Path folder;
+  private final MemberFolder folder;
+  private volatile Supplier<Recollection> recollection;
   private String lastComplaint = "";
 
   /// @param hasSession whether this node, as a client, finds ZooKeeper working
-  Keeper(NodeConfig config, RosterFile roster, BooleanSupplier hasSession) {
+  Keeper(
+      NodeConfig config,
+      RosterFile roster,
+      ToldFile told,
+      NodeClient neighbours,
+      BooleanSupplier hasSession) {
     this.config = config;
     this.roster = roster;
+    this.told = told;
+    this.neighbours = neighbours;
     this.hasSession = hasSession;
-    this.folder = config.data().resolve("zookeeper");
+    this.folder = new MemberFolder(config);
+    this.recollection = recalling(Part.NONE, Recollection.LOST);
+  }
+
+  Recollection recollect() {
+    return recollection.get();
   }
 
   @Override
@@ -45,12 +70,13 @@ final class Keeper implements Runnable {
       while (true) {
         List<Member> keepers = roster.get().keepers();
         try {
-          if (keepers.contains(config.self()) && keep(keepers) == Ending.EMPTY_IT) {
-            empty();
+          if (keepers.contains(config.self())) {
+            takePart(keepers);
           }
         } catch (IOException | ConfigException | RuntimeException e) {
           complain(e);
         }
+        recollection = recalling(Part.NONE, Recollection.LOST);
         Thread.sleep(1_000);
       }
     } catch (InterruptedException _) {
@@ -58,14 +84,61 @@ final class Keeper implements Runnable {
     }
   }
 
+  private void takePart(List<Member> keepers)
+      throws IOException, ConfigException, InterruptedException {
+    long heldZxid = folder.lastZxid();
+    recollection = recalling(Part.WAITING, heldZxid);
+    if (awaitAdmission(keepers) && keep(keepers, heldZxid) == Ending.EMPTY_IT) {
+      folder.empty("cannot join the others");
+    }
+  }
+
+  /// Returns false if the list of keepers changes first.
+  private boolean awaitAdmission(List<Member> keepers) throws InterruptedException {
+    List<String> names = keepers.stream().map(Member::name).toList();
+    long startNanos = System.nanoTime();
+    boolean explained = false;
+    while (roster.get().keepers().equals(keepers)) {
+      boolean overdue = System.nanoTime() - startNanos > PATIENCE.toNanos();
+      var electorate = new Electorate(names, ask(overdue ? roster.get().members() : keepers));
+      if ((overdue || electorate.isWhole()) && electorate.admits(config.self().name())) {
+        return true;
+      }
+      if (overdue && !explained) {
+        explained = true;
+        log.info("This node's member of ZooKeeper will not vote until it has heard from {}", names);
+      }
+      Thread.sleep(overdue ? 1_000 : ASK_MILLIS);
+    }
+    return false;
+  }
+
+  private Map<String, Recollection> ask(List<Member> nodes) {
+    var asked = new HashMap<String, CompletableFuture<Optional<Recollection>>>();
+    for (Member other : nodes) {
+      if (!other.equals(config.self())) {
+        asked.put(other.name(), neighbours.get(other, ClusterRoutes.ZOOKEEPER, Recollection.class));
+      }
+    }
+    var answers = new HashMap<>(Map.of(config.self().name(), recollect()));
+    asked.forEach((name, answer) -> answer.join().ifPresent(it -> answers.put(name, it)));
+    return answers;
+  }
+
   private enum Ending {
     START_AGAIN,
     EMPTY_IT
   }
 
-  private Ending keep(List<Member> keepers)
+  private Ending keep(List<Member> keepers, long heldZxid)
       throws IOException, ConfigException, InterruptedException {
-    try (var member = new ZooKeeperMember(config, keepers, folder)) {
+    try (var member = new ZooKeeperMember(config, keepers, folder.path())) {
+      recollection =
+          () ->
+              new Recollection(
+                  told.zxid(),
+                  member.isServing() ? Part.SERVING : Part.VOTING,
+                  member.lastZxid().orElse(heldZxid));
       member.start();
       int aloneSeconds = 0;
       int shutOutSeconds = 0;
@@ -81,13 +154,13 @@ final class Keeper implements Runnable {
           member.redial();
         }
         // A member never follows a leader of an older epoch than its own, and that is what it
-        // finds if the other two were wiped while it was away.
+        // finds if the other two went back unnoticed while it was away.
         shutOutSeconds = aloneSeconds > 0 && hasSession.getAsBoolean() ? shutOutSeconds + 1 : 0;
         if (shutOutSeconds == SHUT_OUT_SECONDS) {
           return Ending.EMPTY_IT;
         }
         if (seconds % TIDY_SECONDS == 60) {
-          member.deleteOldSnapshots();
+          folder.deleteOldSnapshots();
         }
       }
     }
@@ -96,13 +169,8 @@ final class Keeper implements Runnable {
     return Ending.START_AGAIN;
   }
 
-  private void empty() throws IOException {
-    log.warn("This node's member of ZooKeeper cannot join the others. Starting it again, empty");
-    try (var files = Files.walk(folder)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
+  private Supplier<Recollection> recalling(Part part, long heldZxid) {
+    return () -> new Recollection(told.zxid(), part, heldZxid);
   }
 
   private void complain(Exception trouble) {

@@ -41,8 +41,8 @@ import org.slf4j.LoggerFactory;
 /// is no other path for recovery: a first start, a restart and a wiped ZooKeeper are all a new
 /// session.
 ///
-/// The node never waits for any of it. Any thread may call the methods here, and only [#merge]
-/// blocks. It stops when the process does. Idle, it wakes once a second.
+/// The node never waits for any of it. Any thread may call the methods here, and only [#merge] and
+/// [#leave] block. It stops when the process does. Idle, it wakes once a second.
 public final class Membership implements Register {
   private static final Logger log = LoggerFactory.getLogger(Membership.class);
 
@@ -56,12 +56,15 @@ public final class Membership implements Register {
   private static final long OUTAGE_MILLIS = 20_000;
 
   private static final long ASK_AROUND_MILLIS = 5_000;
+  private static final long LEAVING_MILLIS = 3_000;
 
   private record Proposal(Placement expected, Placement next, Consumer<Placement> holds) {}
 
   private final NodeConfig config;
   private final Executor nodeThread;
   private final RosterFile roster;
+  private final ToldFile told;
+  private final Keeper keeper;
   private final NodeClient neighbours;
   private final BlockingQueue<Boolean> wakeUp = new ArrayBlockingQueue<>(1);
   private final Runnable onRetired;
@@ -69,6 +72,7 @@ public final class Membership implements Register {
   /// At most one for each shard: a newer one takes the place of an older.
   private final Map<Integer, Proposal> proposals = new ConcurrentHashMap<>();
 
+  private volatile boolean left;
   private volatile boolean joined;
   private volatile boolean hasSession;
   private volatile boolean rosterChanged;
@@ -87,6 +91,8 @@ public final class Membership implements Register {
     this.config = config;
     this.nodeThread = nodeThread;
     this.roster = new RosterFile(config);
+    this.told = new ToldFile(config.data());
+    this.keeper = new Keeper(config, roster, told, neighbours, () -> hasSession);
     this.neighbours = neighbours;
   }
 
@@ -96,6 +102,10 @@ public final class Membership implements Register {
 
   Roster roster() {
     return roster.get();
+  }
+
+  Recollection recollect() {
+    return keeper.recollect();
   }
 
   /// Takes an operator's word for a change. It needs no ZooKeeper, so it can replace a dead one.
@@ -109,6 +119,34 @@ public final class Membership implements Register {
     return joined;
   }
 
+  /// Takes this node out of Helix for good (R4), so that the wait for its replacement begins now.
+  /// If ZooKeeper does not answer in a few seconds, the session is left to expire.
+  public void leave() throws InterruptedException {
+    boolean wasIn = joined;
+    left = true;
+    if (wasIn) {
+      Thread.ofPlatform().name("sign-out").daemon().start(this::signOut).join(LEAVING_MILLIS);
+    }
+  }
+
+  /// In a session of its own, since the membership thread and this node's member of ZooKeeper may
+  /// both be stuck on the disk.
+  private void signOut() {
+    var others = new ArrayList<>(roster.get().keepers());
+    others.remove(config.self());
+    for (Member other : others) {
+      try (Session session = open(other).orElse(null)) {
+        if (session != null) {
+          Participant.remove(session, config.self().name());
+          log.info("Left the cluster");
+          return;
+        }
+      } catch (KeeperException | InterruptedException e) {
+        log.debug("Could not leave through {}", other.name(), e);
+      }
+    }
+  }
+
   @Override
   public void compareAndSet(Placement expected, Placement next, Consumer<Placement> holds) {
     proposals.put(next.shard(), new Proposal(expected, next, holds));
@@ -116,17 +154,13 @@ public final class Membership implements Register {
   }
 
   private void run(Node node) {
-    var keeper =
-        Thread.ofPlatform()
-            .name("keeper")
-            .daemon()
-            .unstarted(new Keeper(config, roster, () -> hasSession));
-    while (true) {
+    var keeping = Thread.ofPlatform().name("keeper").daemon().unstarted(keeper);
+    while (!left) {
       try {
         Thread.sleep(RETRY_MILLIS);
-        if (!keeper.isAlive()) {
+        if (!keeping.isAlive()) {
           ZooKeeperSettings.install(config);
-          keeper.start();
+          keeping.start();
         }
         look(node);
         Optional<Session> session = connect();
@@ -159,11 +193,7 @@ public final class Membership implements Register {
     candidates.sort(Comparator.comparing(keeper -> !keeper.rack().equals(config.self().rack())));
     candidates.sort(Comparator.comparing(keeper -> keeper.equals(lastKeeper)));
     for (Member candidate : candidates) {
-      Optional<Session> session =
-          Session.open(
-              ZooKeeperSettings.clientAddress(candidate),
-              ZooKeeperSettings.sessionMillis(config),
-              this::wake);
+      Optional<Session> session = open(candidate);
       if (session.isPresent()) {
         lastKeeper = candidate;
         return session;
@@ -171,6 +201,13 @@ public final class Membership implements Register {
     }
     trouble = "no majority of its members answers";
     return Optional.empty();
+  }
+
+  private Optional<Session> open(Member server) throws InterruptedException {
+    return Session.open(
+        ZooKeeperSettings.clientAddress(server),
+        ZooKeeperSettings.sessionMillis(config),
+        this::wake);
   }
 
   private void askAround(Node node) throws Exception {
@@ -200,11 +237,12 @@ public final class Membership implements Register {
       var ledger = new PlacementLedger(session, this::wake);
       var mover = new Mover(config.self(), nowMillis() + config.replaceAfter().toMillis());
       long checkPresenceAtMillis = nowMillis();
-      while (!session.isBroken()) {
+      while (!session.isBroken() && !left) {
         shareRoster(session);
         sharePlacements(node, ledger);
         Mover.View view = look(node);
         ledger.restore(self, view.shards());
+        told.set(session.lastZxid());
         steward.tick(roster.get());
         joined = participant.join();
         if (joined) {

@@ -40,12 +40,17 @@ final class Participant implements IdealStateChangeListener, AutoCloseable {
     return session.exists(PropertyPathBuilder.instanceHistory(CLUSTER, name));
   }
 
+  /// Has Helix count `name` as dead, without waiting for its session to expire.
+  static void remove(Session session, String name) throws KeeperException, InterruptedException {
+    session.delete(PropertyPathBuilder.liveInstance(CLUSTER, name));
+  }
+
   /// Joins if it has not, and can. Returns whether it is in.
   boolean join() throws Exception {
     if (helix == null && isExpected(session, self)) {
       // This process holds the data folder's lock, so an earlier presence is its own. Helix would
       // sleep until that expired.
-      session.delete(PropertyPathBuilder.liveInstance(CLUSTER, self));
+      remove(session, self);
       helix = new ZKHelixManager(CLUSTER, self, InstanceType.PARTICIPANT, "" + session.server());
       helix.connect();
       helix.addIdealStateChangeListener(this);

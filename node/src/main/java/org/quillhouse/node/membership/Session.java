@@ -15,6 +15,7 @@ import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
@@ -32,13 +33,13 @@ final class Session implements AutoCloseable {
   private final Address server;
   private final CountDownLatch connected = new CountDownLatch(1);
   private final Runnable onBreak;
-  private final ZooKeeper client;
+  private final Client client;
   private volatile boolean broken;
 
   private Session(Address server, int timeoutMillis, Runnable onBreak) throws IOException {
     this.server = server;
     this.onBreak = onBreak;
-    this.client = new ZooKeeper(server.toString(), timeoutMillis, this::onState);
+    this.client = new Client(server.toString(), timeoutMillis, this::onState);
   }
 
   /// Empty if `server` is not there, or is not part of a majority.
@@ -78,6 +79,11 @@ final class Session implements AutoCloseable {
 
   Address server() {
     return server;
+  }
+
+  /// How far ZooKeeper had got at its last answer.
+  long lastZxid() {
+    return client.lastZxid();
   }
 
   boolean isBroken() {
@@ -169,6 +175,17 @@ final class Session implements AutoCloseable {
       client.close();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  @SuppressWarnings("try") // It is ZooKeeper's `close` that may be interrupted.
+  private static final class Client extends ZooKeeper {
+    Client(String server, int timeoutMillis, Watcher watcher) throws IOException {
+      super(server, timeoutMillis, watcher);
+    }
+
+    long lastZxid() {
+      return cnxn.getLastZxid();
     }
   }
 }

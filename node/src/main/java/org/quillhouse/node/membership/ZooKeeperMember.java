@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.apache.zookeeper.server.PurgeTxnLog;
+import java.util.OptionalLong;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -18,17 +20,13 @@ import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.sync.Member;
 
 /// One run of an embedded ZooKeeper server, with a fixed list of fellow members. It has threads of
-/// its own; the [Keeper]'s thread calls it.
+/// its own; the [Keeper]'s thread calls it, and any may ask how it stands.
 final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
-  private static final int SNAPSHOTS_KEPT = 3;
-
-  private final Path folder;
   private final Thread thread;
   private volatile @Nullable Exception failure;
 
   ZooKeeperMember(NodeConfig config, List<Member> keepers, Path folder)
       throws IOException, QuorumPeerConfig.ConfigException {
-    this.folder = folder;
     Files.createDirectories(folder);
     Files.writeString(folder.resolve("myid"), ZooKeeperSettings.serverId(config.self()) + "\n");
     var settings = new QuorumPeerConfig();
@@ -78,8 +76,25 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
     }
   }
 
-  void deleteOldSnapshots() throws IOException {
-    PurgeTxnLog.purge(folder.toFile(), folder.toFile(), SNAPSHOTS_KEPT);
+  /// How far it has got, once it has loaded its files and has anything.
+  OptionalLong lastZxid() {
+    long zxid = quorumPeer instanceof Peer peer ? peer.lastZxid() : 0;
+    return zxid > 0 ? OptionalLong.of(zxid) : OptionalLong.empty();
+  }
+
+  @Override
+  protected QuorumPeer getQuorumPeer() throws SaslException {
+    return new Peer();
+  }
+
+  /// `getLastLoggedZxid` would load the files on the asker's thread.
+  private static final class Peer extends QuorumPeer {
+    Peer() throws SaslException {}
+
+    long lastZxid() {
+      ZKDatabase data = getZkDb();
+      return data != null && data.isInitialized() ? data.getDataTreeLastProcessedZxid() : 0;
+    }
   }
 
   @Override

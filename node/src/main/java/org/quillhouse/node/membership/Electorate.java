@@ -1,0 +1,52 @@
+package org.quillhouse.node.membership;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.quillhouse.node.membership.Recollection.Part;
+
+/// Decides whether a member of ZooKeeper that has just started may take part in elections.
+///
+/// ZooKeeper trusts its disks: an empty or old member and one that merely lags would elect one of
+/// themselves, and forget what the third has. So a member stays out until whoever it could help to
+/// elect has everything. It then copies that leader before it counts for a write or takes a client.
+///
+/// @param keepers the names of the nodes that should run a member
+/// @param answers by name, from the nodes that answered, the one that asks included
+record Electorate(List<String> keepers, Map<String, Recollection> answers) {
+  boolean isWhole() {
+    return members().size() == keepers.size();
+  }
+
+  boolean admits(String self) {
+    Map<String, Recollection> members = members();
+    long newestZxid = members.values().stream().mapToLong(Recollection::heldZxid).max().orElse(0);
+    if (!isWhole() && !canDoWithoutTheRest(members, newestZxid)) {
+      return false;
+    }
+    // Two that are behind would be a majority, so only one at a time may be in.
+    return Objects.requireNonNull(members.remove(self)).heldZxid() == newestZxid
+        || members.entrySet().stream()
+            .filter(other -> other.getValue().heldZxid() < newestZxid)
+            .noneMatch(other -> goesFirst(other.getKey(), other.getValue().part(), self));
+  }
+
+  /// Any majority has everything, unless a disk in it is lost or old. The nodes would remember.
+  private boolean canDoWithoutTheRest(Map<String, Recollection> members, long newestZxid) {
+    return 2 * members.size() > keepers.size()
+        && members.values().stream().noneMatch(it -> it.heldZxid() == Recollection.LOST)
+        && answers.values().stream().noneMatch(it -> it.toldZxid() > newestZxid);
+  }
+
+  private static boolean goesFirst(String other, Part part, String self) {
+    return part == Part.VOTING || (part == Part.WAITING && other.compareTo(self) < 0);
+  }
+
+  private Map<String, Recollection> members() {
+    var members = new TreeMap<>(answers);
+    members.keySet().retainAll(keepers);
+    members.values().removeIf(it -> it.part() == Part.NONE);
+    return members;
+  }
+}

@@ -1,0 +1,75 @@
+package org.quillhouse.node.membership;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.config.SetupException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The files of this node's member of ZooKeeper. The [Keeper]'s thread calls it.
+public final class MemberFolder {
+  private static final int SNAPSHOTS_KEPT = 3;
+
+  /// Tells a member that has never had anything from one that has lost it.
+  private static final String FOUNDER_MARK = "founder";
+
+  private final Path folder;
+
+  MemberFolder(NodeConfig config) {
+    folder = config.data().resolve("zookeeper");
+  }
+
+  /// For `init`, so that any two of a new cluster's three members can begin.
+  public static void prepare(NodeConfig config) {
+    if (config.keepers().contains(config.self())) {
+      Path folder = new MemberFolder(config).folder;
+      try {
+        DurableFiles.createFolder(folder);
+        DurableFiles.write(folder.resolve(FOUNDER_MARK), "");
+      } catch (IOException e) {
+        throw new SetupException("cannot write to " + folder, e);
+      }
+    }
+  }
+
+  Path path() {
+    return folder;
+  }
+
+  /// How far the files go, or [Recollection#LOST]. Only while no member runs.
+  long lastZxid() throws IOException {
+    Files.createDirectories(folder);
+    var files = new FileTxnSnapLog(folder.toFile(), folder.toFile());
+    try {
+      long zxid = new ZKDatabase(files).loadDataBase();
+      return zxid > 0 || Files.exists(folder.resolve(FOUNDER_MARK)) ? zxid : Recollection.LOST;
+    } catch (IOException e) {
+      empty("has damaged files (" + e.getMessage() + ")");
+      return Recollection.LOST;
+    } finally {
+      files.close();
+    }
+  }
+
+  void deleteOldSnapshots() throws IOException {
+    PurgeTxnLog.purge(folder.toFile(), folder.toFile(), SNAPSHOTS_KEPT);
+  }
+
+  void empty(String why) throws IOException {
+    // Not a constant, so that `init` does not wait for logging to start.
+    Logger log = LoggerFactory.getLogger(MemberFolder.class);
+    log.warn("This node's member of ZooKeeper {}. Starting it again, empty", why);
+    try (var files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+}

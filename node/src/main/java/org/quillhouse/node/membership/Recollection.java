@@ -1,0 +1,20 @@
+package org.quillhouse.node.membership;
+
+/// What one node knows of ZooKeeper's history, in ZooKeeper's own transaction numbers.
+///
+/// @param toldZxid how far ZooKeeper had got when it last answered this node
+/// @param part what this node's member of ZooKeeper is doing
+/// @param heldZxid how far that member's disk goes, or [#LOST]
+record Recollection(long toldZxid, Part part, long heldZxid) {
+  /// The member has nothing, and may once have had something.
+  static final long LOST = -1;
+
+  enum Part {
+    /// This node has no member, or has not read its files yet.
+    NONE,
+    WAITING,
+    VOTING,
+    /// It has caught up with a leader, or is one.
+    SERVING
+  }
+}

@@ -1,0 +1,72 @@
+package org.quillhouse.node.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.node.membership.Recollection.LOST;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.membership.Recollection.Part;
+
+/// ZooKeeper runs in a, b and c. Node d has no member.
+final class ElectorateTest {
+  private static final List<String> KEEPERS = List.of("a", "b", "c");
+
+  @Test
+  void anEmptyMemberWaitsForTheOneThatMayKnowMore() {
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(7)))).isEmpty();
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", serving(8), "c", serving(9))))
+        .containsExactly("a");
+  }
+
+  @Test
+  void twoSoundMembersGoOnWithoutTheThirdAndOneAloneDoesNot() {
+    assertThat(admitted(Map.of("a", waiting(5), "b", waiting(7), "d", told(7))))
+        .containsExactly("a", "b");
+    assertThat(admitted(Map.of("a", waiting(7), "c", told(7), "d", told(7)))).isEmpty();
+  }
+
+  @Test
+  void anOldDiskIsFoundOutByAnyNodeThatWasToldMore() {
+    assertThat(admitted(Map.of("a", waiting(5), "b", waiting(7), "d", told(8)))).isEmpty();
+  }
+
+  @Test
+  void twoMembersThatAreBehindAreNeverBothLetIn() {
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(3), "c", waiting(7))))
+        .containsExactly("a", "c");
+    var lagging = new Recollection(0, Part.VOTING, 3);
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", lagging, "c", waiting(7))))
+        .containsExactly("c");
+  }
+
+  @Test
+  void threeWipedMembersBeginAgainOnceAllAreThere() {
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(LOST)))).isEmpty();
+    assertThat(
+            admitted(
+                Map.of("a", waiting(LOST), "b", waiting(LOST), "c", waiting(LOST), "d", told(9))))
+        .isEqualTo(KEEPERS);
+  }
+
+  private static List<String> admitted(Map<String, Recollection> answers) {
+    return answers.entrySet().stream()
+        .filter(answer -> answer.getValue().part() == Part.WAITING)
+        .map(Map.Entry::getKey)
+        .filter(new Electorate(KEEPERS, answers)::admits)
+        .sorted()
+        .toList();
+  }
+
+  private static Recollection waiting(long heldZxid) {
+    return new Recollection(0, Part.WAITING, heldZxid);
+  }
+
+  private static Recollection serving(long heldZxid) {
+    return new Recollection(heldZxid, Part.SERVING, heldZxid);
+  }
+
+  private static Recollection told(long zxid) {
+    return new Recollection(zxid, Part.NONE, LOST);
+  }
+}
