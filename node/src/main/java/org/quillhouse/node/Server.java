@@ -188,6 +188,16 @@ public final class Server {
     halt(0);
   }
 
+  private void leave() {
+    try {
+      membership.leave();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      halt(1);
+    }
+  }
+
   private static void onBroken(Throwable cause) {
     try {
       LOG.error("Stopping, because something that must always hold did not", cause);
@@ -220,7 +230,7 @@ public final class Server {
     @Override
     public void onFailure(String reason) {
       LOG.error("Stopping, so that the cluster replaces this node: {}", reason);
-      Thread.ofPlatform().name("leave").start(() -> halt(1));
+      Thread.ofPlatform().name("leave").start(Server.this::leave);
     }
   }
 }
