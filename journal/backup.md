@@ -46,4 +46,17 @@ them, and sends the same words under new ids; then repair saves both.
 Deriving the author from the input would give the repeat the same ids, from any machine. But edits carry a time and depend on what else was seen, so two tries could give one id two contents,
 which is the one thing that a laptop must never do.
 
-So `put` is a laptop that keeps its folder until its edits are saved. It edits offline and stops, since a laptop may otherwise send before its own fsync (R8). A repeat finishes those edits before it compares.
+So the first `put` was a laptop that kept its folder until its edits were saved. That made a repeat safe only from the same folder, one at a time, and a job that moves to another
+machine is just the one that gets repeated.
+
+| Option | Why, or why not |
+| --- | --- |
+| Replace the whole text, under ids made from it | Only inserts can double, and these would not. But every word loses its author, and every colleague their place. |
+| Let two tries use one id, and R5 pick a content | It turns the alarm for a forgery into routine. |
+| Let both go ahead, and delete one afterwards | The doubled words are on screens, and can be signed off, until somebody is alive to delete them. |
+| Write down the version compared with, and let anybody work the edits out again | A version grows with each put, so the story would grow with their square. |
+| **Write down the edits, agree on whose go ahead, and let anybody send them** | Chosen. `Turns` has the rule. There is no folder to keep, and no node knows of it. |
+
+One claim and one look is not enough to agree: whoever sees two claims cannot tell whether the other saw only its own and went ahead. It takes two rounds.
+The price is that a put's new words are in the history twice, once packed, and that it uses two of its user's 10,000 authors.
+`AttemptTest` runs tries that stall and die, with edits that are saved long after and reads that take time.

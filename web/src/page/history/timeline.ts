@@ -1,4 +1,5 @@
 import type { Piece, Stamp, Story } from "../../laptop";
+import { FIELD_LABELS } from "../wire/proof";
 
 /** A user's bursts are one revision until a pause this long, or for this long in all. */
 const PAUSE_MILLIS = 30_000;
@@ -46,7 +47,7 @@ export class Timeline {
 
   constructor(story: Source) {
     const pieces = story.pieces(0, story.length).map((piece) => ({ piece, text: piece.text }));
-    const fieldChanges = story.fieldChanges();
+    const fieldChanges = story.fieldChanges().filter(({ name }) => Object.hasOwn(FIELD_LABELS, name));
     const bursts = new Map<number, { stamp: Stamp; cut: number }>();
     const note = (stamp: Stamp, cut: number) =>
       bursts.set(stamp.burst, { stamp, cut: cut + (bursts.get(stamp.burst)?.cut ?? 0) });

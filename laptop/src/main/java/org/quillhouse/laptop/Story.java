@@ -1,9 +1,13 @@
 package org.quillhouse.laptop;
 
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.text.Caret;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Replica;
 import org.quillhouse.text.Version;
 
 /// A laptop's open copy of a story, with a caret. Positions count code points, and ranges are
@@ -81,6 +85,16 @@ public final class Story implements AutoCloseable {
 
   public long setField(String name, String value) {
     return laptop.call(() -> story.setField(name, value));
+  }
+
+  /// Looks at the replica, which `reader` must neither change nor keep.
+  public <T> T read(Function<Replica, T> reader) {
+    return laptop.call(() -> reader.apply(story.replica()));
+  }
+
+  /// See [OpenStory#take].
+  public long take(List<Edit> edits) {
+    return laptop.call(() -> story.take(edits));
   }
 
   /// How many of this laptop's edits are not yet saved.

@@ -6,12 +6,19 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.UUID;
 
-/// Removes the folder of a laptop that was only needed for one command.
+/// The folder of a laptop that is needed for only one command.
 final class Scratch {
   private Scratch() {}
 
-  /// It is renamed first, so that no later laptop finds half of it.
-  static void discard(Path folder) {
+  /// A new one, which goes when the command ends.
+  static Path folder() throws IOException {
+    Path folder = Files.createTempDirectory("quillhouse-script");
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> discard(folder)));
+    return folder;
+  }
+
+  /// It is renamed first, so that a laptop that is still running adds nothing to it.
+  private static void discard(Path folder) {
     try {
       Path doomed = Files.move(folder, folder.resolveSibling("discarded-" + UUID.randomUUID()));
       try (var files = Files.walk(doomed)) {

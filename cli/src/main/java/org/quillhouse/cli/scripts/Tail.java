@@ -3,7 +3,6 @@ package org.quillhouse.cli.scripts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -28,9 +27,8 @@ public final class Tail implements Callable<Integer> {
   public Integer call() throws InterruptedException, IOException {
     Target target = options.target();
     var deadline = new Deadline(options.timeout, "no node could give the story in time");
-    Path folder = Files.createTempDirectory("quillhouse-tail");
+    Path folder = Scratch.folder();
     Fleet fleet = target.newFleet();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> Scratch.discard(folder)));
     Laptop laptop = deadline.await(fleet.start(folder, target.options(), new LaptopListener() {}));
     // Asked on the laptop's thread, so that no change can come before the first line.
     Story story =

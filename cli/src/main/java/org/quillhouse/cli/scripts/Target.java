@@ -10,16 +10,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.Fleet;
 import org.quillhouse.laptop.LaptopOptions;
-import org.quillhouse.laptop.TokenUser;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.Pem;
 import org.quillhouse.node.config.SetupException;
@@ -27,7 +24,7 @@ import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Role;
 
 /// A story, the cluster that has it, and who is asking.
-record Target(String story, LaptopOptions options, @Nullable Path ca, String clusterKey) {
+record Target(String story, LaptopOptions options, @Nullable Path ca) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /// A story's text or other document, as a node gave it.
@@ -45,23 +42,15 @@ record Target(String story, LaptopOptions options, @Nullable Path ca, String clu
     return new Target(
         story,
         LaptopOptions.of(token, cluster.nodes().stream().map(ClusterFile.Entry::url).toList()),
-        cluster.ca() == null ? null : Path.of(cluster.ca()),
-        HexFormat.of().formatHex(folder.secret().keyFor("unfinished puts")));
+        cluster.ca() == null ? null : Path.of(cluster.ca()));
   }
 
   static Target at(List<String> servers, @Nullable Path ca, String story, String token) {
-    var options = LaptopOptions.of(token, servers).onlyThose();
-    return new Target(story, options, ca, options.servers().stream().sorted().toList().toString());
+    return new Target(story, LaptopOptions.of(token, servers).onlyThose(), ca);
   }
 
   Fleet newFleet() {
     return new Fleet(ca, 1);
-  }
-
-  /// A file name that is the same whenever this user asks this cluster for this story.
-  String fileName() {
-    byte[] who = (TokenUser.of(options.token()) + "\n" + story).getBytes(UTF_8);
-    return HexFormat.of().formatHex(ClusterSecret.hmac(clusterKey.getBytes(UTF_8), who), 0, 16);
   }
 
   /// Asks each server in turn for `/api/stories/STORY/what`, until one says more than "not now".

@@ -98,10 +98,18 @@ final class Copy {
   /// Makes the edit that `make` applies to the replica, and returns its number.
   long edit(Function<Author, List<? extends Edit>> make) {
     owner.checkWorking();
-    Author author = owner.authorFor(story);
-    List<? extends Edit> parts = make.apply(author);
+    return keepAndSend(make.apply(owner.authorFor(story)));
+  }
+
+  long take(List<Edit> edits) {
+    owner.checkWorking();
+    apply(edits);
+    return keepAndSend(edits);
+  }
+
+  private long keepAndSend(List<? extends Edit> parts) {
     if (link != null) {
-      link.offerSoon(author, parts.getFirst().number());
+      link.offerSoon(parts.getFirst().author(), parts.getFirst().number());
     } else {
       owner.onLinkWanted(this);
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Edit;
 import org.quillhouse.text.Replica;
 
 /// A story that a laptop has open. Called only on the laptop's thread.
@@ -50,6 +51,13 @@ public final class OpenStory {
   public long setField(String name, String value) {
     Replica replica = replica();
     return copy.edit(author -> List.of(replica.setField(author, name, value, epochSeconds())));
+  }
+
+  /// Applies, keeps and sends edits that this laptop did not make. They must be all the steps of
+  /// one of its user's authors, and refer only to what is here. Other laptops may take the same
+  /// (R8).
+  public long take(List<Edit> edits) {
+    return open().take(edits);
   }
 
   /// How many of this laptop's edits are not yet saved.

@@ -1,13 +1,17 @@
 package org.quillhouse.trials.newsroom;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,11 +50,10 @@ class ScriptsTest {
     assertThat(put("verdict", "The jury 😀 is back.\n", "ana", "reporter").stderr())
         .contains("Unchanged");
     assertThat(cat("verdict").orThrow()).isEqualTo("The jury 😀 is back.\n");
-    assertThat(scratch.resolve("state")).isEmptyDirectory();
   }
 
   @Test
-  void aRepeatFinishesTheEditsOfATryThatFailedAndMakesNoOthers() throws IOException {
+  void aRepeatOfATryThatWasRefusedMakesTheChangeOnce() throws IOException {
     Result refused = put("flash", "Guilty.", "ben", "reader");
     assertThat(refused.status()).isEqualTo(1);
     assertThat(refused.stderr()).contains("a reader may not edit");
@@ -58,15 +61,38 @@ class ScriptsTest {
 
     Result repeat = put("flash", "Guilty.", "ben", "reporter");
 
-    assertThat(repeat).isEqualTo(new Result(0, "", "Unchanged.\n"));
+    assertThat(repeat).isEqualTo(new Result(0, "", "Saved.\n"));
     assertThat(cat("flash").orThrow()).isEqualTo("Guilty.");
   }
 
+  @Test
+  void thePutsOfOneTextThroughEveryNodeAtOnceMakeItsChangeOnce() throws IOException {
+    // Long enough for its plan to take several parts.
+    String words = new Random(1).ints(20_000).mapToObj(Integer::toString).collect(joining(" "));
+    put("tally", "Declared: none.", "cy", "reporter").orThrow();
+    var puts = new ArrayList<ProcessBuilder>();
+    for (String url : cluster.urls()) {
+      puts.add(put(url, "tally", "Declared: " + words + ".", "cy", "reporter"));
+      puts.add(put(url, "tally", "Declared: " + words + ".", "cy", "reporter"));
+    }
+
+    puts.stream()
+        .map(put -> supplyAsync(() -> Launcher.run(put), Thread::startVirtualThread))
+        .toList()
+        .forEach(result -> result.join().orThrow());
+
+    assertThat(cat("tally").orThrow().equals("Declared: " + words + ".")).isTrue();
+  }
+
   private Result put(String story, String text, String user, String role) throws IOException {
-    String state = scratch.resolve("state").toString();
-    var put = command("put", story, "--server", cluster.urls().getFirst(), "--state", state);
+    return Launcher.run(put(cluster.urls().getFirst(), story, text, user, role));
+  }
+
+  private ProcessBuilder put(String url, String story, String text, String user, String role)
+      throws IOException {
+    var put = command("put", story, "--server", url);
     put.environment().put("QUILLHOUSE_TOKEN", cluster.token(user, role));
-    return Launcher.run(put.redirectInput(Files.writeString(scratch.resolve("in"), text).toFile()));
+    return put.redirectInput(Files.writeString(scratch.resolve("in"), text).toFile());
   }
 
   private static Result cat(String story) {
