@@ -37,3 +37,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A browser with a good token stayed off the cluster, and one with one server stayed unsaved when it could hear but not be heard. | The twin was written from the Java laptop before these two were fixed there. | The simulator's seeds 132 and 8541, and then a test of the twin for each |
 | A laptop was stranded with its edits once all the nodes that it had first met were replaced. | It heard of members only when it was welcomed, and the Java one forgot them at a restart. Nodes now send Members, and the list is on the laptop's disk. | The simulator, seeds 207522, 239177, 49000483 and 49000181 |
 | A watcher was still behind five seconds after a cut had healed. | TCP had resumed towards it, but not from it. Its Open was stuck, and it took the wait for a slow catch-up. A ping now goes with each Open and More. | The simulator, seed 229557 |
+| A `put` repeated from another machine, or run twice at once, could make its change twice. | Only its own folder knew of an unfinished try. Tries now agree in the story itself. | Reading; `AttemptTest` |
+| A story that over 3,000 tabs had typed in could not be signed off. | Its version did not fit in a request. | Reading; `SignOffTest` |

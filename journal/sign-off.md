@@ -26,6 +26,16 @@ The price is that all sign-offs depend on one shard at a time. With no leader, n
 
 A statement names its words by version, range and hash, and does not hold them: a story may be ten times what an edit can carry, and every laptop gets a copy.
 
+## A version with many authors
+
+A version takes about 20 bytes for each tab that has ever typed in the story, so at first one of over 3,000 authors did not fit in a request.
+
+| Option | Why, or why not |
+| --- | --- |
+| Raise the limits | Each excerpt of a long-running story would add 200 KB to it, on every laptop, and to a page of the feed. |
+| Name only the steps that nothing refers to | In a busy story that is nearly every author's last step, since a stamp names a burst as it begins. |
+| **Keep it in an internal story, named by its hash** | Chosen, for any of over about 70 authors. It is written first, and backed up last. |
+
 ## Retries
 
 The plan was a request key, with equal keys folded when read. But two attempts in flight would then carry two nodes' times, and a sign-off that somebody had already read

@@ -34,8 +34,9 @@ public final class Backup implements Callable<Integer> {
   private static final int STORIES_A_REQUEST = 256;
 
   /// Stories are copied at different moments. In this order, whatever the wire feed lists has its
-  /// embargo noted, and its words in their story.
-  private static final List<String> PREFIXES = List.of("_wire.", "_", "");
+  /// embargo noted, and its words in their story, and each sign-off has its version. A story goes
+  /// with the longest prefix that it has.
+  private static final List<String> PREFIXES = List.of("_wire.", "_", "", "_version.");
 
   @Mixin FolderOption dir;
 
@@ -89,10 +90,10 @@ public final class Backup implements Callable<Integer> {
       waitFor(shard, progressAt, homes);
       contents = homes.contentsOf(shard, prefix);
     }
-    List<String> earlier = PREFIXES.subList(0, PREFIXES.indexOf(prefix));
+    List<String> longer = PREFIXES.stream().filter(it -> it.length() > prefix.length()).toList();
     List<Wanted> wanted =
         contents.get().stories().stream()
-            .filter(it -> earlier.stream().noneMatch(it.story()::startsWith))
+            .filter(it -> longer.stream().noneMatch(it.story()::startsWith))
             .toList();
     String url = contents.get().url();
     int done = 0;

@@ -1,5 +1,8 @@
 package org.quillhouse.node.http;
 
+import static org.quillhouse.node.http.WholeRequests.MAX_BODY_BYTES;
+import static org.quillhouse.node.http.WholeRequests.MAX_EDITOR_BYTES;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -67,8 +70,8 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof TooLongFrameException) {
-      int limit = WholeRequests.MAX_BODY_BYTES;
-      refuse(context, new Problem(413, "A body is at most " + limit + " bytes."));
+      String limits = MAX_BODY_BYTES + " bytes, or " + MAX_EDITOR_BYTES + " from an editor.";
+      refuse(context, new Problem(413, "A body is at most " + limits));
     } else {
       visit.onError(cause);
     }

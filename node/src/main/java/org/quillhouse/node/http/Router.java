@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.Visit;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Role;
 import org.quillhouse.sync.node.Doorman;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,16 @@ public final class Router {
 
   /// Has a new connection speak HTTP.
   public void serve(ChannelPipeline pipeline, Visit visit) {
-    pipeline.addLast(new HttpServerCodec(), new WholeRequests(), new Conversation(this, visit));
+    pipeline.addLast(
+        new HttpServerCodec(), new WholeRequests(this, visit), new Conversation(this, visit));
+  }
+
+  boolean isEditor(@Nullable String authorization) {
+    try {
+      return admit(authorization).role().includes(Role.EDITOR);
+    } catch (Problem _) {
+      return false;
+    }
   }
 
   /// May block for as long as the route does.

@@ -2,16 +2,42 @@ package org.quillhouse.node.http;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import org.quillhouse.node.net.Visit;
+import org.quillhouse.sync.wire.Wire;
 
 /// Joins a request to its body. One that is too large is left to the [Conversation] to refuse,
 /// since Netty's own refusal is not a problem document.
+///
+/// An editor who says how long the body is may send more than others, since a sign-off names a
+/// version, and that may be as long as any with which a laptop can open a story.
 final class WholeRequests extends HttpObjectAggregator {
   static final int MAX_BODY_BYTES = 64 << 10;
 
-  WholeRequests() {
-    super(MAX_BODY_BYTES);
+  static final int MAX_EDITOR_BYTES = Wire.MAX_REQUEST_BYTES * 3 / 2;
+
+  private final Router router;
+  private final Visit visit;
+
+  WholeRequests(Router router, Visit visit) {
+    super(MAX_EDITOR_BYTES);
+    this.router = router;
+    this.visit = visit;
+  }
+
+  @Override
+  protected boolean isContentLengthInvalid(HttpMessage head, int most) {
+    if (!super.isContentLengthInvalid(head, MAX_BODY_BYTES)) {
+      return false;
+    }
+    if (super.isContentLengthInvalid(head, most)
+        || !router.isEditor(head.headers().get(HttpHeaderNames.AUTHORIZATION))) {
+      return true;
+    }
+    visit.expectLargeRequest();
+    return false;
   }
 
   @Override

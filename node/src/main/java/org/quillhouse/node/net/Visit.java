@@ -59,21 +59,34 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   private long ignoredBytes;
   private boolean stranger = true;
   private boolean lingering;
+  private boolean largeRequest;
 
   Visit(Lane lane, Channel channel) {
     this.lane = lane;
     this.channel = channel;
   }
 
+  /// The request that is arriving has a good token. It may be as large as a laptop's message, and
+  /// counts as one unfinished until it is answered.
+  public void expectLargeRequest() {
+    largeRequest = true;
+  }
+
   /// A whole HTTP request has come. Nothing more is read until [#onAnswered].
   public void onRequest() {
-    setUnfinished(0);
+    if (!largeRequest) {
+      setUnfinished(0);
+    }
     deadlineMillis = NEVER;
     setReading(false);
   }
 
   /// The network has taken the answer, and the next request may come.
   public void onAnswered() {
+    if (largeRequest) {
+      largeRequest = false;
+      setUnfinished(0);
+    }
     if (!lingering) {
       deadlineMillis = now() + IDLE_MILLIS;
       lane.renew(this);
@@ -169,7 +182,7 @@ public final class Visit extends ChannelInboundHandlerAdapter {
       return;
     }
     deadlineMillis = Math.min(deadlineMillis, now() + (stranger ? STRANGER_MILLIS : FRAME_MILLIS));
-    if (unfinishedBytes > SMALL_BYTES && stranger) {
+    if (unfinishedBytes > SMALL_BYTES && stranger && !largeRequest) {
       dismiss(Dismissal.TOO_LARGE);
     } else if (unfinishedBytes > SMALL_BYTES && lane.holdsTooMuchUnfinished()) {
       dismiss(Dismissal.CROWDED);

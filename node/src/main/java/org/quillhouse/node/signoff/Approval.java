@@ -55,7 +55,7 @@ record Approval(
             follows,
             earlier == null ? null : earlier.first(),
             earlier == null ? 1 : earlier.revision() + 1,
-            words,
+            words == null ? null : words.at(LongVersions.shortened(words.version())),
             earlier == null || kind.hasWords() ? fieldsOfWords(proofAt) : labels(earlier, signedAt),
             reason);
     if (statement.fields().containsKey("embargo") && statement.embargo().isEmpty()) {

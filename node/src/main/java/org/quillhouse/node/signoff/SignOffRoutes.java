@@ -28,12 +28,14 @@ public final class SignOffRoutes {
 
   private final Archive archive;
   private final Feed feed;
+  private final LongVersions versions;
   private final InstantSource clock;
   private final Press press = new Press();
 
   public SignOffRoutes(CoreLoop core, Node node, InstantSource clock) {
     this.archive = new CoreArchive(core, node);
     this.feed = new Feed(archive);
+    this.versions = new LongVersions(archive);
     this.clock = clock;
   }
 
@@ -66,6 +68,9 @@ public final class SignOffRoutes {
       Instant now = clock.instant();
       if (Duration.between(statement.signedAt(), now).abs().compareTo(LEEWAY) > 0) {
         throw new Problem(422, "signedAt is too far from the time here, which is " + now + ".");
+      }
+      if (approval.words() != null) {
+        versions.keep(approval.words().version());
       }
       feed.publish(statement);
       signOffs = feed.signOffsOf(story);
@@ -123,6 +128,8 @@ public final class SignOffRoutes {
       }
     }
     Words words = statement.words();
-    return new Copy(statement, words == null ? "" : press.textOf(words, batches));
+    return new Copy(
+        statement,
+        words == null ? "" : press.textOf(words.at(versions.whole(words.version())), batches));
   }
 }

@@ -38,8 +38,9 @@ class BackupTest {
     try (LocalCluster old = Desk.briefCluster(3).start();
         var desk = new Desk(old, scratch.resolve("laptops"))) {
       try (var wire = new WireDesk(old, scratch.resolve("editor"))) {
+        wire.typeFromManyTabs("flash", 200);
         Story flash = wire.write("flash", "Guilty.", Map.of("headline", "Verdict"));
-        signOff = wire.sign(old.node("n1"), "flash", WireDesk.release(flash));
+        signOff = wire.sign(old.node("n1"), "flash", WireDesk.approval("release", flash, 200, 207));
       }
       writeStories(old, desk);
       backUpWhileBenTypes(old, desk, file);

@@ -103,6 +103,17 @@ final class SignOffTest {
   }
 
   @Test
+  void aStoryThatTwentyThousandTabsHaveTypedInCanBeSignedOff() {
+    Story story = desk.typeFromManyTabs("election", 20_000);
+
+    String id = desk.sign(one, "election", release(story));
+    desk.write("election", " More follows", Map.of());
+
+    assertThat(desk.poll(other).toString()).contains(id).hasSizeLessThan(1_000);
+    assertThat(desk.fetch(other, "election", id, "text").body()).isEqualTo("x".repeat(20_000));
+  }
+
+  @Test
   void wordsThatDifferOrAreNotSavedAreRefusedAndLeaveNothing() {
     Story story = desk.write("quote", "I did not", Map.of());
     ObjectNode misquoted = release(story);

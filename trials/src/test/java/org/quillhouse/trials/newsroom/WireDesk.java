@@ -20,7 +20,9 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.LaptopOptions;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.text.Author;
 import org.quillhouse.text.ByteWriter;
+import org.quillhouse.text.Replica;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -30,19 +32,23 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// An editor with a laptop, and a wire system with a reader's token, in front of a real cluster.
 final class WireDesk implements AutoCloseable {
+  private static final int TABS_A_USER = 1_000;
+
   final Laptop laptop;
   final String editorToken;
   final String readerToken;
   private final LocalCluster cluster;
+  private final Path dir;
   private final Fleet fleet = new Fleet();
   private String cursor = "";
 
   WireDesk(LocalCluster cluster, Path dir) {
     this.cluster = cluster;
+    this.dir = dir;
     editorToken = cluster.token("eve", "editor");
     readerToken = cluster.token("wire", "reader");
     var options = LaptopOptions.of(editorToken, cluster.urls());
-    laptop = fleet.start(dir, options, new LaptopListener() {}).join();
+    laptop = fleet.start(dir.resolve("eve"), options, new LaptopListener() {}).join();
   }
 
   Story write(String id, String text, Map<String, String> fields) {
@@ -51,6 +57,23 @@ final class WireDesk implements AutoCloseable {
     fields.forEach(story::setField);
     awaitSaved(story);
     return story;
+  }
+
+  /// Has each of `tabs` authors type an x, and returns this laptop's copy once it has them all.
+  Story typeFromManyTabs(String id, int tabs) {
+    var replica = new Replica();
+    for (int done = 0; done < tabs; done += TABS_A_USER) {
+      String user = "stringer-" + done;
+      var options = LaptopOptions.of(cluster.token(user, "reporter"), cluster.urls());
+      Laptop theirs = fleet.start(dir.resolve(user), options, new LaptopListener() {}).join();
+      Story story = theirs.open(id).join();
+      for (int tab = done; tab < Math.min(tabs, done + TABS_A_USER); tab++) {
+        story.take(List.of(replica.insert(new Author(user, tab), tab, "x", 0)));
+      }
+      awaitSaved(story);
+      theirs.stop().join();
+    }
+    return laptop.open(id).join();
   }
 
   static void awaitSaved(Story story) {
