@@ -47,7 +47,9 @@ export class Timeline {
 
   constructor(story: Source) {
     const pieces = story.pieces(0, story.length).map((piece) => ({ piece, text: piece.text }));
-    const fieldChanges = story.fieldChanges().filter(({ name }) => Object.hasOwn(FIELD_LABELS, name));
+    const fieldChanges = story
+      .fieldChanges()
+      .filter(({ name }) => Object.hasOwn(FIELD_LABELS, name));
     const bursts = new Map<number, { stamp: Stamp; cut: number }>();
     const note = (stamp: Stamp, cut: number) =>
       bursts.set(stamp.burst, { stamp, cut: cut + (bursts.get(stamp.burst)?.cut ?? 0) });
