@@ -1,4 +1,6 @@
 import { createHash } from "node:crypto";
+import { readFileSync, writeFileSync } from "node:fs";
+import { gzipSync } from "node:zlib";
 import { defineConfig, type Plugin } from "vite";
 
 /** Tells the service worker which files make up this build, and names the build by them. */
@@ -18,9 +20,21 @@ function listShell(): Plugin {
   };
 }
 
+/** Puts a gzipped twin beside each script and style sheet, so that no node has to compress. */
+function precompress(): Plugin {
+  return {
+    name: "precompress",
+    writeBundle({ dir }, bundle) {
+      for (const file of Object.keys(bundle).filter((file) => /\.(js|css)$/.test(file))) {
+        writeFileSync(`${dir}/${file}.gz`, gzipSync(readFileSync(`${dir}/${file}`), { level: 9 }));
+      }
+    },
+  };
+}
+
 export default defineConfig({
   root: "src",
-  plugins: [listShell()],
+  plugins: [listShell(), precompress()],
   build: {
     outDir: "../target/classes/web",
     emptyOutDir: true,

@@ -58,11 +58,12 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
       String method = request.method().name();
       String target = request.uri();
       String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+      String accepted = request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, "");
       byte[] body = ByteBufUtil.getBytes(request.content());
       enqueue(
           context,
           new Turn(
-              () -> router.answer(method, target, authorization, body),
+              () -> router.answer(method, target, authorization, body).encodedFor(accepted),
               HttpUtil.isKeepAlive(request)));
     }
   }

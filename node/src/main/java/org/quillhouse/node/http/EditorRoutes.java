@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /// The editor's files, from the folder `web/` of the class path. A file's name is a valid name, so
 /// it cannot lead out of the folder. Only files that exist are remembered, which bounds the cache.
@@ -49,16 +50,24 @@ public final class EditorRoutes {
 
   private Response load(String path) {
     String type = TYPES.get(path.substring(path.lastIndexOf('.') + 1));
+    byte[] body = read(path);
+    if (body == null || type == null) {
+      throw Problem.notFound("There is no such file.");
+    }
+    // An asset's name has its hash in it.
+    boolean immutable = path.startsWith("assets/");
+    Response response =
+        Response.of(type, body)
+            .with("Cache-Control", immutable ? "public, max-age=31536000, immutable" : "no-cache")
+            .with("Content-Security-Policy", policy)
+            .with("Referrer-Policy", "no-referrer");
+    byte[] gzipped = read(path + ".gz");
+    return gzipped == null ? response : response.orGzipped(gzipped);
+  }
+
+  private static byte @Nullable [] read(String path) {
     try (InputStream in = EditorRoutes.class.getResourceAsStream("/web/" + path)) {
-      if (in == null || type == null) {
-        throw Problem.notFound("There is no such file.");
-      }
-      // An asset's name has its hash in it.
-      boolean immutable = path.startsWith("assets/");
-      return Response.of(type, in.readAllBytes())
-          .with("Cache-Control", immutable ? "public, max-age=31536000, immutable" : "no-cache")
-          .with("Content-Security-Policy", policy)
-          .with("Referrer-Policy", "no-referrer");
+      return in == null ? null : in.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -39,6 +39,6 @@ public final class Problem extends RuntimeException {
           case 503 -> Map.of("Retry-After", "1");
           default -> Map.of();
         };
-    return new Response(status, "application/problem+json", body, headers);
+    return new Response(status, "application/problem+json", body, headers, null);
   }
 }

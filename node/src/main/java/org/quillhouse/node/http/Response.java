@@ -4,12 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 
 /// An answer. Unless a header says otherwise, nobody may cache it.
-public record Response(int status, String contentType, byte[] body, Map<String, String> headers) {
+///
+/// @param gzipped the same body, compressed beforehand, for clients that accept that
+public record Response(
+    int status,
+    String contentType,
+    byte[] body,
+    Map<String, String> headers,
+    byte @Nullable [] gzipped) {
+  private static final Pattern ACCEPTS_GZIP =
+      Pattern.compile("(?i)\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
+
   public static Response of(String contentType, byte[] body) {
-    return new Response(200, contentType, body, Map.of());
+    return new Response(200, contentType, body, Map.of(), null);
   }
 
   public static Response text(String text) {
@@ -23,6 +35,19 @@ public record Response(int status, String contentType, byte[] body, Map<String, 
   public Response with(String header, String value) {
     var more = new LinkedHashMap<>(headers);
     more.put(header, value);
-    return new Response(status, contentType, body, more);
+    return new Response(status, contentType, body, more, gzipped);
+  }
+
+  Response orGzipped(byte[] compressed) {
+    return new Response(status, contentType, body, headers, compressed)
+        .with("Vary", "Accept-Encoding");
+  }
+
+  /// What to send to a client whose `Accept-Encoding` header is this.
+  Response encodedFor(String accepted) {
+    return gzipped == null || !ACCEPTS_GZIP.matcher(accepted).find()
+        ? this
+        : new Response(status, contentType, gzipped, headers, null)
+            .with("Content-Encoding", "gzip");
   }
 }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.newsroom.Eventually.eventually;
 
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -124,6 +126,25 @@ final class HttpTest {
     assertProblem(send(cluster.request(n1, "/assets/absent.js")), 404);
     assertProblem(send(cluster.request(n1, "/assets/..%2Findex.html")), 400);
     assertProblem(send(cluster.request(n1, "/assets/../../META-INF/MANIFEST.MF")), 404);
+  }
+
+  @Test
+  void theEditorsScriptIsGzippedForThoseWhoAcceptThat() throws Exception {
+    String page = send(cluster.request(n1, "/")).body();
+    String path =
+        Pattern.compile("/assets/[^\"]+\\.js").matcher(page).results().toList().getFirst().group();
+    HttpRequest accepting =
+        cluster.request(n1, path).header("Accept-Encoding", "br, gzip;q=0.8").build();
+
+    HttpResponse<String> plain =
+        send(cluster.request(n1, path).header("Accept-Encoding", "gzip;q=0"));
+    try (var client = HttpClient.newHttpClient()) {
+      var packed = client.send(accepting, HttpResponse.BodyHandlers.ofInputStream());
+
+      assertThat(packed.headers().firstValue("Content-Encoding")).contains("gzip");
+      assertThat(new GZIPInputStream(packed.body())).hasBinaryContent(plain.body().getBytes(UTF_8));
+    }
+    assertThat(header(plain, "Vary")).isEqualTo("Accept-Encoding");
   }
 
   @Test
