@@ -39,3 +39,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A watcher was still behind five seconds after a cut had healed. | TCP had resumed towards it, but not from it. Its Open was stuck, and it took the wait for a slow catch-up. A ping now goes with each Open and More. | The simulator, seed 229557 |
 | A `put` repeated from another machine, or run twice at once, could make its change twice. | Only its own folder knew of an unfinished try. Tries now agree in the story itself. | Reading; `AttemptTest` |
 | A story that over 3,000 tabs had typed in could not be signed off. | Its version did not fit in a request. | Reading; `SignOffTest` |
+| Review missed a clash with the end of a burst that had been seen in part, and with a run of backspaces. | Only the first stamp to name a burst counted how much of it was seen, and a delete was dated by its first key. | Reasoning, and then a naive oracle |
+| A story with a headline and no text said nothing of what changed while its user was away. | "Has a copy" was taken to mean "has text". | The test of clashes in fields |

@@ -22,12 +22,29 @@ the first browser test made a clash quickly: Ana's line was cut in mid-burst, sh
 to go offline. A stamp names an exact step, so the page now also counts a step as unseen if the other's stamp names an earlier step of the same
 burst. What is compared is the end of a run that the other change touches; otherwise fixing a typo behind somebody who is still typing would be a clash.
 
-It is still not exact. Only the first stamp to name a burst knows how much it saw, so the last seconds of a burst (ten at most) can be
-taken as seen by that author's later bursts. Naming every author with a new step in every stamp would close that, at up to 16 ids a stamp. Not built.
+That was still not exact. Only the first stamp to name a burst knew how much it had seen, so the last seconds of a burst were taken as seen by
+that author's later bursts. A run of backspaces was also dated by its first key, and a run to the right of a change by its first character.
+
+| Option | Why, or why not |
+| --- | --- |
+| Count a step as seen only if some stamp on the way names it or a later one | No miss. But nobody names a burst twice, so correcting the end of somebody's last burst would be a clash for ever. Not enough alone. |
+| Put an author back in the frontier at each step | A cost for each key on every node, and in a crowd a stamp has room for only four. Not built. |
+| **The first, and the page's stamps also name whoever changed the text within 32 characters** | Exact where it matters, in any crowd. Each neighbour is named once, until they type there again. No format changes. |
+
+Java's stamps are as they were, so a program that corrects the end of a burst can draw a mark that nobody needed. That is the safe way to be wrong.
+`clash-oracle.test.ts` plays three writers a key at a time, notes what each really had, and tries the rule on every pair of characters. The old code failed
+its 102nd script. The new passed 60,000, with no clash missed and no mark where there was none.
 
 **A change that changes nothing.** Ana replaces a word and Ben cuts it. His delete finds only markers on her laptop, so her page heard of no
 change and did not look there until it was reloaded. A property test, which compares the survey with a full search, passed 300 runs and failed when given
 8,000. The replica now reports such a delete as a change of no characters.
+
+## Fields
+
+A field is replaced whole, so a clash there loses one side, which is worse than keeping both. The first idea was to mark a field while its
+value is concurrent with another. But that mark would go as soon as the winner typed one more letter, with the other headline still unread.
+So a value counts as lost if **nobody had it on screen when they next set the field**. A field's stamp names the author of the value that it
+replaces, so this needs no search. It stays marked until the user keeps one value or the other.
 
 ## Making it cheap
 

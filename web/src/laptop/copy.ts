@@ -8,6 +8,9 @@ import type { Premises } from "./premises";
 import type { Session } from "./session";
 import { StoredStory } from "./stored-story";
 
+/** Changes further apart than this are never a clash, so stamps need say nothing of them. */
+const REVIEW_REACH = 32;
+
 /** What a copy needs from its laptop. */
 export interface CopyOwner {
   /** The copy may now be ready to leave memory. */
@@ -22,7 +25,7 @@ export interface CopyOwner {
  * user's edits, the node's, other tabs' and the storage's answers meet. It outlives its links.
  */
 export class Copy {
-  readonly replica = new Replica();
+  readonly replica = new Replica(REVIEW_REACH);
   readonly ledger: Ledger;
   readonly inbox: Inbox;
   readonly stored: StoredStory;

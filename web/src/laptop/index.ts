@@ -1,9 +1,15 @@
 /** A laptop, for a browser or for Node: the twin of the Java package `sync.laptop`. */
-export type { Caret as Anchor, Change, Deed as Stamp, Stretch as Piece } from "../text";
+export type {
+  Caret as Anchor,
+  Change,
+  Deed as Stamp,
+  FieldChange,
+  Stretch as Piece,
+} from "../text";
 export type { Clock } from "./clock";
 export type { Person } from "./company";
 export { IndexedDbStorage } from "./indexed-db-storage";
 export { Laptop, type LaptopOptions } from "./laptop";
 export { type Network, webSockets } from "./network";
 export type { Storage, StorySummary } from "./storage";
-export type { FieldName, Story } from "./story";
+export type { FieldName, Story, StoryVersion } from "./story";

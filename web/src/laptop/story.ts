@@ -3,6 +3,7 @@ import {
   type Caret,
   type Change,
   type Deed,
+  type FieldChange,
   type Stretch,
   writeVersion,
 } from "../text";
@@ -15,6 +16,10 @@ const MAX_INSERT_LENGTH = 4_000_000;
 
 export type FieldName =
   "slug" | "headline" | "byline" | "dateline" | "urgency" | "embargo" | "note";
+
+export interface StoryVersion {
+  has(step: Pick<Deed, "author" | "step">): boolean;
+}
 
 /**
  * A story that a laptop has open. Positions count UTF-16 units.
@@ -38,6 +43,11 @@ export class Story {
 
   get length(): number {
     return this.#copy.replica.length;
+  }
+
+  /** Whether this copy has no edit at all, of the text or of a field. */
+  get isBlank(): boolean {
+    return this.#copy.replica.history.weight === 0;
   }
 
   text(): string {
@@ -69,10 +79,21 @@ export class Story {
 
   setField(name: FieldName, value: string): void {
     this.#open.edit((author, seconds) => this.#copy.replica.setField(author, name, value, seconds));
+    this.#copy.fieldListeners.tell();
   }
 
-  fieldChanges(): readonly { name: string; value: string; set: Deed }[] {
+  fieldChanges(): readonly FieldChange[] {
     return this.#copy.replica.fieldChanges();
+  }
+
+  /** The change that gave a field its present value. */
+  fieldChange(name: FieldName): FieldChange | undefined {
+    return this.#copy.replica.fieldChange(name);
+  }
+
+  /** Each value of a field that lost to a change by somebody who had not seen it. */
+  lostFieldValues(): readonly FieldChange[] {
+    return this.#copy.replica.lostFieldValues();
   }
 
   /** Rises with each sign-off that arrives. */
@@ -80,7 +101,7 @@ export class Story {
     return this.#copy.replica.history.notes.filter(({ kind }) => kind === "sign-off").length;
   }
 
-  /** Hears that a field was set elsewhere, or that the story was signed off. */
+  /** Hears that a field was set, here or elsewhere, or that the story was signed off. */
   onFields(listener: () => void): () => void {
     return this.#copy.fieldListeners.add(listener);
   }
@@ -155,7 +176,7 @@ export class Story {
   }
 
   /** What this copy has now. Later edits do not change the answer. */
-  version(): { has(deed: Deed): boolean } {
+  version(): StoryVersion {
     const version = this.#copy.replica.history.version();
     return { has: ({ author, step }) => step < (version.get(author) ?? 0) };
   }

@@ -1,5 +1,5 @@
 const NUMBERS = new Intl.NumberFormat("en");
-const NAMES = new Intl.ListFormat("en-GB");
+const LISTS = new Intl.ListFormat("en-GB");
 const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 const CALENDAR = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
@@ -12,9 +12,14 @@ export function count(value: number, noun: string): string {
   return `${figure(value)} ${noun}${value === 1 ? "" : "s"}`;
 }
 
+/** "this, that and the other". */
+export function listed(things: readonly string[]): string {
+  return LISTS.format(things);
+}
+
 /** "ana and ben", or "ana, ben and 12 others". */
 export function names(users: readonly string[]): string {
-  return NAMES.format(
+  return listed(
     users.length <= 3 ? users : [...users.slice(0, 2), count(users.length - 2, "other")],
   );
 }

@@ -9,13 +9,16 @@ const WORKED_AT_ONCE = 32;
 const NOTHING: readonly number[] = [];
 
 /**
- * Answers whether one burst had seen another, without walking the stamps between them. A review
+ * Answers whether a burst had seen a step, without walking the stamps between them. A review
  * asks that of every two neighbours in the text.
  *
  * A burst has seen nearly all that arrived before it, so each keeps only its blind spot: for each
  * author with earlier bursts that it had not seen, the first of them. In live typing that is an
  * entry or two, and all the bursts of an offline afternoon share one list. Blind spots are worked
  * out when first asked for; an answer then costs O(the size of one).
+ *
+ * A stamp may name a burst that is still being typed. So of the last burst that was seen of an
+ * author, only so much counts as some stamp on the way had named.
  */
 export class BlindSpots {
   readonly #bursts: Bursts;
@@ -24,6 +27,8 @@ export class BlindSpots {
   readonly #earliest: number[] = [];
   /** For each burst, the same author's next one, as far as is worked out. */
   readonly #following: number[] = [];
+  /** For each burst, the later ones whose stamps name it, and by which step. */
+  readonly #mentions: ({ by: number; step: number }[] | undefined)[] = [];
   /** By author, the blind spot that is being compared with another; otherwise all `NO_BURST`. */
   readonly #spread: number[] = [];
 
@@ -39,9 +44,19 @@ export class BlindSpots {
     return any;
   }
 
+  /** Whether stamps show that the burst `later` began with `step`, of the burst `earlier`, in hand. */
+  hadSeen(later: number, earlier: number, step: number): boolean {
+    if (earlier === NO_BURST) return true;
+    if (!this.#leadsTo(later, earlier)) return false;
+    const following = this.#following[earlier] as number;
+    if (following !== NO_BURST && this.#leadsTo(later, following)) return true;
+    const mentions = this.#mentions[earlier] ?? [];
+    return mentions.some((mention) => mention.step >= step && this.#leadsTo(later, mention.by));
+  }
+
   /** Whether stamps lead from the burst `later` back to the burst `earlier`, or they are one. */
-  hadSeen(later: number, earlier: number): boolean {
-    if (earlier >= later || earlier === NO_BURST) return earlier <= later;
+  #leadsTo(later: number, earlier: number): boolean {
+    if (earlier >= later) return earlier === later;
     while (this.#unseen.length <= later) this.#workOut(this.#unseen.length);
     if (earlier < (this.#earliest[later] as number)) return true;
     const author = this.#bursts.authorOf(earlier);
@@ -54,8 +69,13 @@ export class BlindSpots {
   /** A burst is blind to what every one of the bursts that it follows is blind to. */
   #workOut(burst: number): void {
     const previous = this.#bursts.previous(burst);
-    const parents = this.#bursts.named(burst);
-    parents.push(previous);
+    const parents = [previous];
+    for (const { burst: parent, step } of this.#bursts.named(burst)) {
+      if (parent === NO_BURST) continue;
+      parents.push(parent);
+      this.#mentions[parent] ??= [];
+      this.#mentions[parent].push({ by: burst, step });
+    }
     const latest = Math.max(...parents);
     while (this.#spread.length <= this.#bursts.authorOf(burst)) this.#spread.push(NO_BURST);
 
@@ -70,6 +90,7 @@ export class BlindSpots {
     this.#unseen.push(unseen);
     this.#earliest.push(Math.min(burst, ...unseen));
     this.#following.push(NO_BURST);
+    this.#mentions.push(undefined);
     if (previous !== NO_BURST) this.#following[previous] = burst;
   }
 

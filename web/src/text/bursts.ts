@@ -30,6 +30,8 @@ export class Bursts {
   readonly #saw: number[] = [];
   /** Newest last. */
   readonly #frontier = new Set<AuthorLog>();
+  /** For each author who stamps here, the latest step that they have named of each other. */
+  readonly #namedBy = new Map<Author, Map<Author, number>>();
 
   constructor(logs: AuthorLogs) {
     this.#logs = logs;
@@ -74,22 +76,9 @@ export class Bursts {
     return this.#previous[burst] as number;
   }
 
-  /** The bursts that this one's stamp names. */
-  named(burst: number): number[] {
-    return this.#mapSaw(burst, (log, step) => log.burstOf(step));
-  }
-
-  /** Whether this burst's stamp names the burst `other`, but a step of it before `step`. */
-  stopsShort(burst: number, other: number, step: number): boolean {
-    if (burst <= other || other === NO_BURST) return false;
-    const author = this.authorOf(other);
-    const end = this.#sawEnds[burst] as number;
-    for (let at = this.#sawEnds[burst - 1] ?? 0; at < end; at += 2) {
-      if (this.#saw[at] !== author) continue;
-      const seen = this.#saw[at + 1] as number;
-      return seen < step && this.#logs.all[author]?.burstOf(seen) === other;
-    }
-    return false;
+  /** The steps that this burst's stamp names, each with the burst that it is in. */
+  named(burst: number): { burst: number; step: number }[] {
+    return this.#mapSaw(burst, (log, step) => ({ burst: log.burstOf(step), step }));
   }
 
   epochSeconds(burst: number): number {
@@ -100,26 +89,41 @@ export class Bursts {
     return burst === NO_BURST ? 0 : (this.#lamports[burst] as number);
   }
 
-  /** The stamp for `author`'s next edit, unless that can stay in the present burst. */
-  stampIfDue(author: Author, epochSeconds: number, continuesLastEdit: boolean): Stamp | undefined {
-    const log = this.#logs.find(author);
-    if (log && log.lastBurst !== NO_BURST) {
-      const age = Math.abs(epochSeconds - this.epochSeconds(log.lastBurst));
-      const nothingSince = log.lastBurst === this.#authors.length - 1;
-      if (continuesLastEdit ? age < LONGEST_SECONDS : nothingSince && age < PAUSE_SECONDS)
-        return undefined;
-    }
-    return this.newStamp(author, epochSeconds);
+  /**
+   * The stamp for `author`'s next edit, unless that can stay in the present burst.
+   *
+   * @param nearby steps that the author has, and that their stamps must show that they had
+   */
+  stampIfDue(
+    author: Author,
+    epochSeconds: number,
+    continuesLastEdit: boolean,
+    nearby: () => readonly Id[],
+  ): Stamp | undefined {
+    const burst = this.#logs.find(author)?.lastBurst ?? NO_BURST;
+    const age = burst === NO_BURST ? Infinity : Math.abs(epochSeconds - this.epochSeconds(burst));
+    if (continuesLastEdit && age < LONGEST_SECONDS) return undefined;
+    const named = this.#namedBy.get(author);
+    const unnamed = nearby()
+      .filter((step) => step.author !== author && step.number > (named?.get(step.author) ?? -1))
+      .map((step) => step.author);
+    const nothingSince = unnamed.length === 0 && burst === this.#authors.length - 1;
+    if (nothingSince && age < PAUSE_SECONDS) return undefined;
+    return this.newStamp(author, epochSeconds, unnamed);
   }
 
-  /** A stamp that names `rival`'s latest burst, if there is a rival, and then the frontier. */
-  newStamp(author: Author, epochSeconds: number, rival?: Author): Stamp {
-    const named = new Set(rival ? [this.#logs.of(rival)] : []);
-    for (const log of [...this.#frontier].reverse()) named.add(log);
-    const others = [...named].filter((log) => log.author !== author);
-    const saw: Id[] = others
-      .slice(0, others.length > MAX_SAW ? SAW_IN_A_CROWD : MAX_SAW)
-      .map((log) => id(log.author, log.count - 1));
+  /** A stamp that names the latest steps of the authors in `first`, and then of the frontier. */
+  newStamp(author: Author, epochSeconds: number, first: readonly Author[]): Stamp {
+    const others = new Set(first);
+    const room = Math.min(MAX_SAW, Math.max(SAW_IN_A_CROWD, others.size));
+    for (const log of [...this.#frontier].reverse()) others.add(log.author);
+    others.delete(author);
+    const saw = [...others]
+      .slice(0, others.size > MAX_SAW ? room : MAX_SAW)
+      .map((other) => id(other, this.#logs.of(other).count - 1));
+    const named = this.#namedBy.get(author) ?? new Map<Author, number>();
+    for (const step of saw) named.set(step.author, step.number);
+    this.#namedBy.set(author, named);
     return { epochSeconds, saw };
   }
 

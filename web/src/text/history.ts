@@ -69,6 +69,11 @@ export class History {
     return this.#notes.winner(name);
   }
 
+  /** The changes to fields that lost to one whose author had not seen them. */
+  lostFields(): Field[] {
+    return this.#notes.lost();
+  }
+
   /**
    * The next edits for a replica that has `have(author)` steps of each author, in an order in which
    * they apply; none only if it lacks nothing. Raise `have` by them and ask again for more.

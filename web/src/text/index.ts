@@ -8,7 +8,7 @@ export { MalformedError } from "./checks";
 export { type Edit, totalWeight } from "./edit";
 export type { History } from "./history";
 export type { Id } from "./id";
-export { type Caret, Replica } from "./replica";
+export { type Caret, type FieldChange, Replica } from "./replica";
 export type { Deed, Stretch } from "./stretch";
 export type { Change } from "./text-order";
 export { covers, raise, type Version, writeVersion } from "./version";

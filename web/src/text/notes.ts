@@ -1,5 +1,17 @@
-import { compareAuthors } from "./author";
+import { type Author, compareAuthors } from "./author";
 import type { Field, SignOff } from "./edit";
+
+interface Setting {
+  readonly field: Field;
+  readonly lamport: number;
+}
+
+interface Settings {
+  winner: Setting;
+  readonly byAuthor: Map<Author, Setting[]>;
+  /** Those that were on nobody's screen when they next set the field. The winner is one. */
+  readonly unreplaced: Set<Setting>;
+}
 
 /**
  * One story's edits that are not text: field changes and sign-offs. They are few, and kept whole.
@@ -7,22 +19,58 @@ import type { Field, SignOff } from "./edit";
  */
 export class Notes {
   readonly all: (Field | SignOff)[] = [];
-  readonly #winners = new Map<string, { field: Field; lamport: number }>();
+  readonly #fields = new Map<string, Settings>();
 
   add(edit: Field | SignOff, lamport: number): void {
     this.all.push(edit);
     if (edit.kind !== "field") return;
-    const rival = this.#winners.get(edit.name);
-    // An author's steps come in order, so the newcomer wins a tie with its own author.
-    if (
-      !rival ||
-      (lamport - rival.lamport || compareAuthors(edit.author, rival.field.author)) >= 0
-    ) {
-      this.#winners.set(edit.name, { field: edit, lamport });
-    }
+    const setting = { field: edit, lamport };
+    const settings: Settings = this.#fields.get(edit.name) ?? {
+      winner: setting,
+      byAuthor: new Map(),
+      unreplaced: new Set(),
+    };
+    this.#fields.set(edit.name, settings);
+    const replaced = replacedBy(edit, settings);
+    if (replaced) settings.unreplaced.delete(replaced);
+    settings.unreplaced.add(setting);
+    const own = settings.byAuthor.get(edit.author) ?? [];
+    own.push(setting);
+    settings.byAuthor.set(edit.author, own);
+    if (compare(setting, settings.winner) > 0) settings.winner = setting;
   }
 
   winner(name: string): Field | undefined {
-    return this.#winners.get(name)?.field;
+    return this.#fields.get(name)?.winner.field;
   }
+
+  /** Changes that lost unseen, oldest first for each field, unless a later one says the same. */
+  lost(): Field[] {
+    return [...this.#fields.values()].flatMap(({ winner, byAuthor, unreplaced }) => {
+      if (unreplaced.size === 1) return [];
+      const all = [...byAuthor.values()].flat().sort(compare);
+      const lastToSay = new Map(all.map((setting) => [setting.field.value, setting]));
+      return all
+        .filter((setting) => setting !== winner && unreplaced.has(setting))
+        .filter((setting) => lastToSay.get(setting.field.value) === setting)
+        .map(({ field }) => field);
+    });
+  }
+}
+
+/** What a change's author had on screen: their own last, or that of the one whom they name first. */
+function replacedBy({ author, stamp }: Field, { byAuthor }: Settings): Setting | undefined {
+  const own = byAuthor.get(author)?.at(-1);
+  const rival = stamp?.saw[0];
+  const seen =
+    rival && byAuthor.get(rival.author)?.findLast(({ field }) => field.number <= rival.number);
+  return own && seen ? (compare(own, seen) > 0 ? own : seen) : (own ?? seen);
+}
+
+function compare(a: Setting, b: Setting): number {
+  return (
+    a.lamport - b.lamport ||
+    compareAuthors(a.field.author, b.field.author) ||
+    a.field.number - b.field.number
+  );
 }

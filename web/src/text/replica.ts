@@ -30,6 +30,14 @@ export interface Caret {
   readonly left: Id | undefined;
 }
 
+export interface FieldChange {
+  readonly name: string;
+  readonly value: string;
+  readonly set: Deed;
+}
+
+type Step = Pick<Deed, "author" | "step" | "burst">;
+
 /**
  * One copy of a story that can be read and edited: a `History`, and the order of its text.
  *
@@ -41,6 +49,15 @@ export class Replica {
   readonly history = new History();
   readonly #order = new TextOrder(this.history.logs);
   readonly #blindSpots = new BlindSpots(this.history.bursts);
+  readonly #reach: number;
+
+  /**
+   * @param reach an edit's stamp also names whoever changed the text within this distance of it,
+   *   so that a review can tell a correction from a clash. With 0, stamps are those of Java.
+   */
+  constructor(reach = 0) {
+    this.#reach = reach;
+  }
 
   get length(): number {
     return this.#order.tree.width;
@@ -59,7 +76,9 @@ export class Replica {
     const { parent, side } = this.#order.parentAt(author, at);
     const number = this.history.count(author);
     const bare = insertEdit(author, number, undefined, parent, side, text);
-    const stamp = this.history.bursts.stampIfDue(author, epochSeconds, continuesRun(bare));
+    const stamp = this.history.bursts.stampIfDue(author, epochSeconds, continuesRun(bare), () =>
+      this.#stepsNear(at, at),
+    );
     return this.#append(stamp ? insertEdit(author, number, stamp, parent, side, text) : bare);
   }
 
@@ -68,7 +87,9 @@ export class Replica {
     checkArgument(from < to, "there is nothing to delete");
     const targets = this.idsBetween(from, to);
     const continues = this.history.lastDeletedBeside(author, targets[0] as IdRange);
-    const stamp = this.history.bursts.stampIfDue(author, epochSeconds, continues);
+    const stamp = this.history.bursts.stampIfDue(author, epochSeconds, continues, () =>
+      this.#stepsNear(from, to),
+    );
     let number = this.history.count(author);
     const edits = targets.map((target, i) => {
       const edit = deleteEdit(author, number, i === 0 ? stamp : undefined, target, false);
@@ -81,7 +102,8 @@ export class Replica {
   /** Sets a field, over every value for it that this replica has seen. */
   setField(author: Author, name: string, value: string, epochSeconds: number): Field {
     const { history } = this;
-    const stamp = history.bursts.newStamp(author, epochSeconds, history.field(name)?.author);
+    const rival = history.field(name)?.author;
+    const stamp = history.bursts.newStamp(author, epochSeconds, rival ? [rival] : []);
     return this.#append(fieldEdit(author, history.count(author), stamp, name, value));
   }
 
@@ -134,38 +156,30 @@ export class Replica {
   }
 
   /** Who gave which field which value, in the order of arrival. */
-  fieldChanges(): { name: string; value: string; set: Deed }[] {
-    const { notes, logs, bursts } = this.history;
-    return notes
-      .filter((note) => note.kind === "field")
-      .map(({ author, number, name, value }) => {
-        const log = logs.of(author);
-        return { name, value, set: deed(log, number, log.burstOf(number), bursts) };
-      });
+  fieldChanges(): FieldChange[] {
+    const fields = this.history.notes.filter((note) => note.kind === "field");
+    return fields.map((field) => this.#fieldChange(field));
   }
 
-  /** Whether two authors did these each without having seen the other's burst. */
-  areConcurrent(a: Pick<Deed, "author" | "burst">, b: Pick<Deed, "author" | "burst">): boolean {
-    return (
-      a.author !== b.author &&
-      !this.#blindSpots.hadSeen(Math.max(a.burst, b.burst), Math.min(a.burst, b.burst))
-    );
+  /** The change that gave a field its present value. */
+  fieldChange(name: string): FieldChange | undefined {
+    const field = this.history.field(name);
+    return field && this.#fieldChange(field);
   }
 
-  /**
-   * Whether neither author had seen the other's step: their bursts are concurrent, or one began
-   * with only an earlier part of the other, as when somebody types on into a tunnel.
-   */
-  wereUnaware(a: Deed, b: Deed): boolean {
-    const { bursts } = this.history;
-    return (
-      this.areConcurrent(a, b) ||
-      bursts.stopsShort(a.burst, b.burst, b.step) ||
-      bursts.stopsShort(b.burst, a.burst, a.step)
-    );
+  /** Each value of a field that lost to a change by somebody who had not seen it. */
+  lostFieldValues(): FieldChange[] {
+    return this.history.lostFields().map((field) => this.#fieldChange(field));
   }
 
-  /** Does a little of the work that those two would do when first asked. False if none is left. */
+  /** Whether two authors took these steps, and stamps show neither to have had the other's. */
+  wereUnaware(a: Step, b: Step): boolean {
+    if (a.author === b.author) return false;
+    const [earlier, later] = a.burst < b.burst ? [a, b] : [b, a];
+    return !this.#blindSpots.hadSeen(later.burst, earlier.burst, earlier.step);
+  }
+
+  /** Does a little of the work that `wereUnaware` would do when first asked. False if none is left. */
   prepareConcurrency(): boolean {
     return this.#blindSpots.workAhead();
   }
@@ -173,6 +187,18 @@ export class Replica {
   /** For tests. O(story). */
   checkInvariants(): void {
     this.#order.tree.checkInvariants();
+  }
+
+  #stepsNear(from: number, to: number): Id[] {
+    if (this.#reach === 0) return [];
+    return this.stretches(from - this.#reach, to + this.#reach)
+      .flatMap(({ typedLast, deleted }) => [typedLast, ...deleted])
+      .map(({ author, step }) => id(author, step));
+  }
+
+  #fieldChange({ author, number, name, value }: Field): FieldChange {
+    const log = this.history.logs.of(author);
+    return { name, value, set: deed(log, number, log.burstOf(number), this.history.bursts) };
   }
 
   #append<T extends Edit>(edit: T, changes?: Change[]): T {

@@ -1,7 +1,7 @@
 import type { Author } from "./author";
 import type { AuthorLog } from "./author-log";
 import type { Bursts } from "./bursts";
-import type { Piece } from "./piece";
+import type { Deletion, Piece } from "./piece";
 
 /** Who did something to the text, and about when: the time is that of the step's burst. */
 export interface Deed {
@@ -19,6 +19,7 @@ export class Stretch {
   /** In UTF-16 units; 0 for markers. */
   readonly length: number;
   readonly typed: Deed;
+  /** Of each delete, the last step that hit this stretch. */
   readonly deleted = NONE;
   readonly #log: AuthorLog;
   readonly #to: number;
@@ -31,7 +32,7 @@ export class Stretch {
     this.length = piece.width;
     this.typed = deed(piece.log, piece.from, piece.burst, bursts);
     for (let by = piece.deletion; by; by = by.earlier) {
-      this.deleted = [deed(by.log, by.step, by.burst, bursts), ...this.deleted];
+      this.deleted = [deed(by.log, lastStepOn(piece, by), by.burst, bursts), ...this.deleted];
     }
     this.#log = piece.log;
     this.#to = piece.to;
@@ -42,6 +43,13 @@ export class Stretch {
     return { ...this.typed, step: this.#to - 1 };
   }
 
+  /** As `typed`, but of the character at `position`, or the nearest to it. Not for markers. */
+  typedAt(position: number): Deed {
+    const count = this.#to - this.typed.step;
+    const index = Math.floor(((position - this.at) * count) / this.length);
+    return { ...this.typed, step: this.typed.step + Math.max(0, Math.min(index, count - 1)) };
+  }
+
   /** Of markers too. */
   get text(): string {
     return this.#log.characters.text(this.typed.step, this.#to);
@@ -50,4 +58,9 @@ export class Stretch {
 
 export function deed({ author }: AuthorLog, step: number, burst: number, bursts: Bursts): Deed {
   return { author, step, timeMillis: 1000 * bursts.epochSeconds(burst), burst };
+}
+
+function lastStepOn({ from, to }: Piece, { log, step }: Deletion): number {
+  const { kind, targetStep } = log.spanOf(step);
+  return step + (kind === "forward" ? to - 1 - targetStep : targetStep - from);
 }

@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { expectNothingFromAxe } from "./support/axe";
 import { arrive } from "./support/newsroom";
 
 const DRAFT = "She was found gilty on Monday.\nThe judge said it is over.\nSentencing is in May.";
@@ -54,4 +55,39 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   await ana.button("Mark all").click();
   await expect.poll(() => ana.editor.locator(".clash").count()).toBe(0);
   expect(await ben.editor.locator(".clash").count()).toBe(2);
+});
+
+test("of two headlines written at once, the one that lost is shown, and can be chosen", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  const headline = (tab: typeof ana) => tab.page.getByRole("textbox", { name: "Headline" });
+  await ana.readyForOffline();
+  ana.line.cut();
+  await headline(ana).fill("Minister resigns");
+  await headline(ben).pressSequentially("Minister sacked");
+  await ben.says("Saved");
+  await ana.says("Offline, 1 edit on this laptop");
+  await ana.page.reload();
+  await ana.says(/^Offline/);
+  ana.line.mend();
+  await ana.page.getByText("ben changed the headline.").waitFor();
+  for (const tab of [ana, ben]) await tab.page.locator("textarea.clash").waitFor();
+
+  // Typing on in the headline that won does not make the other one seen.
+  await headline(ben).pressSequentially(" by PM");
+  await ben.button("Wire").click();
+  await ben.button("Sign off…").click();
+  await ben.page.getByText("1 merge mark not checked").waitFor();
+  await ben.button("Review first").click();
+  const clash = ben.page.getByRole("group", { name: "Clash in the headline" });
+  expect(await clash.getByRole("listitem").allTextContents()).toEqual([
+    expect.stringMatching(/^benKept.*Minister sacked by PM/),
+    expect.stringMatching(/^anaLost.*Minister resigns/),
+  ]);
+  await expectNothingFromAxe(ben);
+  await ben.button("Use this instead").click();
+
+  for (const tab of [ana, ben]) {
+    await expect.poll(() => headline(tab).inputValue()).toBe("Minister resigns");
+    await tab.page.locator("textarea.clash").waitFor({ state: "detached" });
+  }
 });

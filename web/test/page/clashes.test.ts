@@ -7,7 +7,8 @@ import { Author, type Change, Replica } from "../../src/text";
 
 /** One person's copy, with the survey that their page would keep of it. */
 class Writer {
-  readonly replica = new Replica();
+  readonly replica = new Replica(32);
+  seconds = 0;
   readonly #author: Author;
   readonly #story = {
     pieces: this.replica.stretches.bind(this.replica),
@@ -30,8 +31,8 @@ class Writer {
   }
 
   splice(at: number, deleted: number, inserted: string): void {
-    if (deleted > 0) this.replica.delete(this.#author, at, at + deleted, 0);
-    if (inserted !== "") this.replica.insert(this.#author, at, inserted, 0);
+    if (deleted > 0) this.replica.delete(this.#author, at, at + deleted, this.seconds);
+    if (inserted !== "") this.replica.insert(this.#author, at, inserted, this.seconds);
     this.survey.changed(at, at + inserted.length);
   }
 
@@ -121,6 +122,46 @@ test("finishing a sentence that its author has finished too is a clash", () => {
   ana.receive(ben);
 
   expect(ana.marked()).toEqual(["He is guiltycleared"]);
+});
+
+test("a later burst does not count as having seen the rest of one that it saw in part", () => {
+  const [ana, ben] = desk(DRAFT);
+  ana.rewrite("is [|not]");
+  ben.receive(ana);
+  ben.rewrite("[follows|to come]");
+  ana.rewrite("not[| at all ]");
+  ben.seconds += 60;
+  ben.rewrite("[gilty|guilty]");
+
+  ana.receive(ben);
+
+  expect(ana.marked()).toEqual(["not at all guilty"]);
+});
+
+test("backspacing on into a tunnel clashes with what is typed there meanwhile", () => {
+  const [ana, ben] = desk(DRAFT);
+  ana.rewrite("gilt[y|]");
+  ben.receive(ana);
+  ana.rewrite("gil[t|]");
+  ben.rewrite("g[|u]");
+
+  ana.receive(ben);
+
+  expect(ana.marked()).toEqual(["guil"]);
+});
+
+test("correcting the end of a burst is no clash, though my stamps had named only its start", () => {
+  const [ana, ben] = desk(DRAFT);
+  ana.rewrite("follows.[| The]");
+  ben.receive(ana);
+  ben.rewrite("[He|She]");
+  ana.rewrite("The[| jury is otu.]");
+  ben.receive(ana);
+  ben.rewrite("[otu|out]");
+
+  ana.receive(ben);
+
+  expect(ana.marked()).toEqual([]);
 });
 
 test("a survey that looks only at what changed marks every clash that a full search finds", () => {

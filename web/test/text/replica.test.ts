@@ -143,31 +143,76 @@ test("each stretch says who typed it and who deleted it", () => {
   );
 });
 
-test("two bursts are concurrent exactly if no chain of stamps leads from one to the other", () => {
+test("two steps are concurrent exactly if no chain of stamps shows one to have had the other", () => {
   fc.assert(
     fc.property(moves, (script) => {
       const { writers, made } = play(script);
       const { replica } = writers[3] as Writer;
-      const seenBy = new Map<Edit, Set<Edit>>();
-      const opener = ({ author, number }: Id) =>
-        [...seenBy.keys()].findLast((edit) => edit.author === author && edit.number <= number);
+      /** For each stamped edit, a vector clock. */
+      const clocks = new Map<Edit, Map<Author, number>>();
+      const clockAt = ({ author, number }: Id) =>
+        [...clocks].findLast(([edit]) => edit.author === author && edit.number <= number)?.[1];
       for (const edit of made.filter(({ stamp }) => stamp)) {
-        const parents = [edit, ...(edit.stamp?.saw ?? [])].flatMap((id) => opener(id) ?? []);
-        seenBy.set(edit, new Set(parents.flatMap((each) => [each, ...(seenBy.get(each) ?? [])])));
+        const clock = new Map(clockAt(edit));
+        for (const id of edit.stamp?.saw ?? []) {
+          for (const [author, count] of [
+            ...(clockAt(id) ?? []),
+            [id.author, id.number + 1] as const,
+          ]) {
+            clock.set(author, Math.max(count, clock.get(author) ?? 0));
+          }
+        }
+        clocks.set(edit, clock);
       }
-      const deed = ({ author, number }: Id) => ({
-        author,
-        burst: replica.history.logs.of(author).burstOf(number),
-      });
+      const steps = made.flatMap(({ author, number, end }) =>
+        [...new Set([number, end - 1])].map((step) => ({
+          author,
+          step,
+          burst: replica.history.logs.of(author).burstOf(step),
+          clock: clockAt({ author, number: step }),
+        })),
+      );
+      type Step = (typeof steps)[number];
+      const had = (a: Step, b: Step) =>
+        a.author === b.author || b.step < (a.clock?.get(b.author) ?? 0);
 
-      const wrong = [...seenBy].flatMap(([a, byA]) =>
-        [...seenBy].filter(
-          ([b, byB]) =>
-            replica.areConcurrent(deed(a), deed(b)) !== (a !== b && !byA.has(b) && !byB.has(a)),
-        ),
+      const wrong = steps.flatMap((a) =>
+        steps.filter((b) => replica.wereUnaware(a, b) !== (!had(a, b) && !had(b, a))),
       );
 
       expect(wrong).toEqual([]);
+    }),
+    RUNS,
+  );
+});
+
+test("a field's value is lost exactly if nobody had it on screen when they set the field", () => {
+  const script = fc.array(fc.tuple(fc.nat(3), fc.nat(3), fc.constantFrom("slug", "note", "text")), {
+    maxLength: 60,
+    size: "max",
+  });
+  fc.assert(
+    fc.property(script, (drawn) => {
+      const replicas = AUTHORS.slice(0, 4).map(() => new Replica());
+      const receive = (to: Replica, from: Replica) => lacking(to, from).map((e) => to.apply(e));
+      const unreplaced = new Set<string | undefined>();
+      for (const [turn, [who, from, name]] of drawn.entries()) {
+        const [replica, author] = [replicas[who] as Replica, AUTHORS[who] as Author];
+        if (from > who) receive(replica, replicas[from] as Replica);
+        else if (from < who && name === "text") receive(replica, replicas[from] as Replica);
+        else if (name === "text") replica.insert(author, 0, "x", 0);
+        else {
+          unreplaced.delete(replica.history.field(name)?.value);
+          unreplaced.add(replica.setField(author, name, `value ${turn}`, 0).value);
+        }
+      }
+
+      for (const replica of replicas) {
+        for (const other of replicas) receive(replica, other);
+        const kept = ["slug", "note"].flatMap((name) => replica.history.field(name)?.value ?? []);
+        const lost = replica.lostFieldValues().map(({ value }) => value);
+        expect([...kept, ...lost].sort()).toEqual([...unreplaced].sort());
+      }
     }),
     RUNS,
   );

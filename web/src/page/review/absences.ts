@@ -1,7 +1,5 @@
-import type { Stamp, Story } from "../../laptop";
+import type { Stamp, Story, StoryVersion } from "../../laptop";
 import type { Finding } from "./survey";
-
-type Version = ReturnType<Story["version"]>;
 
 /** A move to another node is over sooner than this, and is not worth a word. */
 const MIN_ABSENCE_MILLIS = 2_000;
@@ -11,15 +9,15 @@ const MAX_ABSENCES = 8;
 export class Absences {
   readonly #user: string;
   readonly #story: Story;
-  #ended: { before: Version; after: Version }[] = [];
-  #current: { before: Version; sinceMillis: number } | undefined;
+  #ended: { before: StoryVersion; after: StoryVersion }[] = [];
+  #current: { before: StoryVersion; sinceMillis: number } | undefined;
 
   constructor(user: string, story: Story, onReturn: () => void) {
     this.#user = user;
     this.#story = story;
     let wasLive = story.live;
     // A copy from an earlier visit has been away since then. With no copy, nothing was missed.
-    if (!wasLive && story.length > 0) this.#leave(Number.NEGATIVE_INFINITY);
+    if (!wasLive && !story.isBlank) this.#leave(Number.NEGATIVE_INFINITY);
     story.onStatus(() => {
       if (story.live === wasLive) return;
       wasLive = story.live;

@@ -6,7 +6,7 @@ import type { Finding } from "./survey";
 const WORD_LENGTH = 24;
 /** How much of the two changes is marked on each side of where they meet. */
 const MARK_LENGTH = 48;
-const MAX_NEARBY = 16;
+const MAX_NEARBY = 64;
 
 type Authorship = Pick<Story, "pieces" | "concurrent">;
 
@@ -32,17 +32,29 @@ export function findClashes(story: Authorship, doc: Text, from: number, to: numb
     const reach = text.reachBack(piece.at);
     const opensParagraph = visible && text.at(piece.at) === "\n";
     nearby = opensParagraph ? [] : nearby.filter((deed) => endOf(deed.piece) >= reach);
-    // The other author may have seen part of a run, so what counts is the end that they meet.
-    const deedsAt = (end: Stamp) =>
-      (visible ? [end] : piece.deleted).map((stamp) => ({ stamp, piece }));
-    if (piece.at >= from) {
-      for (const deed of deedsAt(piece.typed)) {
-        const rival = nearby.findLast((other) => clash(story, other, deed));
-        if (rival) findings.push(finding(text, rival, deed));
-      }
-    }
+    if (piece.at >= from) findings.push(...clashesWith(story, text, nearby, piece));
     const endsParagraph = visible && text.at(endOf(piece) - 1) === "\n";
-    nearby = endsParagraph ? [] : nearby.concat(deedsAt(piece.typedLast)).slice(-MAX_NEARBY);
+    const stamps = visible ? [piece.typedLast] : piece.deleted;
+    nearby = endsParagraph ? [] : nearby.concat(stamps.map((stamp) => ({ stamp, piece })));
+    // Markers take no room, so only this bounds how many are within reach.
+    let surplus = nearby.length - MAX_NEARBY;
+    if (surplus > 0) nearby = nearby.filter((deed) => deed.piece.length > 0 || surplus-- <= 0);
+  }
+  return findings;
+}
+
+/** The other author may have seen the start of a run, so what counts is its last key that they meet. */
+function clashesWith(story: Authorship, text: Excerpt, nearby: Deed[], piece: Piece): Finding[] {
+  const findings: Finding[] = [];
+  for (const deleter of piece.length > 0 ? [undefined] : piece.deleted) {
+    for (let index = nearby.length - 1; index >= 0; index--) {
+      const left = nearby[index] as Deed;
+      if (left.stamp.author === (deleter ?? piece.typed).author) continue;
+      const right = { stamp: deleter ?? piece.typedAt(text.reachOn(endOf(left.piece))), piece };
+      if (!clash(story, left, right)) continue;
+      findings.push(finding(text, left, right));
+      break;
+    }
   }
   return findings;
 }
@@ -89,6 +101,12 @@ class Excerpt {
   reachBack(position: number): number {
     const start = this.wordStart(position);
     return this.at(start - 1) === " " ? start - 1 : start;
+  }
+
+  /** The last character that meets a change which ends at this position. */
+  reachOn(position: number): number {
+    const end = this.wordEnd(this.at(position) === " " ? position + 1 : position);
+    return this.at(end) === "\n" ? end - 1 : end;
   }
 
   wordStart(position: number): number {

@@ -1,14 +1,16 @@
 import { type Extension, Transaction } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView, keymap, ViewPlugin } from "@codemirror/view";
-import type { Story } from "../../laptop";
+import type { Laptop, Story } from "../../laptop";
 import { button, element, say } from "../element";
+import { FIELD_LABELS } from "../fields";
 import { icon } from "../icons";
 import type { Notices } from "../notices";
-import { count, figure, names } from "../phrases";
+import { count, figure, listed, names } from "../phrases";
 import type { Pane, SidePanel } from "../story/side-panel";
 import { throttle } from "../throttle";
 import { Absences } from "./absences";
 import { findClashes } from "./clashes";
+import { FieldReview } from "./field-review";
 import { CLASH, CURRENT, MISSED, marks } from "./marks";
 import { Reviewed } from "./reviewed";
 import { Stepper } from "./stepper";
@@ -19,8 +21,8 @@ const WORK_MILLIS = 4;
 const REST_MILLIS = 8;
 
 /**
- * Review after a merge: the places where two people changed the same words, and what changed
- * while the user was away. Both are worked out from the story itself, so they cost no traffic.
+ * Review after a merge: the places where two people changed the same words or field, and what
+ * changed while the user was away. Both are worked out from the story itself, so they cost no traffic.
  */
 export class Review implements Pane {
   readonly title = "Review";
@@ -37,6 +39,7 @@ export class Review implements Pane {
   /** The clashes that this user has not checked. */
   readonly clashes: Survey;
   readonly #missed: Survey;
+  readonly #fields: FieldReview;
   readonly #reviewed: Reviewed;
   readonly #absences: Absences;
   readonly #clashStepper: Stepper;
@@ -50,7 +53,14 @@ export class Review implements Pane {
   #lastUsed: Stepper | undefined;
   #returned = false;
 
-  constructor(user: string, story: Story, notices: Notices, panel: SidePanel) {
+  constructor(
+    laptop: Laptop,
+    story: Story,
+    header: HTMLElement,
+    notices: Notices,
+    panel: SidePanel,
+  ) {
+    const { user } = laptop;
     this.#story = story;
     this.#notices = notices;
     this.#panel = panel;
@@ -64,6 +74,18 @@ export class Review implements Pane {
       findClashes(story, doc, from, to).filter((clash) => !this.#reviewed.has(clash)),
     );
     this.#missed = new Survey(story, (_, from, to) => this.#absences.find(from, to));
+
+    this.#fields = new FieldReview(story, {
+      header,
+      readOnly: laptop.role === "reader",
+      reviewed: this.#reviewed,
+      absences: this.#absences,
+      onChecked: () => {
+        this.refresh();
+        panel.element.focus();
+      },
+    });
+    story.onFields(this.#refreshSoon);
 
     this.#clashStepper = new Stepper(story, this.clashes, {
       title: "Same words changed",
@@ -83,12 +105,18 @@ export class Review implements Pane {
       title: "While you were away",
       noun: "change",
       explanation: "These changes arrived when you reconnected.",
-      whenEmpty: "You have missed nothing.",
+      whenEmpty: "You have missed nothing in the text.",
       actions: [button({ class: "button" }, () => this.#forgetMissed(), "Clear highlights")],
       concerns: (_, stamp) => this.#absences.missed(stamp),
       onStep: (place) => this.#goTo(place, this.#missedStepper),
     });
-    this.element = element("div", {}, this.#clashStepper.element, this.#missedStepper.element);
+    this.element = element(
+      "div",
+      {},
+      this.#fields.element,
+      this.#clashStepper.element,
+      this.#missedStepper.element,
+    );
     this.extension = this.#inEditor();
     panel.add(this);
   }
@@ -99,16 +127,25 @@ export class Review implements Pane {
     return this.clashes.between(from, to);
   }
 
-  /** Opens the pane at one of the clashes. */
-  visit(clash: Place): void {
-    this.#clashStepper.take(clash);
-    this.#clashStepper.step(0);
+  get fieldClashes(): number {
+    return this.#fields.clashes().length;
+  }
+
+  /** Opens the pane, at one of the clashes in the text if it is given one. */
+  visit(clash: Place | undefined): void {
+    this.#panel.show(this);
+    if (clash) {
+      this.#clashStepper.take(clash);
+      this.#clashStepper.step(0);
+    }
     this.#panel.element.focus();
   }
 
   refresh(): void {
-    say(this.#badge, figure(this.clashes.size));
-    this.#badge.toggleAttribute("hidden", this.clashes.size === 0);
+    const unchecked = this.clashes.size + this.fieldClashes;
+    say(this.#badge, figure(unchecked));
+    this.#badge.toggleAttribute("hidden", unchecked === 0);
+    this.#fields.refresh();
     if (this.element.isConnected) {
       this.#clashStepper.refresh();
       this.#missedStepper.refresh();
@@ -121,7 +158,8 @@ export class Review implements Pane {
   #inEditor(): Extension {
     const stepBy = (by: number) => () => {
       const first = this.#lastUsed !== this.#clashStepper || !this.element.isConnected;
-      this.#clashStepper.step(first ? 0 : by);
+      if (this.clashes.size > 0) this.#clashStepper.step(first ? 0 : by);
+      else this.visit(undefined);
       return true;
     };
     return [
@@ -232,21 +270,28 @@ export class Review implements Pane {
 
   #announceReturn(): void {
     this.#returned = false;
-    if (this.#missed.size === 0) return;
-    const users = new Set<string>();
+    const fields = this.#fields.missed();
+    const changed = fields.map(({ name }) => `the ${FIELD_LABELS[name].toLowerCase()}`);
+    if (this.#missed.size > 0) changed.push(count(this.#missed.size, "place"));
+    if (changed.length === 0) return;
+    const users = new Set(fields.map(({ set }) => set.author.user));
     for (const { stamps } of this.#missed.findings()) {
       for (const { author } of stamps) users.add(author.user);
     }
     const review = () => {
       this.#notices.set("return", undefined);
+      this.#panel.show(this);
       (this.clashes.size > 0 ? this.#clashStepper : this.#missedStepper).step(0);
       this.#panel.element.focus();
     };
     this.#notices.set("return", {
       alarm: false,
       title: "While you were away,",
-      detail: `${names([...users])} changed ${count(this.#missed.size, "place")}.`,
-      actions: { "Review changes": review, Dismiss: () => this.#forgetMissed() },
+      detail: `${names([...users])} changed ${listed(changed)}.`,
+      actions: {
+        ...(this.#missed.size + this.fieldClashes > 0 && { "Review changes": review }),
+        Dismiss: () => this.#forgetMissed(),
+      },
     });
   }
 }

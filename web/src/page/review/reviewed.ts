@@ -2,6 +2,8 @@ import type { Stamp } from "../../laptop";
 import { recall, remember } from "../preferences";
 import type { Finding } from "./survey";
 
+type Clash = Pick<Finding, "stamps">;
+
 /** Past this the oldest are forgotten, and so are marked again: the safe way to be wrong. */
 const MAX_SINGLES = 2_000;
 
@@ -23,21 +25,24 @@ export class Reviewed {
     this.#upTo = new Map(upTo);
   }
 
-  has({ stamps }: Finding): boolean {
-    return (
-      stamps.every(({ author, step }) => step <= (this.#upTo.get(author.key) ?? -1)) ||
-      (this.#singles.size > 0 && this.#singles.has(keyOf(stamps)))
-    );
+  has(clash: Clash): boolean {
+    const isOld = ({ author, step }: Stamp) => step <= (this.#upTo.get(author.key) ?? -1);
+    return clash.stamps.every(isOld) || this.hasOne(clash);
   }
 
-  add(findings: Iterable<Finding>): void {
+  /** Whether it was checked by itself, and not with all the others. */
+  hasOne({ stamps }: Clash): boolean {
+    return this.#singles.size > 0 && this.#singles.has(keyOf(stamps));
+  }
+
+  add(findings: Iterable<Clash>): void {
     const keys = [...findings].map(({ stamps }) => keyOf(stamps));
     this.#singles = new Set([...this.#singles, ...keys].slice(-MAX_SINGLES));
     this.#keep();
   }
 
   /** `findings` must be every clash in the story that has not been checked. */
-  addAll(findings: Iterable<Finding>): void {
+  addAll(findings: Iterable<Clash>): void {
     for (const { stamps } of findings) {
       for (const { author, step } of stamps) {
         this.#upTo.set(author.key, Math.max(step, this.#upTo.get(author.key) ?? -1));

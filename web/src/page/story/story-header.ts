@@ -1,25 +1,12 @@
 import type { FieldName, Story } from "../../laptop";
 import { element } from "../element";
+import { FIELD_LABELS, URGENCIES } from "../fields";
 
 type Control = HTMLInputElement | HTMLTextAreaElement | HTMLSelectElement;
 
-/** IPTC's scale, on which 1 is the most urgent. */
-const URGENCIES = [
-  ["", "Not set"],
-  ["1", "1 · Flash"],
-  ["2", "2 · Bulletin"],
-  ["3", "3 · Urgent"],
-  ["4", "4 · Priority"],
-  ["5", "5 · Routine"],
-  ["6", "6 · Feature"],
-  ["7", "7 · Advance"],
-  ["8", "8 · Background"],
-  ["9", "9 · Deferred"],
-] as const;
-
 /** The story's fields. Each key is an edit at once, so the save state covers them as well. */
 export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
-  const field = (name: FieldName, label: string, control: Control, form = AS_TYPED) => {
+  const field = (name: FieldName, control: Control, form = AS_TYPED) => {
     const show = () => showKeepingCaret(control, form.shown(story.field(name)));
     control.name = name;
     control.toggleAttribute(
@@ -32,7 +19,12 @@ export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
     });
     story.onFields(show);
     show();
-    return element("label", { class: `field ${name}` }, element("span", {}, label), control);
+    return element(
+      "label",
+      { class: `field ${name}` },
+      element("span", {}, FIELD_LABELS[name]),
+      control,
+    );
   };
   const line = (placeholder: string) =>
     element("input", { placeholder, maxlength: "200", dir: "auto", autocomplete: "off" });
@@ -43,19 +35,21 @@ export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
   headline.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && !event.isComposing) event.preventDefault();
   });
-  const urgencies = URGENCIES.map(([value, label]) => element("option", { value }, label));
+  const urgencies = [["", "Not set"] as const, ...URGENCIES].map(([value, label]) =>
+    element("option", { value }, label),
+  );
   const embargo = element("input", { type: "datetime-local", max: "9999-12-31T23:59" });
 
   return element(
     "section",
     { class: "story-header", "aria-label": "Story details" },
-    field("slug", "Slug", line("Slug")),
-    field("headline", "Headline", headline),
-    field("byline", "Byline", line("Add a byline")),
-    field("dateline", "Dateline", line("Add a place")),
-    field("urgency", "Urgency", element("select", {}, ...urgencies)),
-    field("embargo", "Embargo", embargo, AS_INSTANT),
-    field("note", "Note to editors", lines("Add a note", "1000")),
+    field("slug", line("Slug")),
+    field("headline", headline),
+    field("byline", line("Add a byline")),
+    field("dateline", line("Add a place")),
+    field("urgency", element("select", {}, ...urgencies)),
+    field("embargo", embargo, AS_INSTANT),
+    field("note", lines("Add a note", "1000")),
   );
 }
 

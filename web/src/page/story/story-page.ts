@@ -28,7 +28,8 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   const notices = new Notices();
   const panel = new SidePanel();
   const status = new StatusLine(laptop, story);
-  const review = new Review(laptop.user, story, notices, panel);
+  const header = storyHeader(story, readOnly);
+  const review = new Review(laptop, story, header, notices, panel);
   const title = element("h1", { class: "unseen" });
   const tools = element("div", { class: "tools" });
   const sheet = element("div", { class: "sheet" }, element("p", { class: "opening" }, "Opening…"));
@@ -44,7 +45,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   guardUnsavedWork(laptop, story, notices);
 
   await firstCopy(story);
-  fill(sheet, storyHeader(story, readOnly));
+  fill(sheet, header);
   const view = mountEditor(sheet, story, {
     readOnly,
     extensions: [carets(story), authorship(story), review.extension, status.extension],
@@ -68,7 +69,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
 
 /** Waits briefly for a story that is new to this laptop: it loads far faster with no editor on it. */
 function firstCopy(story: Story): Promise<void> {
-  if (story.length > 0 || !navigator.onLine) return Promise.resolve();
+  if (!story.isBlank || !navigator.onLine) return Promise.resolve();
   return new Promise((resolve) => {
     const check = () => story.live && resolve();
     story.onStatus(check);
@@ -84,7 +85,6 @@ function keepNamed(story: Story, heading: HTMLElement): void {
     document.title = `${heading.textContent} · Quillhouse`;
   };
   story.onFields(name);
-  addEventListener("change", name);
   name();
 }
 

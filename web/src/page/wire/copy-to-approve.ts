@@ -25,12 +25,19 @@ export class CopyToApprove {
   readonly #galley = new Galley("Words to sign off");
   readonly #warning = element("div", { class: "warning", role: "alert" });
   readonly #anyway = element("input", { type: "checkbox", required: "" });
-  readonly #onReview: (clash: Place) => void;
+  readonly #fieldClashes: number;
+  readonly #onReview: (clash: Place | undefined) => void;
   readonly #stopListening: (() => void)[];
   #choice: Choice;
 
-  constructor(story: Story, editor: EditorView, review: Review, onReview: (clash: Place) => void) {
+  constructor(
+    story: Story,
+    editor: EditorView,
+    review: Review,
+    onReview: (clash: Place | undefined) => void,
+  ) {
     this.#proof = new Proof(story);
+    this.#fieldClashes = review.fieldClashes;
     this.#onReview = onReview;
     const choice = (from: number, to: number) => ({
       from,
@@ -86,11 +93,12 @@ export class CopyToApprove {
   #choose(choice: Choice): void {
     const { from, to, clashes } = choice;
     const [first] = clashes;
+    const unchecked = clashes.length + this.#fieldClashes;
     this.#choice = choice;
     this.#galley.show(this.#proof.text.slice(from, to));
     this.#anyway.checked = false;
-    this.#warning.hidden = !first;
-    if (!first) {
+    this.#warning.hidden = unchecked === 0;
+    if (unchecked === 0) {
       fill(this.#warning);
       return;
     }
@@ -99,8 +107,9 @@ export class CopyToApprove {
       element(
         "p",
         {},
-        element("strong", {}, `${count(clashes.length, "merge mark")} not checked.`),
-        " Two people changed the same words here, and both changes were kept.",
+        element("strong", {}, `${count(unchecked, "merge mark")} not checked.`),
+        first && " Two people changed the same words here, and both changes were kept.",
+        this.#fieldClashes > 0 && " Two people changed the same field, and one change was lost.",
       ),
       button({ class: "button" }, () => this.#onReview(first), "Review first"),
       element("label", {}, this.#anyway, "Send as it reads"),

@@ -1,21 +1,14 @@
 import { element } from "../element";
-import { FIELD_LABELS } from "./proof";
-
-const WITH_ZONE = new Intl.DateTimeFormat(undefined, { dateStyle: "full", timeStyle: "long" });
+import { FIELD_LABELS, FIELD_NAMES, inWords } from "../fields";
 
 /** The fields that go out with a sign-off. */
 export function fieldList(fields: Record<string, string | undefined>): HTMLElement {
-  const rows = Object.entries(FIELD_LABELS).flatMap(([name, label]) => {
+  const rows = FIELD_NAMES.flatMap((name) => {
     const value = fields[name];
     if (!value) return [];
-    const isTime = name === "embargo" && !Number.isNaN(Date.parse(value));
     return [
-      element("dt", { class: "eyebrow" }, label),
-      element(
-        "dd",
-        { class: name, dir: "auto" },
-        isTime ? WITH_ZONE.format(new Date(value)) : value,
-      ),
+      element("dt", { class: "eyebrow" }, FIELD_LABELS[name]),
+      element("dd", { class: name, dir: "auto" }, inWords(name, value)),
     ];
   });
   return element(

@@ -1,15 +1,6 @@
-import type { FieldName, Story } from "../../laptop";
+import type { Story } from "../../laptop";
+import { FIELD_NAMES } from "../fields";
 import type { Words } from "./sign-offs";
-
-export const FIELD_LABELS: Record<FieldName, string> = {
-  slug: "Slug",
-  headline: "Headline",
-  byline: "Byline",
-  dateline: "Dateline",
-  urgency: "Urgency",
-  embargo: "Embargo",
-  note: "Note to editors",
-};
 
 /** A story's text, fields and version, all taken in one moment. Later edits do not change it. */
 export class Proof {
@@ -19,9 +10,7 @@ export class Proof {
 
   constructor(story: Story) {
     this.text = story.text();
-    this.fields = Object.fromEntries(
-      Object.keys(FIELD_LABELS).map((name) => [name, story.field(name as FieldName)]),
-    );
+    this.fields = Object.fromEntries(FIELD_NAMES.map((name) => [name, story.field(name)]));
     this.#version = story.versionBytes();
   }
 

@@ -1,0 +1,35 @@
+import type { FieldName } from "../laptop";
+
+export const FIELD_LABELS: Record<FieldName, string> = {
+  slug: "Slug",
+  headline: "Headline",
+  byline: "Byline",
+  dateline: "Dateline",
+  urgency: "Urgency",
+  embargo: "Embargo",
+  note: "Note to editors",
+};
+
+export const FIELD_NAMES = Object.keys(FIELD_LABELS) as FieldName[];
+
+/** IPTC's scale, on which 1 is the most urgent. */
+export const URGENCIES = new Map([
+  ["1", "1 · Flash"],
+  ["2", "2 · Bulletin"],
+  ["3", "3 · Urgent"],
+  ["4", "4 · Priority"],
+  ["5", "5 · Routine"],
+  ["6", "6 · Feature"],
+  ["7", "7 · Advance"],
+  ["8", "8 · Background"],
+  ["9", "9 · Deferred"],
+]);
+
+const WITH_ZONE = new Intl.DateTimeFormat(undefined, { dateStyle: "full", timeStyle: "long" });
+
+/** A field's value as a person would read it. */
+export function inWords(name: FieldName, value: string): string {
+  if (name === "urgency") return URGENCIES.get(value) ?? value;
+  const isTime = name === "embargo" && !Number.isNaN(Date.parse(value));
+  return isTime ? WITH_ZONE.format(new Date(value)) : value;
+}
