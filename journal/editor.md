@@ -68,6 +68,14 @@ characters that come back with new ids; not built. But the history adds everythi
 
 Half an hour of watching a hot story would have taken a quarter of the thread, and rising. The price is one slow undo, and that redo ends at an empty step.
 
+## Setting refused edits aside
+
+An author's steps apply in order, so a refused edit holds up all later ones, and undoing it only adds more. The way out has to forget them.
+
+- **The whole copy goes**, and is fetched again. Keeping the saved part would mean replaying the log without some steps, on which a lost acknowledgement may have let others build.
+- **Other tabs would have put it back**, as they do when the browser empties their storage. So the story's cover counts the times that it was set aside, and a tab that finds the count raised stores and sends no more.
+- **The file comes first.** A page is not told whether a download was kept, so removing is a second button. It does nothing if any tab has stored a key since the file was made, which is checked in the same transaction.
+
 ## Smaller choices
 
 - **Styles under the content security policy.** CodeMirror writes a `<style>` element, except in a shadow root. A nonce would be frozen into the

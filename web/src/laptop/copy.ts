@@ -67,6 +67,7 @@ export class Copy {
   }
 
   get hasEditsToSend(): boolean {
+    if (this.stored.isSetAside) return false;
     return this.ledger.unsaved > 0 || (this.link?.offers.unacknowledgedBytes ?? 0) > 0;
   }
 
@@ -84,7 +85,8 @@ export class Copy {
   /** @param tellNode false if the node knows that the last link has ended */
   relink(session: Session | undefined, tellNode: boolean): void {
     this.link?.end(tellNode);
-    const link = session && new Link(this.#premises, session, this);
+    const link =
+      session && !this.stored.isSetAside ? new Link(this.#premises, session, this) : undefined;
     this.link = link;
     this.company.onLink(link && ((whereabouts) => link.announce(whereabouts)));
     this.review();
@@ -100,6 +102,7 @@ export class Copy {
     const facts = [
       ledger.unsaved,
       ledger.unstored,
+      this.stored.isSetAside,
       link?.offers.refusal,
       link?.isLive,
       link?.progress,
@@ -128,6 +131,7 @@ export class Copy {
   }
 
   #onStored(): void {
+    if (this.stored.isSetAside) this.relink(undefined, true);
     // Another tab's edits are offered here too, since that tab may be gone by now.
     this.link?.offers.offerSoon();
     this.review();

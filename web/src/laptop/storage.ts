@@ -22,6 +22,8 @@ export interface Cover extends StorySummary {
   /** The entries before this one have been compacted into one. */
   compactedBelow: number;
   tallies: Tallies;
+  /** A tab that finds this raised has edits that the user has given up, and must not store them. */
+  timesSetAside?: number;
 }
 
 /** One atomic change to a story's log. */

@@ -1,5 +1,5 @@
 import {
-  type Author,
+  Author,
   decodeBatch,
   type Edit,
   encodeBatch,
@@ -42,6 +42,9 @@ export interface StoredStoryOwner {
  * One read and one write are under way at a time. Keys typed during a write share the next.
  */
 export class StoredStory {
+  /** Whether some tab has given up the story's unsaved edits since this one read them. */
+  isSetAside = false;
+
   readonly #premises: Premises;
   readonly #story: string;
   readonly #replica: Replica;
@@ -55,6 +58,7 @@ export class StoredStory {
   /** At most the whole story and the chunks that brought it, which is when storage stays broken. */
   #unwritten: Uint8Array[] = [];
   #edition: number | undefined;
+  #timesSetAside: number | undefined;
   /** The replica has all of the entries before this one. */
   #cursor = 0;
   /** Of the log, as far as this tab has read and written it. */
@@ -124,6 +128,35 @@ export class StoredStory {
     this.#writeWithin(SOON_MILLIS);
   }
 
+  /** Empties the log, unless it or this tab has an unsaved step that `isKept` disowns. */
+  async setAside(isKept: (author: Author, step: number) => boolean): Promise<boolean> {
+    const { storage, user } = this.#premises;
+    const attempt = this.#lastWrite.then(async () => {
+      const own = this.#ledger.tallies();
+      let emptied: Cover | undefined;
+      await storage.write(this.#story, (cover) => {
+        const isAllKept = Object.entries(mergeTallies(cover?.tallies ?? {}, own)).every(
+          ([nonce, { stored, acknowledged }]) =>
+            stored <= acknowledged || isKept(Author.of(user, nonce), stored - 1),
+        );
+        if (!isAllKept) return undefined;
+        const last = this.#revise(cover, [], {}, undefined).cover;
+        const blank = { slug: "", headline: "", opening: "", unsaved: 0, tallies: {} };
+        const timesSetAside = (last.timesSetAside ?? 0) + 1;
+        emptied = { ...last, ...blank, compactedBelow: last.next, timesSetAside };
+        return { cover: emptied, removeBelow: last.next, entries: [] };
+      });
+      if (!emptied) return;
+      // They are in the caller's keeping, so closing the tab will not lose them.
+      this.#ledger.onStored(own);
+      this.isSetAside = true;
+      this.#owner.onStored();
+    });
+    this.#lastWrite = attempt.catch(() => {});
+    await attempt;
+    return this.isSetAside;
+  }
+
   /** Resolves once all that is applied is durable, or one more try has failed. */
   close(): Promise<void> {
     this.#isClosed = true;
@@ -139,6 +172,7 @@ export class StoredStory {
     this.#isRewindDue = false;
     const from = this.#cursor;
     const { cover, batches } = await this.#premises.storage.read(this.#story, from);
+    if (this.#findsSetAside(cover)) return this.#owner.onStored();
     if (!cover || this.#isClosed) return;
     if (this.#isAnotherEdition(cover)) {
       this.#startOver();
@@ -201,6 +235,12 @@ export class StoredStory {
   }
 
   async #write(): Promise<void> {
+    if (this.isSetAside) {
+      this.#owner.onStored();
+      if (this.#ledger.unstored > 0)
+        throw new Error("another tab has set this story’s edits aside");
+      return;
+    }
     this.#recordLooseEdits();
     // A story that nobody has written leaves no trace.
     if (this.#recorded.size === 0) return;
@@ -210,13 +250,14 @@ export class StoredStory {
     const compaction = this.#compaction?.isDone ? this.#compaction : undefined;
     let written: Cover | undefined;
     await this.#premises.storage.write(this.#story, (cover) => {
+      if (this.#findsSetAside(cover)) return undefined;
       if (unwritten !== this.#unwritten || this.#isAnotherEdition(cover)) return undefined;
       const revision = this.#revise(cover, batches, tallies, compaction);
       written = revision.cover;
       return revision;
     });
     if (!written) {
-      this.#startOver();
+      if (!this.isSetAside) this.#startOver();
       return this.#write();
     }
     unwritten.splice(0, batches.length);
@@ -262,6 +303,7 @@ export class StoredStory {
         next,
         compactedBelow: Math.max(removeBelow, cover?.compactedBelow ?? 0),
         tallies,
+        timesSetAside: cover?.timesSetAside,
       },
     };
   }
@@ -287,6 +329,13 @@ export class StoredStory {
       const onDone = () => this.#writeWithin(0);
       this.#compaction = new Compaction(this.#cursor, history, this.#premises.clock, onDone);
     }
+  }
+
+  #findsSetAside(cover: Cover | undefined): boolean {
+    const times = cover?.timesSetAside ?? 0;
+    this.isSetAside ||= times > (this.#timesSetAside ?? times);
+    this.#timesSetAside = times;
+    return this.isSetAside;
   }
 
   #isAnotherEdition(cover: Cover | undefined): boolean {

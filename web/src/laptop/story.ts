@@ -1,4 +1,5 @@
 import {
+  type Author,
   ByteWriter,
   type Caret,
   type Change,
@@ -121,6 +122,27 @@ export class Story {
     return this.unsaved > 0 ? this.#copy.link?.offers.refusal : undefined;
   }
 
+  /** The first of an author's steps that this laptop has yet to get saved; infinite if none. */
+  firstUnsaved(author: Author): number {
+    return new Map(this.#copy.ledger.unacknowledged()).get(author) ?? Infinity;
+  }
+
+  /**
+   * R9: gives up the unsaved edits, which the caller has kept elsewhere, by removing this laptop's
+   * copy for all of its tabs. Opening the story anew fetches what the cluster has saved.
+   *
+   * @param kept what the caller has kept. If any tab has typed since, nothing is removed.
+   * @returns whether it was done
+   */
+  setAside(kept: StoryVersion): Promise<boolean> {
+    return this.#open.stored.setAside((author, step) => kept.has({ author, step }));
+  }
+
+  /** Whether a tab has done that. If so, this one neither stores nor sends any more. */
+  get isSetAside(): boolean {
+    return this.#copy.stored.isSetAside;
+  }
+
   /** Whether it has caught up with a node, and is getting each edit as it is saved. */
   get live(): boolean {
     return this.#copy.link?.isLive ?? false;
@@ -131,7 +153,7 @@ export class Story {
     return this.#copy.link?.progress;
   }
 
-  /** Hears that `unsaved`, `unstored`, `refusal`, `live` or `progress` has changed. */
+  /** Hears that `unsaved`, `unstored`, `refusal`, `isSetAside`, `live` or `progress` has changed. */
   onStatus(listener: () => void): () => void {
     return this.#copy.statusListeners.add(listener);
   }

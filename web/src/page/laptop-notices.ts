@@ -2,10 +2,12 @@ import type { Laptop } from "../laptop";
 import type { Notice, Notices } from "./notices";
 import { askToSignInAgain } from "./sign-in";
 
-/** Takes up a new token. Another user has other storage, so the page starts again for them. */
+/** Takes up a new token. Another user has other storage, and another role other controls. */
 export function renewOrSwitchUser(laptop: Laptop, token: string): void {
+  const { role } = laptop;
   try {
     laptop.renew(token);
+    if (laptop.role !== role) location.reload();
   } catch {
     location.reload();
   }

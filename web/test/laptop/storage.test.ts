@@ -191,3 +191,47 @@ test("another user's token is not taken", async () => {
 
   expect(() => laptop.renew(unsignedToken("ben"))).toThrow("the token is not ana's");
 });
+
+test("edits that are set aside leave the laptop, and no other tab puts them back", async () => {
+  const machine = new Machine();
+  const [one, other] = [await afterReload(machine), await afterReload(machine)];
+  one.type("refused");
+  await until(() => expect(other.shown).toBe("refused"));
+
+  expect(await one.story.setAside(one.story.version())).toBe(true);
+
+  await until(() => expect(other.story.isSetAside).toBe(true));
+  const fresh = await afterReload(machine);
+  expect([fresh.shown, fresh.story.unsaved, fresh.story.isSetAside]).toEqual(["", 0, false]);
+  fresh.type("anew");
+  await stored(fresh);
+  expect((await afterReload(machine)).shown).toBe("anew");
+});
+
+test("nothing is set aside if another tab has typed since the file was made", async () => {
+  const machine = new Machine();
+  const [one, other] = [await afterReload(machine), await afterReload(machine)];
+  one.type("refused");
+  const inFile = one.story.version();
+  other.type("more");
+  await stored(other);
+
+  expect(await one.story.setAside(inFile)).toBe(false);
+
+  expect((await afterReload(machine)).shown).toMatch(/^(refusedmore|morerefused)$/);
+});
+
+test("a key that is too late for the file stays in its tab, which says so", async () => {
+  const machine = new Machine();
+  const tab = await machine.offlineTab();
+  const [one, late] = [await afterReload(machine), await tab.open("budget")];
+  one.type("refused");
+  await until(() => expect(late.shown).toBe("refused"));
+  tab.storage.beforeWrite = async () => void (await one.story.setAside(one.story.version()));
+
+  late.type("!");
+
+  await until(() => expect(tab.laptop.storageFailure).toMatch(/set this story’s edits aside/));
+  expect([late.shown, late.story.unstored]).toEqual(["refused!", 1]);
+  expect((await afterReload(machine)).shown).toBe("");
+});

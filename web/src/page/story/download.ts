@@ -1,24 +1,23 @@
-import type { FieldName, Story } from "../../laptop";
+import type { Story } from "../../laptop";
+import { FIELD_NAMES } from "../fields";
 
-const FIELDS: FieldName[] = [
-  "slug",
-  "headline",
-  "byline",
-  "dateline",
-  "urgency",
-  "embargo",
-  "note",
-];
-
-/** Saves the story as it is on screen to a file, fields first. It needs no network or storage. */
+/** Saves the story as it is on screen to a file. It needs no network or storage. */
 export function download(story: Story): void {
-  const header = FIELDS.filter((name) => story.field(name) !== "")
+  saveFile(`${story.id}.txt`, asPlainText(story));
+}
+
+/** The fields, and then the text. */
+export function asPlainText(story: Story): string {
+  const header = FIELD_NAMES.filter((name) => story.field(name) !== "")
     .map((name) => `${name.toUpperCase()}: ${story.field(name)}\n`)
     .join("");
-  const file = new Blob([header, header && "\n", story.text()], { type: "text/plain" });
+  return header + (header && "\n") + story.text();
+}
+
+export function saveFile(name: string, text: string): void {
   const link = document.createElement("a");
-  link.href = URL.createObjectURL(file);
-  link.download = `${story.id}.txt`;
+  link.href = URL.createObjectURL(new Blob([text], { type: "text/plain" }));
+  link.download = name;
   link.click();
   setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
 }

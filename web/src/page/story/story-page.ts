@@ -13,6 +13,7 @@ import { WirePane } from "../wire/wire-pane";
 import { download } from "./download";
 import { PeoplePane } from "./people-pane";
 import { SaveIndicator } from "./save-indicator";
+import { askToSetAside } from "./set-aside-dialog";
 import { SidePanel } from "./side-panel";
 import { StatusLine } from "./status-line";
 import { storyHeader } from "./story-header";
@@ -93,6 +94,7 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
   reportLaptopTrouble(laptop, notices, rescue);
   story.onStatus(() => {
     const { refusal } = story;
+    if (story.isSetAside && story.unstored === 0) location.reload();
     notices.set(
       "refusal",
       refusal?.retryable === false
@@ -100,7 +102,7 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
             alarm: true,
             title: "The desk refused your edits.",
             detail: `They stay on this laptop. (${refusal.reason})`,
-            actions: rescue,
+            actions: { ...rescue, "Set them aside…": () => askToSetAside(story, refusal.reason) },
           }
         : undefined,
     );

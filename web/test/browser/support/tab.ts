@@ -64,10 +64,10 @@ export class Tab {
     await this.press("ArrowRight");
   }
 
-  /** The text of the file that "Download a copy" gives. */
-  async download(): Promise<string> {
+  /** The text of the file that a button gives. */
+  async download(button = "Download a copy"): Promise<string> {
     const started = this.page.waitForEvent("download");
-    await this.button("Download a copy").last().click();
+    await this.button(button).last().click();
     return readFileSync(await (await started).path(), "utf8");
   }
 
