@@ -1,5 +1,5 @@
 import type { Piece, Stamp, Story } from "../../laptop";
-import { FIELD_LABELS } from "../wire/proof";
+import { FIELD_LABELS } from "../fields";
 
 /** A user's bursts are one revision until a pause this long, or for this long in all. */
 const PAUSE_MILLIS = 30_000;
