@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// One named laptop, through all its starts and stops: what each request does to it, and the events
 /// that it prints. Its [Lane] calls it, one request at a time.
 final class HostedLaptop implements LaptopListener {
-  private static final Set<String> EDITS = Set.of("type", "delete", "backspace");
+  private static final Set<String> EDITS = Set.of("type", "delete", "backspace", "field");
 
   private final String name;
   private final Path folder;
@@ -56,6 +56,7 @@ final class HostedLaptop implements LaptopListener {
       case "type" -> completedFuture(StoryOrders.type(story(order), order));
       case "delete" -> completedFuture(StoryOrders.delete(story(order), order));
       case "backspace" -> completedFuture(StoryOrders.backspace(story(order), order));
+      case "field" -> completedFuture(StoryOrders.field(story(order), order));
       case "caret" -> completedFuture(StoryOrders.caret(story(order), order));
       case "text" -> completedFuture(StoryOrders.text(story(order), order));
       case "digest" -> completedFuture(StoryOrders.digest(story(order), order));
@@ -65,8 +66,8 @@ final class HostedLaptop implements LaptopListener {
       case "renew" -> replyAfter(order, () -> running().renew(order.string("token")));
       default ->
           throw new IllegalArgumentException(
-              "\"do\" must be start, open, close, type, delete, backspace, caret, text, digest,"
-                  + " offline, online, renew or stop");
+              "\"do\" must be start, open, close, type, delete, backspace, field, caret, text,"
+                  + " digest, offline, online, renew or stop");
     };
   }
 

@@ -34,6 +34,12 @@ final class StoryOrders {
     return remove(story, order, at - count(order, at), at);
   }
 
+  static ObjectNode field(Story story, Order order) {
+    String name = order.text("name");
+    String was = story.fields().get(name);
+    return order.reply().put("edit", story.setField(name, order.string("value"))).put("was", was);
+  }
+
   static ObjectNode caret(Story story, Order order) {
     int at = position(story, order);
     // Only asking must not unstick it from a character that has been deleted.
