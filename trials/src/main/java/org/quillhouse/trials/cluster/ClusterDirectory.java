@@ -100,7 +100,12 @@ public class ClusterDirectory implements AutoCloseable {
 
   /// A GET as an admin. The future never fails.
   public final CompletableFuture<Answer> get(Node node, String path) {
-    var request = request(node, path).header("Authorization", "Bearer " + adminToken).build();
+    return send(request(node, path), adminToken);
+  }
+
+  /// Any request, with a token. The future never fails.
+  public final CompletableFuture<Answer> send(HttpRequest.Builder unsigned, String token) {
+    var request = unsigned.header("Authorization", "Bearer " + token).build();
     return http.sendAsync(request, HttpResponse.BodyHandlers.ofString(UTF_8))
         .orTimeout(2 * HTTP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .thenApply(response -> new Answer(response.statusCode(), response.body()))

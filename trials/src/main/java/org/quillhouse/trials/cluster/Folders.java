@@ -12,11 +12,15 @@ public final class Folders {
 
   /// Deletes a folder, if it is there.
   public static void delete(Path folder) {
+    delete(folder, 0);
+  }
+
+  private static void delete(Path folder, int keptAtTop) {
     if (!Files.exists(folder)) {
       return;
     }
     try (var paths = Files.walk(folder)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+      for (Path path : paths.skip(keptAtTop).sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(path);
       }
     } catch (IOException e) {
@@ -26,10 +30,11 @@ public final class Folders {
 
   /// Makes `to` a copy of `from`, whatever it held before.
   public static void replace(Path to, Path from) {
-    delete(to);
+    // The folder itself stays, since a disk may be mounted on it.
+    delete(to, 1);
     try (var paths = Files.walk(from)) {
-      Files.createDirectories(to.toAbsolutePath().resolveSibling(""));
-      for (Path path : paths.toList()) {
+      Files.createDirectories(to);
+      for (Path path : paths.skip(1).toList()) {
         Files.copy(path, to.resolve(from.relativize(path)));
       }
     } catch (IOException e) {

@@ -1,9 +1,11 @@
 package org.quillhouse.trials.faults;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
@@ -12,6 +14,7 @@ import org.quillhouse.trials.faults.check.Checker;
 import org.quillhouse.trials.faults.check.Entry;
 import org.quillhouse.trials.faults.check.Findings;
 import org.quillhouse.trials.faults.check.Promise;
+import org.quillhouse.trials.faults.check.Purpose;
 
 /// Reads stories from the servers while no laptop runs, since a laptop would hide a loss by sending
 /// its edits again.
@@ -23,6 +26,7 @@ final class Audit {
   private final List<Node> nodes;
   private final Recorder recorder;
   private final AtomicInteger turn = new AtomicInteger();
+  private volatile boolean gaveUp;
 
   Audit(ClusterDirectory cluster, List<Node> nodes, Recorder recorder) {
     this.cluster = cluster;
@@ -30,18 +34,18 @@ final class Audit {
     this.recorder = recorder;
   }
 
-  /// Checks a record and prints the verdict. Given a cluster, it first adds each story's last text.
+  /// Checks a record and prints the verdict. Given a cluster, it first adds what that holds in the
+  /// end.
   ///
   /// @return whether every promise held
   static boolean conclude(Path record, @Nullable ClusterDirectory cluster) {
     var checker = new Checker();
     Recorder.replay(record, checker::take);
     if (cluster != null) {
-      try (var recorder = new Recorder(record)) {
-        for (var last : new Audit(cluster, cluster.nodes(), recorder).lastTexts(checker)) {
-          recorder.add(last);
-          checker.take(last);
-        }
+      try (var recorder = new Recorder(record, checker::take)) {
+        var audit = new Audit(cluster, cluster.nodes(), recorder);
+        audit.lastTexts(checker).forEach(recorder::add);
+        audit.askTheRest(checker);
       }
     }
     Findings findings = checker.verdict();
@@ -87,6 +91,42 @@ final class Audit {
           texts.add(new Entry.LastText(story, answer.status() == 200 ? answer.body() : null));
         });
     return List.copyOf(texts);
+  }
+
+  /// A sign-off that got no answer may take effect when the feed is read, so the feed is read both
+  /// before and after the stories: by each wire system from where it was, and by a new one.
+  private void askTheRest(Checker checker) {
+    var caller = new Caller(cluster, recorder, cluster.adminToken(), this::next, Supplier::get);
+    askEach(caller, Purpose.PROOF, checker.storiesWithFields());
+    askEach(caller, Purpose.PUT_TEXT, checker.storiesPut());
+    var systems = new ArrayList<WireSystem>();
+    checker.cursors().forEach((name, cursor) -> systems.add(new WireSystem(caller, name, cursor)));
+    systems.forEach(this::poll);
+    askEach(caller, Purpose.SIGN_OFFS, checker.storiesSignedOff());
+    systems.add(new WireSystem(caller, "newcomer-" + recorder.nowMicros(), ""));
+    systems.forEach(this::poll);
+  }
+
+  private void askEach(Caller caller, Purpose purpose, List<String> stories) {
+    Together.forEach(
+        stories,
+        READS_AT_ONCE,
+        story -> {
+          if (!gaveUp && caller.insist(purpose, story, Caller.object()).wasPutOff()) {
+            giveUp(purpose + " of " + story);
+          }
+        });
+  }
+
+  private void poll(WireSystem system) {
+    if (!gaveUp && !system.poll()) {
+      giveUp("the feed");
+    }
+  }
+
+  private void giveUp(String what) {
+    gaveUp = true;
+    recorder.incident(Promise.STAYS_UP, "in the end nobody serves " + what);
   }
 
   private Node next() {

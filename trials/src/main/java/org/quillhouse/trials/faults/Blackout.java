@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.check.Entry;
@@ -17,14 +18,29 @@ final class Blackout {
   private final Desk desk;
   private final Recorder recorder;
 
-  Blackout(Scene scene) {
+  Blackout(Scene scene, Machines machines) {
     this.scene = scene;
-    machines = scene.machines();
+    this.machines = machines;
     desk = scene.desk();
     recorder = scene.recorder();
   }
 
   void after(Consumer<List<Node>> disable, List<List<Node>> racks) {
+    run(disable, () -> {}, racks);
+  }
+
+  /// No rack is disabled first, but every node and laptop loses what it had not fsynced.
+  void byPowerCut(List<List<Node>> racks) {
+    run(
+        _ -> {},
+        () -> {
+          machines.cutPower(machines.all());
+          IntStream.range(0, desk.groupCount()).forEach(desk::cutPower);
+        },
+        racks);
+  }
+
+  private void run(Consumer<List<Node>> disable, Runnable whenDead, List<List<Node>> racks) {
     scene.letRun(0.5);
     Map<Story, List<Node>> sample = new ConcurrentHashMap<>();
     Stream.concat(
@@ -37,6 +53,7 @@ final class Blackout {
     scene.letRun(0.5);
     machines.kill(machines.all());
     desk.killAll();
+    whenDead.run();
     Together.forEach(
         sample.keySet(),
         Runtime.getRuntime().availableProcessors(),

@@ -15,7 +15,7 @@ final class CheckCommand implements Callable<Integer> {
 
   @Option(
       names = "--cluster",
-      description = "First add each story's last text from this cluster, as `faults load` needs.")
+      description = "First add what this cluster holds in the end, as `faults load` needs.")
   private @Nullable Path clusterDir;
 
   @Override

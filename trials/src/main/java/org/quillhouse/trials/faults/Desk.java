@@ -19,8 +19,8 @@ import org.quillhouse.trials.faults.Journalist.Seat;
 import org.quillhouse.trials.faults.check.Entry;
 import org.quillhouse.trials.faults.check.Promise;
 
-/// The load: every journalist and their laptops, in groups that share a process, and the robots
-/// that read stories over HTTP. One thread directs it.
+/// The load: every journalist and their laptops, in groups that share a process, the robots that
+/// read stories over HTTP, and the [Errands]. One thread directs it.
 final class Desk implements AutoCloseable {
   private static final int BURST_CHARACTERS = 20;
   private static final int SEATING_TIMEOUT_SECONDS = 180;
@@ -41,17 +41,25 @@ final class Desk implements AutoCloseable {
   private final ReentrantReadWriteLock turns = new ReentrantReadWriteLock(true);
   private final Journalist.Room room;
   private final FeedRobots robots;
+  private final Errands errands;
+  private final Volumes volumes;
 
-  Desk(ClusterDirectory cluster, DeskShape shape, Path dir, Recorder recorder) {
+  Desk(ClusterDirectory cluster, DeskShape shape, Path dir, Volumes volumes, Recorder recorder) {
+    this.volumes = volumes;
     this.cluster = cluster;
     this.shape = shape;
     this.dir = dir;
     this.recorder = recorder;
     random = new SplittableRandom(shape.seed);
-    stories = new Stories("s" + Long.toString(System.currentTimeMillis(), 36), shape.stories());
+    stories = new Stories(recorder, shape.stories());
     room = new Journalist.Room(stories, recorder, turns.readLock(), shape.pace);
     seats = drawSeats();
     robots = new FeedRobots(cluster, room, shape.readsPerSecond(), random.split());
+    errands = new Errands(cluster, room, robots, new Random(shape.seed));
+  }
+
+  ClusterDirectory cluster() {
+    return cluster;
   }
 
   DeskShape shape() {
@@ -74,6 +82,10 @@ final class Desk implements AutoCloseable {
     return groups.values().stream().flatMap(group -> group.journalists().stream()).toList();
   }
 
+  List<Journalist> hotWatchers() {
+    return journalists().stream().filter(one -> one.seat().job() == Job.HOT_WATCHER).toList();
+  }
+
   List<Journalist> journalistsOf(int group) {
     Group running = groups.get(group);
     return running == null ? List.of() : running.journalists();
@@ -82,8 +94,19 @@ final class Desk implements AutoCloseable {
   /// Writes the hot story, and then sets everybody to work.
   void open() {
     writeHotStory();
+    setToWork();
+  }
+
+  /// Goes on with the stories and the laptops of a record.
+  void reopen(Path record) {
+    Recorder.replay(record, stories::recall);
+    setToWork();
+  }
+
+  private void setToWork() {
     startAndAwait();
     Thread.ofVirtual().start(robots);
+    errands.start(shape.editors(), dir);
     recorder.note(
         "%,d laptops in %d processes are at work".formatted(seats.size(), shape.processes()));
   }
@@ -97,6 +120,7 @@ final class Desk implements AutoCloseable {
   void start() {
     for (int index = 0; index < groupCount(); index++) {
       if (!groups.containsKey(index)) {
+        volumes.attach(groupDir(index));
         groups.put(index, startGroup(groupDir(index), seatsOf(index)));
       }
     }
@@ -120,6 +144,19 @@ final class Desk implements AutoCloseable {
     Together.forEach(killed, killed.size(), group -> group.shift().kill());
   }
 
+  /// Kills a group whose disks have written nothing for this long.
+  void killStalled(int group, double seconds) {
+    Group killed = groups.remove(group);
+    if (killed != null) {
+      killed.shift().killStalled(volumes, groupDir(group), seconds);
+    }
+  }
+
+  /// Drops what a killed group had not fsynced.
+  void cutPower(int group) {
+    volumes.cutPower(groupDir(group));
+  }
+
   /// Copies a killed group's disks.
   void backUp(int group) {
     Folders.replace(dir.resolve("laptops-backup"), groupDir(group));
@@ -128,6 +165,7 @@ final class Desk implements AutoCloseable {
   /// Gives a killed group the disks of the last backup.
   void restore(int group) {
     Folders.replace(groupDir(group), dir.resolve("laptops-backup"));
+    volumes.flush(groupDir(group));
     recorder.add(new Entry.LaptopsReplaced(names(seatsOf(group))));
   }
 
@@ -142,6 +180,11 @@ final class Desk implements AutoCloseable {
     turns.writeLock().lock();
   }
 
+  /// In a quiet, waits until no errand is under way either.
+  void awaitErrands() {
+    errands.awaitAnswers();
+  }
+
   void resume() {
     turns.writeLock().unlock();
   }
@@ -153,6 +196,7 @@ final class Desk implements AutoCloseable {
     if (turns.isWriteLockedByCurrentThread()) {
       resume();
     }
+    errands.stop();
     robots.awaitAnswers();
   }
 

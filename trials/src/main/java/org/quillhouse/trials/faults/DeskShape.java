@@ -1,5 +1,6 @@
 package org.quillhouse.trials.faults;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /// How big the desk is. The defaults are the agency's, and fewer laptops keep its proportions.
@@ -21,9 +22,14 @@ final class DeskShape {
   @Option(names = "--pace", description = "Multiplies everybody's typing speed (default: 1).")
   double pace = 1;
 
-  /// Never so few that they do not get in each other's way.
+  @Option(
+      names = "--hot-typists",
+      description = "How many of them type in the hot story (default: 150 of 4200).")
+  private @Nullable Integer hotTypists;
+
+  /// By default never so few that they do not get in each other's way.
   int hotTypists() {
-    return Math.max(share(150), Math.min(12, laptops / 4));
+    return hotTypists != null ? hotTypists : Math.max(share(150), Math.min(12, laptops / 4));
   }
 
   int hotWatchers() {
@@ -32,6 +38,10 @@ final class DeskShape {
 
   int reporters() {
     return share(2000);
+  }
+
+  int editors() {
+    return Math.max(2, share(8));
   }
 
   int stories() {

@@ -17,9 +17,9 @@ final class DiskFaults {
   private final Desk desk;
   private final Recorder recorder;
 
-  DiskFaults(Scene scene) {
+  DiskFaults(Scene scene, Machines machines) {
     this.scene = scene;
-    machines = scene.machines();
+    this.machines = machines;
     desk = scene.desk();
     recorder = scene.recorder();
   }
@@ -92,6 +92,7 @@ final class DiskFaults {
     var lost = new ArrayList<>(homes);
     lost.remove(scene.any(homes));
     desk.hush();
+    desk.awaitErrands();
     recorder.sleep(QUIET_SECONDS);
     machines.kill(lost);
     lost.forEach(machines::wipe);
@@ -119,7 +120,7 @@ final class DiskFaults {
 
   private void restore(Node node) {
     recorder.note("give " + node.name() + " the disk that it had when it was paused");
-    machines.cluster().restoreData(node, backup());
+    machines.restore(node, backup());
   }
 
   private Path backup() {

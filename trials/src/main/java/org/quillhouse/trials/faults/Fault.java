@@ -10,9 +10,14 @@ enum Fault {
   ROLLING_RESTART(Kind.PROCESSES),
   RACK_LOSS(Kind.PROCESSES),
   BLACKOUT(Kind.PROCESSES),
-  LAPTOPS_KILLED(Kind.PROCESSES),
-  LAPTOPS_RESTORED(Kind.PROCESSES),
-  LAPTOPS_OFFLINE(Kind.PROCESSES),
+  LAPTOPS_KILLED(Kind.LAPTOPS),
+  LAPTOPS_RESTORED(Kind.LAPTOPS),
+  LAPTOPS_OFFLINE(Kind.LAPTOPS),
+  CROWDED_GAP(Kind.LAPTOPS),
+  FORGERY(Kind.LAPTOPS),
+  POWER_CUT(Kind.POWER),
+  RACK_POWER_CUT(Kind.POWER),
+  LAPTOPS_POWER_CUT(Kind.POWER),
   FAILED_DISK(Kind.WRITES),
   FAILED_DISKS(Kind.WRITES),
   WIPED_DISK(Kind.DISKS),
@@ -32,6 +37,8 @@ enum Fault {
 
   private enum Kind {
     PROCESSES,
+    LAPTOPS,
+    POWER,
     WRITES,
     DISKS,
     MOVES,
@@ -52,6 +59,14 @@ enum Fault {
     return kind == Kind.PACKETS;
   }
 
+  boolean cutsPower() {
+    return kind == Kind.POWER;
+  }
+
+  boolean needsOnlyLaptops() {
+    return kind == Kind.LAPTOPS;
+  }
+
   boolean failsWrites() {
     return kind == Kind.WRITES;
   }
@@ -62,7 +77,7 @@ enum Fault {
 
   /// Whether stories that nobody has touched for long need repair after it too.
   boolean touchesOldStories() {
-    return kind == Kind.DISKS || kind == Kind.MOVES;
+    return kind == Kind.DISKS || kind == Kind.MOVES || kind == Kind.POWER;
   }
 
   @Override

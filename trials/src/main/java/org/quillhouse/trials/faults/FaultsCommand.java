@@ -77,12 +77,15 @@ public final class FaultsCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "It takes 3 to 250 nodes, and 8 laptops.");
     }
     List<Fault> rounds = rounds();
-    if (!isolated && rounds.stream().anyMatch(Fault::dropsPackets)) {
+    if (!isolated && rounds.stream().anyMatch(fault -> fault.dropsPackets() || fault.cutsPower())) {
       Optional<List<String>> isolation = Network.isolation();
       if (isolation.isPresent()) {
         return runAgainUnder(isolation.get());
       }
       skip(rounds, Fault::dropsPackets, Network.NEEDS);
+    }
+    if (rounds.stream().anyMatch(Fault::cutsPower) && !(isolated && Volumes.arePossible())) {
+      skip(rounds, Fault::cutsPower, Volumes.NEEDS);
     }
     if (!Machines.canFailDisks()) {
       skip(rounds, Fault::failsWrites, "prlimit");
@@ -105,11 +108,14 @@ public final class FaultsCommand implements Callable<Integer> {
     Path record = Files.createFile(dir.resolve("record.jsonl"));
     System.out.printf("%d nodes, %,d laptops, seed %d%n", nodes, shape.laptops, shape.seed);
     try (Network network = isolated ? new Network(nodes) : null;
-        LocalCluster cluster = options(dir, network).start()) {
+        var volumes = rounds.stream().anyMatch(Fault::cutsPower) ? new Volumes(dir) : Volumes.NONE;
+        LocalCluster cluster = options(dir, network).init()) {
       try (var recorder = new Recorder(record);
-          var desk = new Desk(cluster, shape, dir, recorder)) {
+          var desk = new Desk(cluster, shape, dir, volumes, recorder)) {
+        var machines = new Machines(cluster, network, volumes, recorder);
+        machines.startAndAwait(machines.all());
         try {
-          play(rounds, new Machines(cluster, network, recorder), desk, recorder);
+          play(rounds, machines, desk, recorder);
         } catch (RuntimeException e) {
           recorder.incident(Promise.STAYS_UP, "the run could not go on: " + e);
         }
@@ -120,7 +126,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
   private void play(List<Fault> rounds, Machines machines, Desk desk, Recorder recorder) {
     var saboteur =
-        new Saboteur(new Scene(machines, desk, recorder, new Random(shape.seed), seconds));
+        new Saboteur(new Scene(desk, recorder, new Random(shape.seed), seconds), machines);
     desk.open();
     desk.hush();
     new RollCall(machines.cluster(), desk, recorder, 0).run();

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.check.Entry;
@@ -49,6 +50,13 @@ final class FeedRobots implements Runnable {
     suspects = nodes;
   }
 
+  /// Any thread may call it.
+  Node anyNode(RandomGenerator dice) {
+    List<Node> likely = suspects;
+    List<Node> nodes = likely.isEmpty() || dice.nextBoolean() ? cluster.nodes() : likely;
+    return nodes.get(dice.nextInt(nodes.size()));
+  }
+
   void stop() {
     stopped = true;
   }
@@ -78,9 +86,7 @@ final class FeedRobots implements Runnable {
   }
 
   private void startRead(Story story) {
-    List<Node> likely = suspects;
-    List<Node> nodes = likely.isEmpty() || random.nextBoolean() ? cluster.nodes() : likely;
-    Node node = nodes.get(random.nextInt(nodes.size()));
+    Node node = anyNode(random);
     Semaphore permits = waiting.computeIfAbsent(node, _ -> new Semaphore(WAITING_A_NODE));
     room.turn().lock();
     try {

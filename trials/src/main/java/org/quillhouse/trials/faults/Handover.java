@@ -19,8 +19,8 @@ final class Handover {
   private final List<String> stories;
   private volatile boolean over;
 
-  Handover(Scene scene, Node leaving) {
-    cluster = scene.machines().cluster();
+  Handover(Scene scene, LocalCluster cluster, Node leaving) {
+    this.cluster = cluster;
     recorder = scene.recorder();
     this.leaving = leaving;
     stories =

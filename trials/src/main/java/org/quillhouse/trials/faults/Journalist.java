@@ -1,5 +1,6 @@
 package org.quillhouse.trials.faults;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import tools.jackson.databind.JsonNode;
 final class Journalist implements Runnable {
   private static final int REPLY_TIMEOUT_SECONDS = 120;
   private static final int MEAN_KEYS_A_STORY = 100;
+  private static final int EMBARGO_SECONDS = 15;
 
   /// What somebody does all day.
   enum Job {
@@ -155,10 +157,24 @@ final class Journalist implements Runnable {
         type(story, 1, null);
       }
     }
+    if (random.nextInt(4) == 0) {
+      setAField(story);
+    }
     if (showsText() && random.nextInt(seat.job().onHotStory ? 40 : 8) == 0) {
       ask("text", "story", story.id());
     }
     return keys;
+  }
+
+  private void setAField(Story story) {
+    boolean embargo = random.nextInt(10) == 0;
+    String name = embargo ? "embargo" : random.nextBoolean() ? "headline" : "slug";
+    // The nanoseconds only make it unlike any other.
+    String value =
+        embargo
+            ? Instant.now().plusSeconds(EMBARGO_SECONDS).plusNanos(random.nextInt(1000)).toString()
+            : room.stories().newId(name);
+    ask("field", "story", story.id(), "name", name, "value", value);
   }
 
   private int length(Story story) {

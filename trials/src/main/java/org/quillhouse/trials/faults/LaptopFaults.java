@@ -3,8 +3,10 @@ package org.quillhouse.trials.faults;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
-/// What befalls laptops: they crash, come back from a backup, or work offline.
+/// What befalls laptops: they crash, lose power, come back from a backup, work offline or
+/// misbehave.
 final class LaptopFaults {
   private final Scene scene;
   private final Desk desk;
@@ -18,7 +20,31 @@ final class LaptopFaults {
     random = scene.random();
   }
 
-  void kill() {
+  /// Does any fault that needs no hand on the nodes or on disks.
+  void inflict(Fault fault) {
+    switch (fault) {
+      case LAPTOPS_KILLED -> kill(_ -> {});
+      case LAPTOPS_RESTORED -> restore();
+      case LAPTOPS_OFFLINE -> takeOffline();
+      case CROWDED_GAP -> new CrowdedGap(scene).run();
+      case FORGERY -> new Forger(scene).run();
+      default -> throw new IllegalArgumentException(fault + " takes more than laptops");
+    }
+  }
+
+  /// Twice: without warning, and after a second in which nodes were far ahead of the laptops'
+  /// disks.
+  void cutPower() {
+    kill(desk::cutPower);
+    int group = random.nextInt(desk.groupCount());
+    recorder.note("stall the disk of laptop process " + group + ", and cut its power");
+    desk.killStalled(group, 1);
+    desk.cutPower(group);
+    desk.startAndAwait();
+    scene.letRun(0.5);
+  }
+
+  private void kill(IntConsumer whenDead) {
     int group = random.nextInt(desk.groupCount());
     scene.letRun(0.25);
     // Some die with edits that no node has, which only their own disks can bring back.
@@ -28,11 +54,12 @@ final class LaptopFaults {
     scene.letRun(0.25);
     recorder.note("kill -9 laptop process " + group);
     desk.kill(group);
+    whenDead.accept(group);
     desk.startAndAwait();
     scene.letRun(0.5);
   }
 
-  void restore() {
+  private void restore() {
     int group = random.nextInt(desk.groupCount());
     recorder.note("kill -9 laptop process " + group + ", and back up its disks");
     desk.kill(group);
@@ -47,14 +74,10 @@ final class LaptopFaults {
   }
 
   /// A fifth of the laptops go on offline, and one makes 40,000 edits to a full-size hot story.
-  void takeOffline() {
+  private void takeOffline() {
     var away = new ArrayList<>(desk.journalists());
     away.removeIf(_ -> random.nextInt(5) != 0);
-    Journalist onTrain =
-        scene.any(
-            desk.journalists().stream()
-                .filter(one -> one.seat().job() == Journalist.Job.HOT_WATCHER)
-                .toList());
+    Journalist onTrain = scene.any(desk.hotWatchers());
     if (!away.contains(onTrain)) {
       away.add(onTrain);
     }

@@ -3,30 +3,43 @@ package org.quillhouse.trials.faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.faults.check.Entry;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /// `quillhouse faults load`: the load and the record, for a cluster whose faults come from outside.
 ///
 /// To test fsync, cut the power of every node shortly before the load ends, and start them only
 /// after it has. No laptop is then left to make good a loss.
+///
+/// It ends by killing its laptops in mid-word, with nothing flushed. So a power cut of its own
+/// machine in the next seconds is one in mid-word, and `--resume` then shows what they kept.
+///
+/// Whoever has healed a fault creates the file `DIR/healed`. The desk falls quiet as soon as every
+/// node is ready, and deletes the file when it has seen how long the copies took to match.
 @Command(
     name = "load",
     description =
         "Puts a running cluster under the desk's load and records it, for `faults check`.")
 final class LoadCommand implements Callable<Integer> {
   private static final int ROUND_SECONDS = 10;
+  private static final String HEALED = "healed";
 
+  @Spec private CommandSpec spec;
   @Mixin private DeskShape shape;
 
   @Option(names = "--cluster", required = true, description = "The folder that init wrote.")
   private Path clusterDir;
 
-  @Option(names = "--dir", required = true, description = "A new folder for the record.")
+  @Option(names = "--dir", required = true, description = "For the record and the laptops.")
   private Path dir;
 
   @Option(
@@ -45,32 +58,78 @@ final class LoadCommand implements Callable<Integer> {
           "Every 10 s, destroy some laptops with their disks, so that they resend nothing.")
   private boolean loseLaptops;
 
+  @Option(
+      names = "--faults",
+      split = ",",
+      converter = FaultsCommand.FaultName.class,
+      description =
+          "Done in turn, one to a round: laptops-killed, laptops-restored, laptops-offline,"
+              + " crowded-gap, forgery.")
+  private List<Fault> faults = List.of();
+
+  @Option(names = "--resume", description = "Goes on with the record and the laptops in --dir.")
+  private boolean resume;
+
   @Override
   public Integer call() throws IOException {
-    Path record = Files.createFile(Files.createDirectories(dir).resolve("record.jsonl"));
+    if (!faults.stream().allMatch(Fault::needsOnlyLaptops)) {
+      throw new ParameterException(spec.commandLine(), "Harm to nodes must come from outside.");
+    }
+    Path record = Files.createDirectories(dir).resolve("record.jsonl");
     try (var cluster = new ClusterDirectory(clusterDir);
-        var recorder = new Recorder(record);
-        var desk = new Desk(cluster, shape, dir, recorder)) {
+        var recorder = new Recorder(resume ? record : Files.createFile(record));
+        var desk = new Desk(cluster, shape, dir, Volumes.NONE, recorder)) {
       cluster.awaitReady();
-      desk.open();
-      long startMicros = recorder.nowMicros();
-      for (int second = 0; second < seconds; second += ROUND_SECONDS) {
-        recorder.add(new Entry.Round(recorder.nowMicros(), "from " + second + " s"));
-        if (loseLaptops && second > 0) {
-          int group = second / ROUND_SECONDS % desk.groupCount();
-          desk.kill(group);
-          desk.wipe(group);
-          desk.start();
-        }
-        recorder.sleepUntil(startMicros + Math.min(seconds, second + ROUND_SECONDS) * 1_000_000L);
+      if (resume) {
+        desk.reopen(record);
+      } else {
+        desk.open();
       }
+      play(new Scene(desk, recorder, new Random(shape.seed), ROUND_SECONDS));
       if (settle) {
-        desk.awaitSeated();
-        desk.hush();
-        new RollCall(cluster, desk, recorder, 0).run();
+        rollCall(desk, recorder, 0);
       }
       recorder.note("the load has ended");
     }
     return 0;
+  }
+
+  private void play(Scene scene) throws IOException {
+    Desk desk = scene.desk();
+    Recorder recorder = scene.recorder();
+    long endMicros = recorder.after(seconds);
+    long lastQuietMicros = recorder.nowMicros();
+    for (int round = 0; recorder.nowMicros() < endMicros; round++) {
+      long nowMicros = recorder.nowMicros();
+      recorder.add(new Entry.Round(nowMicros, "from " + nowMicros / 1_000_000 + " s"));
+      long roundEndMicros = Math.min(endMicros, recorder.after(ROUND_SECONDS));
+      if (loseLaptops && round > 0) {
+        int group = round % desk.groupCount();
+        desk.kill(group);
+        desk.wipe(group);
+        desk.start();
+      }
+      if (round < faults.size()) {
+        new LaptopFaults(scene).inflict(faults.get(round));
+      }
+      while (recorder.nowMicros() < roundEndMicros && !Files.exists(dir.resolve(HEALED))) {
+        recorder.sleep(0.02);
+      }
+      if (Files.exists(dir.resolve(HEALED))) {
+        rollCall(desk, recorder, lastQuietMicros);
+        lastQuietMicros = recorder.nowMicros();
+        Files.delete(dir.resolve(HEALED));
+        desk.resume();
+      }
+    }
+  }
+
+  private static void rollCall(Desk desk, Recorder recorder, long editedSinceMicros) {
+    ClusterDirectory cluster = desk.cluster();
+    cluster.reload();
+    cluster.awaitReady();
+    desk.awaitSeated();
+    desk.hush();
+    new RollCall(cluster, desk, recorder, editedSinceMicros).run();
   }
 }

@@ -1,6 +1,7 @@
 package org.quillhouse.trials.faults;
 
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -21,12 +22,14 @@ final class Machines {
 
   private final LocalCluster cluster;
   private final @Nullable Network network;
+  private final Volumes volumes;
   private final Recorder recorder;
 
   /// Nodes that may well have stopped by themselves.
   private final Set<Node> withFailedDisks = new HashSet<>();
 
-  Machines(LocalCluster cluster, @Nullable Network network, Recorder recorder) {
+  Machines(LocalCluster cluster, @Nullable Network network, Volumes volumes, Recorder recorder) {
+    this.volumes = volumes;
     this.cluster = cluster;
     this.network = network;
     this.recorder = recorder;
@@ -59,6 +62,7 @@ final class Machines {
 
   void start(List<Node> nodes) {
     note("start", nodes);
+    nodes.forEach(node -> volumes.attach(folder(node)));
     nodes.forEach(cluster::start);
   }
 
@@ -100,6 +104,17 @@ final class Machines {
     cluster.kill(nodes);
   }
 
+  /// Drops what these killed nodes had not fsynced.
+  void cutPower(List<Node> nodes) {
+    note("cut the power of", nodes);
+    Together.forEach(nodes, nodes.size(), node -> volumes.cutPower(folder(node)));
+  }
+
+  void restore(Node node, Path backup) {
+    cluster.restoreData(node, backup);
+    volumes.flush(folder(node));
+  }
+
   void stop(Node node) {
     note("stop", List.of(node));
     cluster.stop(node);
@@ -118,6 +133,7 @@ final class Machines {
   void wipe(Node node) {
     note("wipe", List.of(node));
     cluster.wipe(node);
+    volumes.flush(folder(node));
   }
 
   /// Makes every write to a file fail until the node is restarted, by limiting files to one byte.
@@ -164,6 +180,10 @@ final class Machines {
   void heal() {
     network().heal();
     recorder.note("heal the network");
+  }
+
+  private static Path folder(Node node) {
+    return Objects.requireNonNull(node.config().getParent());
   }
 
   private Network network() {

@@ -21,9 +21,9 @@ final class Moves {
   private final Machines machines;
   private final Recorder recorder;
 
-  Moves(Scene scene) {
+  Moves(Scene scene, Machines machines) {
     this.scene = scene;
-    machines = scene.machines();
+    this.machines = machines;
     recorder = scene.recorder();
   }
 
@@ -42,7 +42,8 @@ final class Moves {
   /// The operator retires a node, and adds a new one at its address.
   void swap(Node victim) {
     List<String> probes = storiesHomedOn(victim);
-    new Handover(scene, victim).during(() -> machines.operate("retire", victim.name()));
+    new Handover(scene, machines.cluster(), victim)
+        .during(() -> machines.operate("retire", victim.name()));
     machines
         .cluster()
         .process(victim)

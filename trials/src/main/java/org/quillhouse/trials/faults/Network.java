@@ -65,10 +65,12 @@ final class Network implements AutoCloseable {
     }
   }
 
-  /// The command under which a run gets a namespace of its own, if this machine allows one.
+  /// The command under which a run gets a network and mounts of its own, if this machine allows it.
   static Optional<List<String>> isolation() {
     for (var unshare :
-        List.of(List.of("unshare", "--net"), List.of("unshare", "--net", "--map-root-user"))) {
+        List.of(
+            List.of("unshare", "--net", "--mount"),
+            List.of("unshare", "--net", "--mount", "--map-root-user"))) {
       String trial = String.join(" ", unshare) + " sh -ec \"$0\"";
       String script = SET_UP + "ip link add one type veth peer name two; nsenter --version";
       if (Launcher.run(new ProcessBuilder("sh", "-c", trial, script)).status() == 0) {

@@ -2,16 +2,18 @@ package org.quillhouse.trials.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -26,16 +28,43 @@ final class Recorder implements AutoCloseable {
   private static final ObjectWriter WRITER = JsonMapper.shared().writerFor(Entry.class);
   private static final ObjectReader READER = JsonMapper.shared().readerFor(Entry.class);
 
-  private final long startNanos = System.nanoTime();
+  private final Path path;
+  private final Consumer<Entry> listener;
   private final OutputStream file;
+  private final long startEpochMicros;
+  private final long startNanos;
 
-  /// Opens a record, to add to its end.
   Recorder(Path path) {
-    try {
-      file = new BufferedOutputStream(Files.newOutputStream(path, CREATE, APPEND), 1 << 20);
+    this(path, _ -> {});
+  }
+
+  /// Opens a record, to add to its end. If it has entries, its clock has run on since they were
+  /// made.
+  ///
+  /// @param listener is given each new entry, one at a time
+  Recorder(Path path, Consumer<Entry> listener) {
+    this.path = path;
+    this.listener = listener;
+    String first;
+    try (var lines = Files.newBufferedReader(path)) {
+      first = lines.readLine();
+      file = new BufferedOutputStream(Files.newOutputStream(path, APPEND), 1 << 20);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    long epochMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    long nowNanos = System.nanoTime();
+    var start = first == null ? new Entry.Start(epochMicros) : READER.<Entry.Start>readValue(first);
+    startEpochMicros = start.epochMicros();
+    startNanos = nowNanos - TimeUnit.MICROSECONDS.toNanos(epochMicros - startEpochMicros);
+    if (first == null) {
+      add(start);
+    }
+  }
+
+  /// A name that no other run has.
+  String runName() {
+    return "s" + Long.toString(startEpochMicros, 36);
   }
 
   static void replay(Path path, Consumer<Entry> reader) {
@@ -70,6 +99,7 @@ final class Recorder implements AutoCloseable {
       synchronized (file) {
         file.write(line);
         file.write('\n');
+        listener.accept(entry);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -90,12 +120,14 @@ final class Recorder implements AutoCloseable {
     add(new Entry.Incident(promise, what));
   }
 
+  /// Also makes the record durable, since its machine's power may be cut next.
   @Override
   public void close() {
-    try {
+    try (var channel = FileChannel.open(path, APPEND)) {
       synchronized (file) {
         file.close();
       }
+      channel.force(true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -19,9 +19,9 @@ final class Saboteur {
   private final Recorder recorder;
   private final Random random;
 
-  Saboteur(Scene scene) {
+  Saboteur(Scene scene, Machines machines) {
     this.scene = scene;
-    machines = scene.machines();
+    this.machines = machines;
     desk = scene.desk();
     recorder = scene.recorder();
     random = scene.random();
@@ -47,19 +47,28 @@ final class Saboteur {
         desk.robots().suspect(racks.getFirst());
         killForAWhile(racks.getFirst());
       }
-      case BLACKOUT -> new Blackout(scene).after(machines::pause, racks);
-      case FAILED_DISKS -> new Blackout(scene).after(machines::failDisks, racks);
-      case LAPTOPS_KILLED -> new LaptopFaults(scene).kill();
-      case LAPTOPS_RESTORED -> new LaptopFaults(scene).restore();
-      case LAPTOPS_OFFLINE -> new LaptopFaults(scene).takeOffline();
-      case FAILED_DISK -> new DiskFaults(scene).fail(victim);
-      case WIPED_DISK -> new DiskFaults(scene).wipe(victim);
-      case OLD_DISK -> new DiskFaults(scene).rollBack(victim);
-      case LONE_WITNESS -> new DiskFaults(scene).wipeAWitness(victim, racks);
-      case OLD_WITNESS -> new DiskFaults(scene).rollBackAWitness(victim, racks);
-      case TWO_DISKS_LOST -> new DiskFaults(scene).loseTwo(homes);
-      case DEAD_NODE -> new Moves(scene).letItBeReplaced(victim);
-      case NODE_SWAPPED -> new Moves(scene).swap(victim);
+      case BLACKOUT -> new Blackout(scene, machines).after(machines::pause, racks);
+      case FAILED_DISKS -> new Blackout(scene, machines).after(machines::failDisks, racks);
+      case POWER_CUT -> new Blackout(scene, machines).byPowerCut(racks);
+      case RACK_POWER_CUT -> {
+        desk.robots().suspect(racks.getFirst());
+        scene.letRun(0.25);
+        machines.kill(racks.getFirst());
+        machines.cutPower(racks.getFirst());
+        machines.startAndAwait(racks.getFirst());
+        scene.letRun(0.5);
+      }
+      case LAPTOPS_POWER_CUT -> new LaptopFaults(scene).cutPower();
+      case LAPTOPS_KILLED, LAPTOPS_RESTORED, LAPTOPS_OFFLINE, CROWDED_GAP, FORGERY ->
+          new LaptopFaults(scene).inflict(fault);
+      case FAILED_DISK -> new DiskFaults(scene, machines).fail(victim);
+      case WIPED_DISK -> new DiskFaults(scene, machines).wipe(victim);
+      case OLD_DISK -> new DiskFaults(scene, machines).rollBack(victim);
+      case LONE_WITNESS -> new DiskFaults(scene, machines).wipeAWitness(victim, racks);
+      case OLD_WITNESS -> new DiskFaults(scene, machines).rollBackAWitness(victim, racks);
+      case TWO_DISKS_LOST -> new DiskFaults(scene, machines).loseTwo(homes);
+      case DEAD_NODE -> new Moves(scene, machines).letItBeReplaced(victim);
+      case NODE_SWAPPED -> new Moves(scene, machines).swap(victim);
       case NODE_CUT -> cutForAWhile(() -> machines.cut(one, machines.allBut(one)), scene.seconds());
       case ONE_WAY_CUT -> {
         cutForAWhile(() -> machines.mute(one, machines.allBut(one)), scene.seconds() / 2);

@@ -6,7 +6,7 @@ import java.util.Random;
 /// What every fault works on.
 ///
 /// @param seconds how long most faults last
-record Scene(Machines machines, Desk desk, Recorder recorder, Random random, double seconds) {
+record Scene(Desk desk, Recorder recorder, Random random, double seconds) {
   /// Lets the load run for this share of a fault's time.
   void letRun(double share) {
     recorder.sleep(share * seconds);

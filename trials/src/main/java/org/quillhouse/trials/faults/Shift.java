@@ -68,9 +68,28 @@ final class Shift {
   /// `kill -9`, in the middle of whatever is being typed. Only deletes are first let finish, since
   /// without a reply nobody could say which characters they were for.
   void kill() {
-    if (over) {
-      return;
+    if (!over) {
+      finishDeletes();
+      bury(recorder.nowMicros());
     }
+  }
+
+  /// The same, after the laptops have worked on for a while with a disk that writes nothing.
+  void killStalled(Volumes volumes, Path dir, double seconds) {
+    finishDeletes();
+    long stalledMicros = recorder.nowMicros();
+    volumes.stall(dir);
+    try {
+      recorder.sleep(seconds);
+      laptops.process().toHandle().destroyForcibly();
+    } finally {
+      // A process cannot end while it waits for the disk.
+      volumes.release(dir);
+    }
+    bury(stalledMicros);
+  }
+
+  private void finishDeletes() {
     if (!laptops.process().isAlive()) {
       recorder.incident(Promise.STAYS_UP, "the process of " + names.getFirst() + " died unasked");
     }
@@ -82,7 +101,9 @@ final class Shift {
         && recorder.nowMicros() < deadlineMicros) {
       recorder.sleep(0.001);
     }
-    long killedMicros = recorder.nowMicros();
+  }
+
+  private void bury(long killedMicros) {
     laptops.kill();
     synchronized (sending) {
       over = true;

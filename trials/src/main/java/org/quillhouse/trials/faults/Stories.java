@@ -3,7 +3,10 @@ package org.quillhouse.trials.faults;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import org.quillhouse.trials.faults.check.Entry;
+import tools.jackson.databind.JsonNode;
 
 /// The stories of one run: a hot one, and many whose popularity falls off as in Zipf's law. Their
 /// ids are new for each run, so that a cluster can be used again. Any thread may call it.
@@ -14,9 +17,11 @@ final class Stories {
   private final String prefix;
   private final int count;
   private final Map<String, Story> known = new ConcurrentHashMap<>();
+  private final AtomicLong lastId;
 
-  Stories(String prefix, int count) {
-    this.prefix = prefix;
+  Stories(Recorder recorder, int count) {
+    prefix = recorder.runName();
+    lastId = new AtomicLong(recorder.nowMicros());
     this.count = count;
   }
 
@@ -28,6 +33,39 @@ final class Stories {
     double offset = Math.min(RANK_OFFSET, count / 100.0 + 0.1);
     double rank = offset * (Math.pow(1 + count / offset, random.nextDouble()) - 1);
     return named(prefix + "-" + (int) rank);
+  }
+
+  /// An ordinary story that somebody has typed in, if one is soon found.
+  Story drawEdited(RandomGenerator random) {
+    Story story = drawOrdinary(random);
+    for (int tries = 0; tries < 100 && story.lastEditMicros() == 0; tries++) {
+      story = drawOrdinary(random);
+    }
+    return story;
+  }
+
+  /// A name for anything, which is never given again, not even after the run is resumed.
+  String newId(String kind) {
+    return prefix + "-" + kind + "-" + lastId.incrementAndGet();
+  }
+
+  /// Takes note of what an earlier part of this run typed.
+  void recall(Entry entry) {
+    if (entry instanceof Entry.Exchange exchange) {
+      recall(exchange.request(), exchange.sentMicros());
+    } else if (entry instanceof Entry.Unanswered unanswered) {
+      recall(unanswered.request(), unanswered.sentMicros());
+    } else if (entry instanceof Entry.Forged forged) {
+      forged.contents().forEach(named(forged.story())::dealtEarlier);
+    }
+  }
+
+  private void recall(JsonNode request, long atMicros) {
+    if (request.has("text")) {
+      Story story = named(request.path("story").asString());
+      story.dealtEarlier(request.path("text").asString());
+      story.touched(atMicros);
+    }
   }
 
   Story named(String id) {

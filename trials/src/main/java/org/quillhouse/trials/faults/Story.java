@@ -40,9 +40,20 @@ final class Story {
     return text.toString();
   }
 
+  /// Never deals these characters again, nor any before them.
+  void dealtEarlier(String text) {
+    int last = text.codePointBefore(text.length());
+    int index = last < Character.MIN_SURROGATE ? last : last - SURROGATES;
+    dealt.accumulateAndGet(Math.floorMod(index - start, ALPHABET) + 1, Math::max);
+  }
+
+  void touched(long atMicros) {
+    lastEditMicros = atMicros;
+  }
+
   void edited(String laptop, long edit, long atMicros) {
     lastUnsaved.put(laptop, edit);
-    lastEditMicros = atMicros;
+    touched(atMicros);
   }
 
   void saved(String laptop, long edit) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /// Holds a record against the promises. Give it every entry in order, on one thread, and then ask
 /// for the verdict once. It keeps every edit and text of the run in memory.
@@ -17,10 +18,14 @@ public final class Checker {
   private final RoundCosts costs = new RoundCosts();
   private final Map<String, StoryHistory> stories = new TreeMap<>();
   private final Map<String, LaptopHistory> laptops = new HashMap<>();
+  private final WireCheck wire = new WireCheck(findings);
+  private final PutCheck puts = new PutCheck(findings);
+  private final RevocationCheck revocations = new RevocationCheck(findings);
   private @Nullable QuietSpell quiet;
 
   public void take(Entry entry) {
     switch (entry) {
+      case Entry.Start start -> wire.take(start);
       case Entry.Exchange exchange -> laptop(exchange.request()).take(exchange);
       case Entry.Unanswered unanswered -> laptop(unanswered.request()).take(unanswered);
       case Entry.Event event -> laptop(event.event()).take(event);
@@ -29,6 +34,9 @@ public final class Checker {
       case Entry.LaptopsReplaced replaced ->
           replaced.laptops().forEach(name -> laptop(name).replaced());
       case Entry.Read read -> read(read);
+      case Entry.Call call -> call(call);
+      case Entry.Revoked revoked -> revocations.take(revoked);
+      case Entry.Forged forged -> forged(forged);
       case Entry.Disks disks -> story(disks.story()).disks.add(disks);
       case Entry.Round round -> costs.begin(round);
       case Entry.Note _ -> {}
@@ -51,7 +59,27 @@ public final class Checker {
     return stories.values().stream().filter(s -> !s.edits.isEmpty()).map(s -> s.id).toList();
   }
 
+  /// The stories whose last fields the verdict needs.
+  public List<String> storiesWithFields() {
+    return stories.values().stream().filter(s -> !s.fieldChanges.isEmpty()).map(s -> s.id).toList();
+  }
+
+  public List<String> storiesSignedOff() {
+    return List.copyOf(wire.stories());
+  }
+
+  public List<String> storiesPut() {
+    return List.copyOf(puts.stories());
+  }
+
+  /// Where each wire system has got to.
+  public Map<String, String> cursors() {
+    return wire.cursors();
+  }
+
   public Findings verdict() {
+    wire.run();
+    revocations.run();
     stories.values().parallelStream().forEach(story -> new StoryCheck(story, findings).run());
     if (stories.values().stream()
         .flatMap(story -> story.edits.stream())
@@ -64,6 +92,49 @@ public final class Checker {
   /// A table of what each round cost in time.
   public String costs() {
     return costs.toString();
+  }
+
+  private void call(Entry.Call call) {
+    switch (call.purpose()) {
+      case PROOF -> proofRead(call);
+      case SIGN, SIGN_OFFS, FEED, WORDS -> wire.take(call);
+      case PUT -> puts.put(call);
+      case PUT_TEXT -> puts.read(call);
+      case REVOKE -> revocations.asked(call);
+      case TRY_TOKEN -> revocations.tried(call);
+    }
+  }
+
+  private void proofRead(Entry.Call call) {
+    JsonNode proof = call.status() == 200 ? call.json() : MissingNode.getInstance();
+    if (call.status() == 200) {
+      wire.proofRead(call.subject(), proof);
+    }
+    if (!call.wasPutOff()) {
+      story(call.subject())
+          .fieldsRead
+          .add(
+              new StoryHistory.FieldsRead(
+                  call.sentMicros(), call.answeredMicros(), proof.path("fields")));
+    }
+    read(
+        new Entry.Read(
+            call.node(),
+            call.subject(),
+            call.sentMicros(),
+            call.answeredMicros(),
+            call.status(),
+            proof.path("text").asString(call.body())));
+  }
+
+  /// Each content counts as an insert whose laptop died before it could say more.
+  private void forged(Entry.Forged forged) {
+    StoryHistory story = story(forged.story());
+    story.forgeries.add(forged);
+    var forger = new Sitting("forger", 0, false);
+    forged
+        .contents()
+        .forEach(text -> story.edits.add(new Edit(forger, true, text, forged.atMicros())));
   }
 
   private void read(Entry.Read read) {

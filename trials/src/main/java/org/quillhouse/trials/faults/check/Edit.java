@@ -2,7 +2,7 @@ package org.quillhouse.trials.faults.check;
 
 import org.jspecify.annotations.Nullable;
 
-/// One insert or delete, and what the record says became of it.
+/// One insert, delete or change of a field, and what the record says became of it.
 final class Edit {
   static final long NEVER = Long.MAX_VALUE;
 
@@ -15,7 +15,7 @@ final class Edit {
   final Sitting sitting;
   final boolean inserts;
 
-  /// What it typed or deleted.
+  /// What it typed or deleted; nothing, if it set a field.
   final String text;
 
   final long sentMicros;
@@ -55,7 +55,7 @@ final class Edit {
     return "%s's %s %d (made %s, saved %s)"
         .formatted(
             sitting.laptop,
-            inserts ? "insert" : "delete",
+            inserts ? "insert" : text.isEmpty() ? "field change" : "delete",
             number,
             time(sentMicros),
             time(savedMicros));

@@ -5,11 +5,15 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /// One line of a record. All times come from one clock, and the lines of one laptop are in the
 /// order of its output.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
 public sealed interface Entry {
+  /// The first line: the time of day at which the record's clock read zero.
+  record Start(long epochMicros) implements Entry {}
+
   /// A request to a laptop, and its reply.
   record Exchange(long sentMicros, long repliedMicros, JsonNode request, JsonNode reply)
       implements Entry {}
@@ -20,7 +24,8 @@ public sealed interface Entry {
   /// An event from a laptop.
   record Event(long atMicros, JsonNode event) implements Entry {}
 
-  /// These laptops were killed, no sooner than this time. It follows the last of their output.
+  /// These laptops were killed, or their disks stalled, no sooner than this time. It follows the
+  /// last of their output.
   record LaptopsKilled(long atMicros, List<String> laptops) implements Entry {}
 
   /// These stopped laptops lost their disks, or got old ones, and so are new laptops.
@@ -30,6 +35,32 @@ public sealed interface Entry {
   record Read(
       String node, String story, long sentMicros, long answeredMicros, int status, String body)
       implements Entry {}
+
+  /// Any other request to a node, or a command. Status 0 from a node means that no answer came.
+  record Call(
+      Purpose purpose,
+      String node,
+      String subject,
+      JsonNode request,
+      long sentMicros,
+      long answeredMicros,
+      int status,
+      String body)
+      implements Entry {
+    public boolean wasPutOff() {
+      return status == 0 || status == 503;
+    }
+
+    public JsonNode json() {
+      return JsonMapper.shared().readTree(body);
+    }
+  }
+
+  /// A revocation was confirmed, by all but these nodes, which are given with their racks.
+  record Revoked(String user, long atMicros, Map<String, String> unconfirmed) implements Entry {}
+
+  /// One id is about to be offered with each of these contents.
+  record Forged(String story, long atMicros, List<String> contents) implements Entry {}
 
   /// What `inspect` found on each home that has a copy, with every node and laptop stopped.
   record Disks(String story, long atMicros, Map<String, String> texts) implements Entry {}

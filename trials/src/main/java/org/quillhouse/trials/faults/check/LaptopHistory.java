@@ -42,8 +42,8 @@ final class LaptopHistory {
     String story = request.path("story").asString("");
     findings.checked(Promise.STAYS_UP, 1);
     if (reply.has("error")) {
-      // The load does not know a story's length for sure, so only its positions may be wrong.
-      if (!request.has("at") && !request.has("count")) {
+      // The load does not know a story's text for sure, so only its positions may be wrong.
+      if (!request.has("at") && !request.has("after") && !request.has("count")) {
         findings.broken(Promise.STAYS_UP, request + " got " + reply);
       }
       return;
@@ -65,6 +65,11 @@ final class LaptopHistory {
       }
       case "type" -> typed(story, exchange);
       case "delete", "backspace" -> deleted(story, exchange);
+      case "field" -> {
+        Edit edit = edit(false, "", exchange);
+        ledger(story).add(edit);
+        fieldSet(story, edit, request, reply.path("was").asString(""));
+      }
       case "text" -> showed(story, exchange);
       case "digest" -> compareMirror(story, reply.path("sha256").asString());
       default -> {}
@@ -80,6 +85,8 @@ final class LaptopHistory {
         String text = request.path("text").asString();
         stories.apply(story).edits.add(new Edit(sitting, true, text, unanswered.sentMicros()));
       }
+      case "field" ->
+          fieldSet(story, new Edit(sitting, false, "", unanswered.sentMicros()), request, "");
       case "delete", "backspace" ->
           findings.broken(Promise.STAYS_UP, "no reply says what was deleted by " + request);
       default -> {}
@@ -157,6 +164,12 @@ final class LaptopHistory {
         && !mirror.delete(at, count).equals(edit.text)) {
       mirrorBroke(Promise.EXACT_DELETES, story, edit + " took characters that were not at " + at);
     }
+  }
+
+  private void fieldSet(String story, Edit edit, JsonNode request, String was) {
+    String name = request.path("name").asString();
+    String value = request.path("value").asString();
+    stories.apply(story).fieldChanges.add(new StoryHistory.FieldChange(edit, name, value, was));
   }
 
   private Edit edit(boolean inserts, String text, Entry.Exchange exchange) {

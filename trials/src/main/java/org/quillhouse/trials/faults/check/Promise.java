@@ -16,7 +16,12 @@ public enum Promise {
   TRUE_EVENTS("A watcher's events rebuild its text"),
   LAPTOP_DISK("A laptop keeps its edits over a restart"),
   STAYS_UP("Nodes and laptops keep running, and answer"),
-  HEALS("Dead and retired nodes' shards find new homes");
+  HEALS("Dead and retired nodes' shards find new homes"),
+  FIELDS("A field has the latest value that was saved"),
+  TRUE_SIGN_OFFS("A sign-off is what was approved, once, for good"),
+  WHOLE_FEED("The feed misses nothing and keeps embargoes"),
+  EXACT_PUTS("A put that ends well leaves exactly its input"),
+  SHUT_OUT("A revoked token gets no answer");
 
   private final String words;
 

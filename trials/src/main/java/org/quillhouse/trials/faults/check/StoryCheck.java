@@ -42,6 +42,8 @@ final class StoryCheck {
     }
     story.views.forEach(this::checkView);
     story.disks.forEach(this::checkDisks);
+    story.forgeries.forEach(this::checkForgery);
+    new FieldCheck(story, findings).run();
     new OrderCheck(story.id, findings).run(letters.values());
   }
 
@@ -156,6 +158,17 @@ final class StoryCheck {
 
   private static boolean isOwed(Edit edit, View view, Promise promise) {
     return promise == Promise.OWN_EDITS ? view.owns(edit) : edit.savedMicros < view.askedMicros();
+  }
+
+  private void checkForgery(Entry.Forged forged) {
+    findings.checked(Promise.EXACTLY_ONCE, 1);
+    List<Letter> shown =
+        spell(String.join("", forged.contents()), forged).stream()
+            .filter(one -> one.shownMicros != Edit.NEVER || one.lastPosition != Letter.ABSENT)
+            .toList();
+    if (shown.size() > 1) {
+      broken(Promise.EXACTLY_ONCE, "one id was shown with two contents: " + shown);
+    }
   }
 
   private void checkDisks(Entry.Disks disks) {

@@ -1,0 +1,100 @@
+package org.quillhouse.trials.faults;
+
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.wire.Replies;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Requests;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Version;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+
+/// A connection on which the protocol is spoken by hand, to do what no laptop would. It has one
+/// link at most. One thread calls it.
+final class BareSocket implements AutoCloseable {
+  static final int LINK = 1;
+
+  private static final int PATIENCE_SECONDS = 3;
+
+  private final WebSocket socket;
+  private final Ear ear;
+
+  private static final class Ear implements WebSocket.Listener {
+    final CompletableFuture<Boolean> welcomed = new CompletableFuture<>();
+    final CompletableFuture<Boolean> served = new CompletableFuture<>();
+    private final ByteArrayOutputStream message = new ByteArrayOutputStream();
+
+    @Override
+    public @Nullable CompletionStage<?> onBinary(WebSocket from, ByteBuffer part, boolean last) {
+      var bytes = new byte[part.remaining()];
+      part.get(bytes);
+      message.writeBytes(bytes);
+      if (last) {
+        Reply reply = Replies.decode(message.toByteArray());
+        message.reset();
+        if (reply instanceof Reply.Welcome) {
+          welcomed.complete(true);
+        } else if (reply instanceof Reply.Live) {
+          served.complete(true);
+        } else if (reply instanceof Reply.Chunk) {
+          from.sendBinary(ByteBuffer.wrap(Requests.encode(new Request.More(LINK))), true);
+        } else if (reply instanceof Reply.Rejected) {
+          welcomed.complete(false);
+          served.complete(false);
+        }
+      }
+      from.request(1);
+      return null;
+    }
+  }
+
+  private BareSocket(WebSocket socket, Ear ear) {
+    this.socket = socket;
+    this.ear = ear;
+  }
+
+  /// A connection that the node has welcomed, if it does so soon.
+  static Optional<BareSocket> signIn(ClusterDirectory cluster, Node node, String token) {
+    var ear = new Ear();
+    URI address = URI.create(node.url().replaceFirst("http", "ws") + "/sync");
+    WebSocket socket = soon(cluster.http().newWebSocketBuilder().buildAsync(address, ear));
+    if (socket == null) {
+      return Optional.empty();
+    }
+    var bare = new BareSocket(socket, ear);
+    bare.send(new Request.Hello(Wire.PROTOCOL, token));
+    if (Boolean.TRUE.equals(soon(ear.welcomed))) {
+      return Optional.of(bare);
+    }
+    bare.close();
+    return Optional.empty();
+  }
+
+  /// Opens a story as [#LINK], and says whether the node soon brought it up to date.
+  boolean open(String story) {
+    send(new Request.Open(LINK, story, Version.EMPTY));
+    return Boolean.TRUE.equals(soon(ear.served));
+  }
+
+  void send(Request request) {
+    soon(socket.sendBinary(ByteBuffer.wrap(Requests.encode(request)), true));
+  }
+
+  @Override
+  public void close() {
+    socket.abort();
+  }
+
+  private static <T> @Nullable T soon(CompletableFuture<T> result) {
+    return result.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).exceptionally(_ -> null).join();
+  }
+}

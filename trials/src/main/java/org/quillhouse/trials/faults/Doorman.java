@@ -1,0 +1,102 @@
+package org.quillhouse.trials.faults;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.check.Entry;
+import org.quillhouse.trials.faults.check.Entry.Call;
+import org.quillhouse.trials.faults.check.Purpose;
+import tools.jackson.databind.JsonNode;
+
+/// Revokes one user after another, and goes on trying their tokens for the rest of the run. One
+/// thread revokes, and any may try.
+final class Doorman {
+  private static final int TOKENS_AT_ONCE = 200;
+
+  private record Pass(String user, String token) {}
+
+  private final Caller admin;
+  private final Stories stories;
+  private final Random random;
+  private final ArrayDeque<Pass> good = new ArrayDeque<>();
+  private final List<Pass> voided = new CopyOnWriteArrayList<>();
+
+  Doorman(Caller admin, Stories stories, Random random) {
+    this.admin = admin;
+    this.stories = stories;
+    this.random = random;
+  }
+
+  /// The user is connected beforehand, and afterwards opens a story on that connection.
+  void revokeSomebody() {
+    Pass pass = nextPass();
+    tryToken(pass);
+    Node node = admin.nodes().get();
+    Optional<BareSocket> socket = BareSocket.signIn(admin.cluster(), node, pass.token());
+    try {
+      Call call =
+          admin.insist(Purpose.REVOKE, pass.user(), Caller.object().put("user", pass.user()));
+      if (call.status() == 200) {
+        admin
+            .turns()
+            .take(() -> {
+              admin.recorder().add(revoked(call));
+              return call;
+            });
+        voided.add(pass);
+        socket.ifPresent(connected -> admin.turns().take(() -> open(connected, node, pass)));
+      }
+    } finally {
+      socket.ifPresent(BareSocket::close);
+    }
+  }
+
+  void tryAVoidToken() {
+    if (!voided.isEmpty()) {
+      tryToken(random.nextBoolean() ? voided.getLast() : voided.get(random.nextInt(voided.size())));
+    }
+  }
+
+  private void tryToken(Pass pass) {
+    admin.as(pass.token()).ask(Purpose.TRY_TOKEN, pass.user(), anyStory());
+  }
+
+  private Call open(BareSocket socket, Node node, Pass pass) {
+    JsonNode request = anyStory();
+    long sentMicros = admin.recorder().nowMicros();
+    var answer = new Answer(socket.open(request.path("story").asString()) ? 200 : 0, "an open");
+    return admin.record(Purpose.TRY_TOKEN, node.name(), pass.user(), request, sentMicros, answer);
+  }
+
+  private JsonNode anyStory() {
+    return Caller.object().put("story", stories.drawOrdinary(random).id());
+  }
+
+  private Entry.Revoked revoked(Call call) {
+    Map<String, String> racks = new TreeMap<>();
+    admin.cluster().nodes().forEach(node -> racks.put(node.name(), node.rack()));
+    racks
+        .keySet()
+        .retainAll(call.json().path("unconfirmed").valueStream().map(JsonNode::asString).toList());
+    return new Entry.Revoked(call.subject(), call.answeredMicros(), racks);
+  }
+
+  private Pass nextPass() {
+    if (good.isEmpty()) {
+      List<String> users =
+          Stream.generate(() -> stories.newId("leaver")).limit(TOKENS_AT_ONCE).toList();
+      List<String> tokens = admin.cluster().tokens(users, "reporter");
+      for (int i = 0; i < users.size(); i++) {
+        good.add(new Pass(users.get(i), tokens.get(i)));
+      }
+    }
+    return good.remove();
+  }
+}

@@ -1,0 +1,100 @@
+package org.quillhouse.trials.faults;
+
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.faults.check.Entry;
+import org.quillhouse.trials.faults.check.Promise;
+
+/// All that goes on at a desk besides typing and reading: editors sign off, wire systems poll, a
+/// script puts, and an admin revokes. Each has a virtual thread. One thread directs them.
+///
+/// Their requests start only while the desk is at work. A quiet does not wait for the answers,
+/// since that would move the start of its five seconds.
+final class Errands {
+  private static final int WIRE_SYSTEMS = 2;
+
+  private final Journalist.Room room;
+  private final Random random;
+  private final Caller admin;
+
+  /// Shared while a request is under way.
+  private final ReentrantReadWriteLock busy = new ReentrantReadWriteLock();
+
+  private volatile boolean stopped;
+
+  Errands(ClusterDirectory cluster, Journalist.Room room, FeedRobots robots, Random random) {
+    this.room = room;
+    this.random = random;
+    admin =
+        new Caller(
+            cluster,
+            room.recorder(),
+            cluster.adminToken(),
+            () -> robots.anyNode(random),
+            this::turn);
+  }
+
+  void start(int editors, Path dir) {
+    Stories stories = room.stories();
+    Caller editor = admin.as(admin.cluster().token("editor", "editor"));
+    for (int i = 0; i < editors; i++) {
+      repeat(0.4, new Subeditor(editor, stories, random)::signOff);
+    }
+    Caller reader = admin.as(admin.cluster().token("wire", "reader"));
+    for (int i = 0; i < WIRE_SYSTEMS; i++) {
+      // The second is often away for a whole fault.
+      repeat(i == 0 ? 0.5 : 10, new WireSystem(reader, stories.newId("wire"), "")::poll);
+    }
+    repeat(4, new PutScript(admin, stories.newId("put"), dir, random)::putNext);
+    var doorman = new Doorman(admin, stories, random);
+    repeat(3, doorman::revokeSomebody);
+    for (int i = 0; i < editors; i++) {
+      repeat(0.3, doorman::tryAVoidToken);
+    }
+  }
+
+  /// In a quiet, waits until no request is under way.
+  void awaitAnswers() {
+    busy.writeLock().lock();
+    busy.writeLock().unlock();
+  }
+
+  /// Returns once the last answer is on record. It must not be called in a quiet.
+  void stop() {
+    stopped = true;
+    awaitAnswers();
+  }
+
+  private Entry.Call turn(Supplier<Entry.Call> request) {
+    room.turn().lock();
+    busy.readLock().lock();
+    room.turn().unlock();
+    try {
+      if (stopped) {
+        throw new CancellationException();
+      }
+      return request.get();
+    } finally {
+      busy.readLock().unlock();
+    }
+  }
+
+  private void repeat(double meanGapSeconds, Runnable errand) {
+    Thread.startVirtualThread(() -> {
+      try {
+        while (!stopped) {
+          room.recorder().sleep(2 * meanGapSeconds * random.nextDouble());
+          errand.run();
+        }
+      } catch (RuntimeException e) {
+        if (!stopped) {
+          room.recorder().incident(Promise.STAYS_UP, "an errand could not go on: " + e);
+        }
+      }
+    });
+  }
+}

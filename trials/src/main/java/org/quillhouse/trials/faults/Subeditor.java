@@ -1,0 +1,81 @@
+package org.quillhouse.trials.faults;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.quillhouse.trials.faults.check.Entry.Call;
+import org.quillhouse.trials.faults.check.Purpose;
+import org.quillhouse.trials.faults.check.Sha256;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// Signs off stories that people are typing in. After a failure they send the same request to
+/// another node, or walk away; now and then they send one again that has succeeded.
+final class Subeditor {
+  private static final List<String> FOLLOW_UPS =
+      List.of("correction", "correction", "hold", "kill");
+
+  private final Caller caller;
+  private final Stories stories;
+  private final Random random;
+
+  /// For each story, a sign-off that may be followed. One under embargo would be withdrawn by that.
+  private final Map<String, String> toFollow = new HashMap<>();
+
+  Subeditor(Caller caller, Stories stories, Random random) {
+    this.caller = caller;
+    this.stories = stories;
+    this.random = random;
+  }
+
+  void signOff() {
+    String story = stories.drawEdited(random).id();
+    Call proof = caller.ask(Purpose.PROOF, story, Caller.object());
+    if (proof.status() != 200 || proof.json().path("text").asString().isEmpty()) {
+      return;
+    }
+    ObjectNode request = request(story, proof.json());
+    Call call =
+        random.nextInt(4) == 0
+            ? caller.ask(Purpose.SIGN, story, request)
+            : caller.insist(Purpose.SIGN, story, request);
+    if (random.nextInt(8) == 0) {
+      caller.ask(Purpose.SIGN, story, request);
+    }
+    if (random.nextInt(4) == 0) {
+      caller.ask(Purpose.SIGN_OFFS, story, Caller.object());
+    }
+    if (call.status() == 200
+        && !call.json().path("fields").has("embargo")
+        && !request.path("kind").asString().equals("kill")) {
+      toFollow.put(story, call.json().path("id").asString());
+    }
+  }
+
+  private ObjectNode request(String story, JsonNode proof) {
+    String follows = random.nextBoolean() ? toFollow.get(story) : null;
+    String kind = follows == null ? "release" : FOLLOW_UPS.get(random.nextInt(FOLLOW_UPS.size()));
+    ObjectNode request =
+        Caller.object()
+            .put("kind", kind)
+            .put("signedAt", Instant.now().toString())
+            .put("reason", stories.newId("take"));
+    if (follows != null) {
+      request.put("follows", follows);
+    }
+    if (follows == null || kind.equals("correction")) {
+      int[] text = proof.path("text").asString().codePoints().toArray();
+      int from = random.nextBoolean() ? 0 : random.nextInt(text.length);
+      int to = random.nextBoolean() ? text.length : random.nextInt(from, text.length) + 1;
+      request
+          .putObject("words")
+          .put("version", proof.path("version").asString())
+          .put("from", from)
+          .put("to", to)
+          .put("sha256", Sha256.of(new String(text, from, to - from)));
+    }
+    return request;
+  }
+}

@@ -1,0 +1,40 @@
+package org.quillhouse.trials.faults;
+
+import org.quillhouse.trials.faults.check.Entry.Call;
+import org.quillhouse.trials.faults.check.Purpose;
+import tools.jackson.databind.JsonNode;
+
+/// A customer of the feed, who takes each page from another node and fetches the words of its last
+/// item. One thread calls it.
+final class WireSystem {
+  private final Caller caller;
+  private final String name;
+  private String cursor;
+
+  WireSystem(Caller caller, String name, String cursor) {
+    this.caller = caller;
+    this.name = name;
+    this.cursor = cursor;
+  }
+
+  /// Reads to the end of the feed, and says whether it got there.
+  boolean poll() {
+    while (true) {
+      Call call = caller.insist(Purpose.FEED, name, Caller.object().put("cursor", cursor));
+      if (call.status() != 200) {
+        return false;
+      }
+      JsonNode page = call.json();
+      page.path("items").valueStream().reduce((_, last) -> last).ifPresent(this::fetch);
+      cursor = page.path("cursor").asString();
+      if (!page.path("more").asBoolean()) {
+        return true;
+      }
+    }
+  }
+
+  private void fetch(JsonNode item) {
+    String id = item.path("id").asString();
+    caller.ask(Purpose.WORDS, item.path("story").asString(), Caller.object().put("id", id));
+  }
+}

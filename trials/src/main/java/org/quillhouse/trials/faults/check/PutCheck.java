@@ -1,0 +1,43 @@
+package org.quillhouse.trials.faults.check;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.trials.faults.check.Entry.Call;
+
+/// Checks that from the good end of a `put` until the next try, its story is exactly its input.
+/// Nobody else writes such a story, and its calls are on record in the order in which they were
+/// made.
+final class PutCheck {
+  private static final Set<Integer> FAILED_OR_KILLED = Set.of(1, 128 + 9);
+
+  private final Findings findings;
+  private final Map<String, String> owed = new HashMap<>();
+
+  PutCheck(Findings findings) {
+    this.findings = findings;
+  }
+
+  void put(Call call) {
+    owed.remove(call.subject());
+    if (call.status() == 0) {
+      owed.put(call.subject(), call.request().path("text").asString());
+    } else if (!FAILED_OR_KILLED.contains(call.status())) {
+      findings.broken(Promise.EXACT_PUTS, "put ended with status " + call.status());
+    }
+  }
+
+  void read(Call call) {
+    String text = owed.get(call.subject());
+    if (text != null && !call.wasPutOff()) {
+      findings.checked(Promise.EXACT_PUTS, 1);
+      if (call.status() != 200 || !call.body().equals(text)) {
+        findings.broken(Promise.EXACT_PUTS, "\"" + text + "\" was put, but " + call);
+      }
+    }
+  }
+
+  Set<String> stories() {
+    return owed.keySet();
+  }
+}

@@ -1,0 +1,66 @@
+package org.quillhouse.trials.faults.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.trials.faults.check.Entry.Call;
+
+/// Checks that a token works until somebody asks to revoke it, and never once that is confirmed.
+///
+/// If nodes of several racks had not confirmed, two homes among them could be cut off together.
+/// Only then may one of those nodes still answer, until it has once turned the token down.
+final class RevocationCheck {
+  private final Findings findings;
+  private final List<Call> tries = new ArrayList<>();
+  private final Map<String, Long> askedMicros = new HashMap<>();
+  private final Map<String, Entry.Revoked> revoked = new HashMap<>();
+
+  RevocationCheck(Findings findings) {
+    this.findings = findings;
+  }
+
+  void asked(Call call) {
+    askedMicros.putIfAbsent(call.subject(), call.sentMicros());
+    if (call.status() != 200 && !call.wasPutOff()) {
+      findings.broken(Promise.SHUT_OUT, "a revocation was turned down: " + call);
+    }
+  }
+
+  void take(Entry.Revoked confirmed) {
+    revoked.put(confirmed.user(), confirmed);
+  }
+
+  void tried(Call call) {
+    if (!call.wasPutOff()) {
+      tries.add(call);
+    }
+  }
+
+  void run() {
+    Map<List<String>, Long> heardMicros = new HashMap<>();
+    for (Call call : tries) {
+      if (call.status() == 401) {
+        heardMicros.merge(List.of(call.subject(), call.node()), call.answeredMicros(), Math::min);
+        if (call.answeredMicros() < askedMicros.getOrDefault(call.subject(), Edit.NEVER)) {
+          findings.broken(Promise.SHUT_OUT, "a good token was turned down: " + call);
+        }
+      }
+    }
+    for (Call call : tries) {
+      Entry.Revoked confirmed = revoked.get(call.subject());
+      if (confirmed != null && confirmed.atMicros() < call.sentMicros()) {
+        findings.checked(Promise.SHUT_OUT, 1);
+        boolean excused =
+            Set.copyOf(confirmed.unconfirmed().values()).size() > 1
+                && confirmed.unconfirmed().containsKey(call.node())
+                && call.sentMicros()
+                    < heardMicros.getOrDefault(List.of(call.subject(), call.node()), Edit.NEVER);
+        if (call.status() != 401 && !excused) {
+          findings.broken(Promise.SHUT_OUT, "after " + confirmed + ", " + call);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package org.quillhouse.trials.faults.check;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.quillhouse.trials.faults.check.Entry.Call;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// Holds every sight of a sign-off against the request that made it, and the feed against every
+/// sign-off. A request is known by its `reason`, which the load never uses twice.
+///
+/// Other loads may share the feed, so stories that this record never signed off are passed over.
+final class WireCheck {
+  /// How far a node's clock may be from the record's.
+  private static final long CLOCKS_DIFFER_MICROS = 250_000;
+
+  private static final List<String> CHANGING = List.of("followedBy", "conflictsWith", "withdrawn");
+
+  /// A sign-off, less the parts that may change.
+  private static final class SignOff {
+    final JsonNode statement;
+    long knownMicros = Edit.NEVER;
+
+    /// When it was first acknowledged, or shown by its story.
+    long owedMicros = Edit.NEVER;
+
+    SignOff(JsonNode statement) {
+      this.statement = statement;
+    }
+  }
+
+  private static final class WireSystem {
+    final Map<String, Long> receivedMicros = new HashMap<>();
+
+    /// For each reading to the end of the feed, when it began and ended.
+    final NavigableMap<Long, Long> polls = new TreeMap<>();
+
+    long pollBeganMicros = Edit.NEVER;
+    String cursor = "";
+  }
+
+  private final Findings findings;
+  private final List<Call> answers = new ArrayList<>();
+  private final Map<String, JsonNode> requests = new HashMap<>();
+  private final Set<String> stories = new HashSet<>();
+  private final Map<List<String>, JsonNode> fieldsAtVersion = new HashMap<>();
+  private final Map<String, WireSystem> systems = new TreeMap<>();
+  private final Map<String, SignOff> signOffs = new HashMap<>();
+  private final Map<String, String> idOfReason = new HashMap<>();
+  private long startEpochMicros;
+
+  WireCheck(Findings findings) {
+    this.findings = findings;
+  }
+
+  void take(Entry.Start start) {
+    startEpochMicros = start.epochMicros();
+  }
+
+  void proofRead(String story, JsonNode proof) {
+    fieldsAtVersion.put(List.of(story, proof.path("version").asString()), proof.path("fields"));
+  }
+
+  void take(Call call) {
+    if (call.purpose() == Purpose.SIGN) {
+      requests.put(call.request().path("reason").asString(), call.request());
+      stories.add(call.subject());
+    }
+    if (call.status() == 200) {
+      answers.add(call);
+      if (call.purpose() == Purpose.FEED) {
+        system(call).cursor = call.json().path("cursor").asString();
+      }
+    } else if (!call.wasPutOff()) {
+      findings.broken(
+          call.purpose() == Purpose.FEED ? Promise.WHOLE_FEED : Promise.TRUE_SIGN_OFFS,
+          "an honest request was turned down: " + call);
+    }
+  }
+
+  Set<String> stories() {
+    return stories;
+  }
+
+  /// Where each wire system has got to.
+  Map<String, String> cursors() {
+    var cursors = new TreeMap<String, String>();
+    systems.forEach((name, system) -> cursors.put(name, system.cursor));
+    return cursors;
+  }
+
+  void run() {
+    answersTo(Purpose.SIGN).forEach(this::acknowledged);
+    for (Call call : answersTo(Purpose.SIGN_OFFS)) {
+      call.json().path("signOffs").forEach(item -> owe(saw(item, call), call));
+    }
+    answersTo(Purpose.FEED).forEach(this::fed);
+    answersTo(Purpose.WORDS).forEach(this::checkWords);
+    Map<String, List<SignOff>> byStory =
+        signOffs.values().stream().collect(Collectors.groupingBy(one -> text(one, "story")));
+    for (Call call : answersTo(Purpose.SIGN_OFFS)) {
+      checkListing(call, byStory.getOrDefault(call.subject(), List.of()));
+    }
+    systems.forEach(this::checkNoneMissed);
+    findings.checked(Promise.TRUE_SIGN_OFFS, signOffs.size());
+  }
+
+  private void acknowledged(Call call) {
+    SignOff signOff = saw(call.json(), call);
+    owe(signOff, call);
+    if (!text(signOff, "reason").equals(call.request().path("reason").asString())) {
+      findings.broken(Promise.TRUE_SIGN_OFFS, "the answer is to another request: " + call);
+    }
+  }
+
+  private static void owe(SignOff signOff, Call call) {
+    signOff.owedMicros = Math.min(signOff.owedMicros, call.answeredMicros());
+  }
+
+  private SignOff saw(JsonNode item, Call call) {
+    JsonNode statement = ((ObjectNode) item.deepCopy()).without(CHANGING);
+    String id = item.path("id").asString();
+    if (!signOffs.containsKey(id)) {
+      checkAgainstRequest(id, statement);
+    }
+    SignOff signOff = signOffs.computeIfAbsent(id, _ -> new SignOff(statement));
+    if (!signOff.statement.equals(statement)) {
+      findings.broken(Promise.TRUE_SIGN_OFFS, signOff.statement + " became " + statement);
+    }
+    signOff.knownMicros = Math.min(signOff.knownMicros, call.answeredMicros());
+    return signOff;
+  }
+
+  private void checkAgainstRequest(String id, JsonNode statement) {
+    String reason = statement.path("reason").asString("");
+    JsonNode request = requests.get(reason);
+    if (request == null || idOfReason.putIfAbsent(reason, id) != null) {
+      findings.broken(Promise.TRUE_SIGN_OFFS, "nobody asked for, or asked twice for, " + statement);
+      return;
+    }
+    String version = request.path("words").path("version").asString("");
+    JsonNode fields = fieldsAtVersion.get(List.of(statement.path("story").asString(), version));
+    boolean asAsked =
+        List.of("kind", "follows", "words").stream()
+            .allMatch(
+                part -> !request.has(part) || request.path(part).equals(statement.path(part)));
+    if (!asAsked || (fields != null && !fields.equals(statement.path("fields")))) {
+      findings.broken(Promise.TRUE_SIGN_OFFS, statement + " is not " + request + " with " + fields);
+    }
+  }
+
+  private void fed(Call call) {
+    WireSystem system = system(call);
+    JsonNode page = call.json();
+    for (JsonNode item : page.path("items")) {
+      if (stories.contains(item.path("story").asString())) {
+        SignOff signOff = saw(item, call);
+        system.receivedMicros.putIfAbsent(text(signOff, "id"), call.answeredMicros());
+        if (call.answeredMicros() < embargoMicros(signOff) - CLOCKS_DIFFER_MICROS) {
+          findings.broken(Promise.WHOLE_FEED, call.node() + " broke the embargo of " + item);
+        }
+      }
+    }
+    system.pollBeganMicros = Math.min(system.pollBeganMicros, call.sentMicros());
+    if (!page.path("more").asBoolean()) {
+      system.polls.put(system.pollBeganMicros, call.answeredMicros());
+      system.pollBeganMicros = Edit.NEVER;
+    }
+  }
+
+  private void checkWords(Call call) {
+    SignOff signOff = signOffs.get(call.request().path("id").asString());
+    if (signOff != null) {
+      String approved = signOff.statement.path("words").path("sha256").asString(Sha256.of(""));
+      if (!Sha256.of(call.body()).equals(approved)) {
+        findings.broken(Promise.TRUE_SIGN_OFFS, "these words were not approved: " + call);
+      }
+    }
+  }
+
+  private void checkListing(Call call, List<SignOff> ofStory) {
+    List<String> listed =
+        call.json().path("signOffs").valueStream().map(one -> one.path("id").asString()).toList();
+    for (SignOff signOff : ofStory) {
+      if (signOff.knownMicros < call.sentMicros() && !listed.contains(text(signOff, "id"))) {
+        findings.broken(
+            Promise.TRUE_SIGN_OFFS,
+            "at %s, %s left out %s"
+                .formatted(Edit.time(call.sentMicros()), call.node(), signOff.statement));
+      }
+    }
+  }
+
+  private void checkNoneMissed(String name, WireSystem system) {
+    signOffs.forEach((id, signOff) -> {
+      long dueMicros = Math.max(signOff.owedMicros, embargoMicros(signOff) + CLOCKS_DIFFER_MICROS);
+      var poll = system.polls.higherEntry(dueMicros);
+      if (poll != null) {
+        findings.checked(Promise.WHOLE_FEED, 1);
+        long receivedMicros = system.receivedMicros.getOrDefault(id, Edit.NEVER);
+        if (receivedMicros > poll.getValue()) {
+          findings.broken(
+              Promise.WHOLE_FEED,
+              "%s polled at %s and missed what was due at %s (received %s): %s"
+                  .formatted(
+                      name,
+                      Edit.time(poll.getKey()),
+                      Edit.time(dueMicros),
+                      Edit.time(receivedMicros),
+                      signOff.statement));
+        }
+      }
+    });
+  }
+
+  private long embargoMicros(SignOff signOff) {
+    JsonNode embargo = signOff.statement.path("fields").path("embargo");
+    return embargo.isString()
+        ? ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(embargo.asString()))
+            - startEpochMicros
+        : -CLOCKS_DIFFER_MICROS;
+  }
+
+  private List<Call> answersTo(Purpose purpose) {
+    return answers.stream().filter(call -> call.purpose() == purpose).toList();
+  }
+
+  private WireSystem system(Call call) {
+    return systems.computeIfAbsent(call.subject(), _ -> new WireSystem());
+  }
+
+  private static String text(SignOff signOff, String part) {
+    return signOff.statement.path(part).asString("");
+  }
+}
