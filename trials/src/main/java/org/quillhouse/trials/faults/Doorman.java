@@ -1,13 +1,11 @@
 package org.quillhouse.trials.faults;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.check.Entry;
@@ -18,14 +16,11 @@ import tools.jackson.databind.JsonNode;
 /// Revokes one user after another, and goes on trying their tokens for the rest of the run. One
 /// thread revokes, and any may try.
 final class Doorman {
-  private static final int TOKENS_AT_ONCE = 200;
-
   private record Pass(String user, String token) {}
 
   private final Caller admin;
   private final Stories stories;
   private final Random random;
-  private final ArrayDeque<Pass> good = new ArrayDeque<>();
   private final List<Pass> voided = new CopyOnWriteArrayList<>();
 
   Doorman(Caller admin, Stories stories, Random random) {
@@ -34,9 +29,11 @@ final class Doorman {
     this.random = random;
   }
 
-  /// The user is connected beforehand, and afterwards opens a story on that connection.
+  /// The user is connected beforehand, and afterwards opens a story on that connection. A token
+  /// that they are given later must be good.
   void revokeSomebody() {
-    Pass pass = nextPass();
+    String user = stories.newId("leaver");
+    var pass = new Pass(user, admin.cluster().token(user, "reporter"));
     tryToken(pass);
     Node node = admin.nodes().get();
     Optional<BareSocket> socket = BareSocket.signIn(admin.cluster(), node, pass.token());
@@ -52,6 +49,8 @@ final class Doorman {
             });
         voided.add(pass);
         socket.ifPresent(connected -> admin.turns().take(() -> open(connected, node, pass)));
+        // On record as another user's, whom nobody has revoked.
+        tryToken(new Pass(user + " anew", admin.cluster().token(user, "reader")));
       }
     } finally {
       socket.ifPresent(BareSocket::close);
@@ -86,17 +85,5 @@ final class Doorman {
         .keySet()
         .retainAll(call.json().path("unconfirmed").valueStream().map(JsonNode::asString).toList());
     return new Entry.Revoked(call.subject(), call.answeredMicros(), racks);
-  }
-
-  private Pass nextPass() {
-    if (good.isEmpty()) {
-      List<String> users =
-          Stream.generate(() -> stories.newId("leaver")).limit(TOKENS_AT_ONCE).toList();
-      List<String> tokens = admin.cluster().tokens(users, "reporter");
-      for (int i = 0; i < users.size(); i++) {
-        good.add(new Pass(users.get(i), tokens.get(i)));
-      }
-    }
-    return good.remove();
   }
 }

@@ -3,7 +3,7 @@ package org.quillhouse.trials.faults;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.faults.check.Entry;
@@ -21,8 +21,8 @@ final class Errands {
   private final Random random;
   private final Caller admin;
 
-  /// Shared while a request is under way.
-  private final ReentrantReadWriteLock busy = new ReentrantReadWriteLock();
+  /// Each request that is under way holds one permit.
+  private final Semaphore busy = new Semaphore(Integer.MAX_VALUE, true);
 
   private volatile boolean stopped;
 
@@ -59,8 +59,8 @@ final class Errands {
 
   /// In a quiet, waits until no request is under way.
   void awaitAnswers() {
-    busy.writeLock().lock();
-    busy.writeLock().unlock();
+    busy.acquireUninterruptibly(Integer.MAX_VALUE);
+    busy.release(Integer.MAX_VALUE);
   }
 
   /// Returns once the last answer is on record. It must not be called in a quiet.
@@ -71,15 +71,18 @@ final class Errands {
 
   private Entry.Call turn(Supplier<Entry.Call> request) {
     room.turn().lock();
-    busy.readLock().lock();
-    room.turn().unlock();
+    try {
+      busy.acquireUninterruptibly();
+    } finally {
+      room.turn().unlock();
+    }
     try {
       if (stopped) {
         throw new CancellationException();
       }
       return request.get();
     } finally {
-      busy.readLock().unlock();
+      busy.release();
     }
   }
 

@@ -45,6 +45,13 @@ class CheckerTest {
   }
 
   @Test
+  void aForgedIdMayShowOnlyOneOfItsContents() {
+    assertThat(abc().forges("x", "y").endingAs("abc")).isEmpty();
+    assertThat(abc().forges("x", "y").read(200, "abcy").endingAs("abcy")).isEmpty();
+    assertThat(abc().forges("x", "y").read(200, "abcx").endingAs("abcy")).contains(EXACTLY_ONCE);
+  }
+
+  @Test
   void aSavedEditOnOneDiskIsCaught() {
     assertThat(abc().disks("abc", "abc", "").endingAs("abc")).isEmpty();
     assertThat(abc().disks("abc", "ab", "").endingAs("abc")).containsExactly(TWO_DISKS);

@@ -88,6 +88,34 @@ final class HandRecord {
     return add(new Entry.Read("n1", STORY, tick(), tick(), status, body));
   }
 
+  HandRecord setsHeadline(String laptop, String value, String was) {
+    return exchange(
+        Laptops.request(laptop, "field", "story", STORY, "name", "headline", "value", value),
+        object().put("edit", lastEdit.merge(laptop, 1L, Long::sum)).put("was", was));
+  }
+
+  /// The request and the answer are JSON with single quotes, if they are JSON.
+  HandRecord calls(Purpose purpose, String request, int status, String answer) {
+    return add(
+        new Entry.Call(
+            purpose,
+            "n1",
+            STORY,
+            JsonMapper.shared().readTree(request.replace('\'', '"')),
+            tick(),
+            tick(),
+            status,
+            answer.replace('\'', '"')));
+  }
+
+  HandRecord revoked(Map<String, String> unconfirmed) {
+    return calls(Purpose.REVOKE, "{}", 200, "").add(new Entry.Revoked(STORY, tick(), unconfirmed));
+  }
+
+  HandRecord forges(String... contents) {
+    return add(new Entry.Forged(STORY, tick(), List.of(contents)));
+  }
+
   HandRecord disks(String... texts) {
     return add(new Entry.Disks(STORY, tick(), byNode(List.of(texts))));
   }

@@ -1,0 +1,143 @@
+package org.quillhouse.trials.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.faults.check.Promise.EXACT_PUTS;
+import static org.quillhouse.trials.faults.check.Promise.FIELDS;
+import static org.quillhouse.trials.faults.check.Promise.SHUT_OUT;
+import static org.quillhouse.trials.faults.check.Promise.TRUE_SIGN_OFFS;
+import static org.quillhouse.trials.faults.check.Promise.WHOLE_FEED;
+
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/// Doctored records of fields, sign-offs, the feed, `put` and revocation, each beside an honest
+/// one.
+class ErrandsCheckerTest {
+  private static final String WORDS = "'words':{'version':'v','sha256':'" + Sha256.of("abc") + "'}";
+  private static final String REQUEST = "{'kind':'release','reason':'take 1'," + WORDS + "}";
+  private static final String ITEM = item("1", "{}");
+  private static final String EMBARGOED = item("1", "{'embargo':'1970-01-01T00:00:10Z'}");
+
+  @Test
+  void aFieldMayNotGoBackToAValueThatWasReplaced() {
+    assertThat(verdict(proof(corrected(), "{'headline':'Cleared'}"))).isEmpty();
+    assertThat(verdict(proof(corrected(), "{'headline':'Guilty'}"))).containsExactly(FIELDS);
+    assertThat(verdict(proof(corrected(), "{'headline':'Fled'}"))).containsExactly(FIELDS);
+    assertThat(verdict(proof(corrected(), "{}"))).containsExactly(FIELDS);
+  }
+
+  @Test
+  void eitherOfTwoConcurrentValuesMayWinButOnlyOne() {
+    HandRecord race = abc().setsHeadline("ana", "A", "").setsHeadline("ben", "B", "");
+    proof(race.saved("ana").saved("ben"), "{'headline':'A'}");
+    assertThat(verdict(race)).isEmpty();
+    assertThat(verdict(proof(race, "{'headline':'B'}"))).containsExactly(FIELDS);
+  }
+
+  @Test
+  void aRetryMayNotMakeASecondSignOff() {
+    assertThat(verdict(signed(ITEM).calls(Purpose.SIGN, REQUEST, 200, ITEM))).isEmpty();
+    assertThat(verdict(signed(ITEM).calls(Purpose.SIGN, REQUEST, 200, item("2", "{}"))))
+        .containsExactly(TRUE_SIGN_OFFS);
+  }
+
+  @Test
+  void aSignOffHasTheWordsAndFieldsThatWereApproved() {
+    assertThat(verdict(signed(ITEM).calls(Purpose.WORDS, "{'id':'1'}", 200, "abc"))).isEmpty();
+    assertThat(verdict(signed(ITEM).calls(Purpose.WORDS, "{'id':'1'}", 200, "abd")))
+        .containsExactly(TRUE_SIGN_OFFS);
+    assertThat(verdict(proof(abc(), "{}").calls(Purpose.SIGN, REQUEST, 200, EMBARGOED)))
+        .containsExactly(TRUE_SIGN_OFFS);
+  }
+
+  @Test
+  void aSignOffNeitherChangesNorLeavesItsStory() {
+    assertThat(verdict(listed(signed(ITEM), ITEM))).isEmpty();
+    assertThat(verdict(listed(signed(ITEM), EMBARGOED))).containsExactly(TRUE_SIGN_OFFS);
+    assertThat(verdict(listed(signed(ITEM), ""))).containsExactly(TRUE_SIGN_OFFS);
+  }
+
+  @Test
+  void theFeedMustHaveWhatWasAcknowledgedOrShownBeforeAPoll() {
+    assertThat(verdict(fed(fed(signed(ITEM), ITEM), ""))).isEmpty();
+    assertThat(verdict(fed(fed(signed(ITEM), ""), ITEM))).containsExactly(WHOLE_FEED);
+    assertThat(verdict(fed(unanswered(), ""))).isEmpty();
+    assertThat(verdict(fed(listed(unanswered(), ITEM), ""))).containsExactly(WHOLE_FEED);
+  }
+
+  @Test
+  void anEmbargoedItemComesNeitherEarlyNorNever() {
+    assertThat(verdict(fed(fed(signed(EMBARGOED), "").after(11), EMBARGOED))).isEmpty();
+    assertThat(verdict(fed(signed(EMBARGOED), EMBARGOED))).containsExactly(WHOLE_FEED);
+    assertThat(verdict(fed(signed(EMBARGOED).after(11), ""))).containsExactly(WHOLE_FEED);
+  }
+
+  @Test
+  void onlyAPutThatEndedWellOwesItsText() {
+    assertThat(verdict(put(0, "one"))).isEmpty();
+    assertThat(verdict(put(1, "one one"))).isEmpty();
+    assertThat(verdict(put(0, "one one"))).containsExactly(EXACT_PUTS);
+  }
+
+  @Test
+  void aTokenWorksUntilItIsRevokedAndThenOnlyWhereTwoHomesCouldBeCutOff() {
+    assertThat(verdict(tried(tried(abc(), 200).revoked(Map.of()), 401))).isEmpty();
+    assertThat(verdict(tried(abc(), 401))).containsExactly(SHUT_OUT);
+    assertThat(verdict(tried(abc().revoked(Map.of("n1", "r1")), 200))).containsExactly(SHUT_OUT);
+
+    HandRecord island = tried(abc().revoked(Map.of("n1", "r1", "n2", "r2")), 200);
+    assertThat(verdict(island)).isEmpty();
+    assertThat(verdict(tried(tried(island, 401), 200))).containsExactly(SHUT_OUT);
+  }
+
+  private static HandRecord abc() {
+    return new HandRecord().start("ana").start("ben").types("ana", "[abc]").saved("ana");
+  }
+
+  private static Set<Promise> verdict(HandRecord record) {
+    return record.endingAs("abc");
+  }
+
+  private static HandRecord corrected() {
+    HandRecord first = abc().setsHeadline("ana", "Guilty", "").saved("ana");
+    return first.setsHeadline("ben", "Cleared", "Guilty").saved("ben");
+  }
+
+  private static HandRecord proof(HandRecord record, String fields) {
+    return record.calls(
+        Purpose.PROOF, "{}", 200, "{'text':'abc','version':'v','fields':" + fields + "}");
+  }
+
+  private static String item(String id, String fields) {
+    return "{'id':'%s','story':'verdict','kind':'release','reason':'take 1',%s,'fields':%s}"
+        .formatted(id, WORDS, fields);
+  }
+
+  private static HandRecord signed(String item) {
+    return abc().calls(Purpose.SIGN, REQUEST, 200, item);
+  }
+
+  private static HandRecord unanswered() {
+    return abc().calls(Purpose.SIGN, REQUEST, 0, "");
+  }
+
+  private static HandRecord listed(HandRecord record, String items) {
+    return record.calls(Purpose.SIGN_OFFS, "{}", 200, "{'signOffs':[" + items + "]}");
+  }
+
+  private static HandRecord fed(HandRecord record, String items) {
+    return record.calls(
+        Purpose.FEED, "{}", 200, "{'items':[" + items + "],'cursor':'c','more':false}");
+  }
+
+  private static HandRecord put(int status, String thenRead) {
+    return abc()
+        .calls(Purpose.PUT, "{'text':'one'}", status, "")
+        .calls(Purpose.PUT_TEXT, "{}", 200, thenRead);
+  }
+
+  private static HandRecord tried(HandRecord record, int status) {
+    return record.calls(Purpose.TRY_TOKEN, "{}", status, "");
+  }
+}
