@@ -52,6 +52,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--seconds", description = "How long most faults last (default: 10).")
   private double seconds = 10;
 
+  @Option(names = "--minutes", description = "Starts no round after this long (default: no limit).")
+  private double minutes = Double.POSITIVE_INFINITY;
+
   @Option(names = "--tls", description = "Uses TLS everywhere.")
   private boolean tls;
 
@@ -130,13 +133,21 @@ public final class FaultsCommand implements Callable<Integer> {
     desk.open();
     desk.hush();
     new RollCall(machines.cluster(), desk, recorder, 0).run();
-    for (Fault fault : rounds) {
+    for (int round = 0; round < rounds.size(); round++) {
+      Fault fault = rounds.get(round);
       long startMicros = recorder.nowMicros();
+      if (startMicros > minutes * 60e6) {
+        skip(rounds.subList(round, rounds.size()), _ -> true, "time");
+        return;
+      }
       recorder.add(new Entry.Round(startMicros, fault.toString()));
       recorder.note("== " + fault);
       desk.resume();
       saboteur.inflict(fault);
       desk.hush();
+      if (desk.stories().hot().isUsedUp()) {
+        System.out.println("NOT TESTED, for want of code points: the hot story in " + fault);
+      }
       machines.checkRunning(machines.all());
       long sinceMicros = fault.touchesOldStories() ? 0 : startMicros;
       if (!new RollCall(machines.cluster(), desk, recorder, sinceMicros).run()) {

@@ -40,6 +40,10 @@ final class Story {
     return text.toString();
   }
 
+  boolean isUsedUp() {
+    return dealt.get() == ALPHABET;
+  }
+
   /// Never deals these characters again, nor any before them.
   void dealtEarlier(String text) {
     int last = text.codePointBefore(text.length());
