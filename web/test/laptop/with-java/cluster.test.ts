@@ -38,9 +38,14 @@ async function typing(machine: Machine, line?: Line, clock?: Clock) {
 }
 
 /** Behind a load balancer no laptop is steered to a home, so each dial is a sign of distrust. */
-function typingBehindDoor(clock?: Clock) {
+async function typingBehindDoor(clock?: Clock) {
   const line = new Line((url) => (url === DOOR ? cluster.node(0).url : url));
-  return typing(new Machine(tokens.ana, DOOR), line, clock);
+  const started = performance.now();
+  const typed = await typing(new Machine(tokens.ana, DOOR), line, clock);
+  // A laptop waits 150 ms at least before each further dial, so only a slow start can earn one.
+  const earned = Math.floor((performance.now() - started) / 150);
+  expect(line.dialled.length).toBeLessThanOrEqual(1 + earned);
+  return { ...typed, dials: line.dialled.length };
 }
 
 test("a TypeScript laptop and a Java laptop that type at once end with the same story", async () => {
@@ -322,11 +327,9 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
     ...systemClock,
     schedule: (millis, task) => systemClock.schedule(millis > 0 ? 60_000 : 0, task),
   };
-  const { tab, editor } = await typingBehindDoor(sleepy);
+  const { tab, editor, dials } = await typingBehindDoor(sleepy);
   const ben = await (await machineOf("ben", 1).tab()).open(id);
   await saved(ben);
-  // On a busy machine the first save may have been slow enough to earn a dial.
-  const dials = tab.line.dialled.length;
 
   for (const key of " fall sharply today") {
     ben.type(key);
@@ -338,8 +341,7 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
 });
 
 test("a tab that stands still does not blame its node", async () => {
-  const { tab, editor } = await typingBehindDoor();
-  const dials = tab.line.dialled.length;
+  const { tab, editor, dials } = await typingBehindDoor();
 
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4_000);
   await sleep(1_000);
