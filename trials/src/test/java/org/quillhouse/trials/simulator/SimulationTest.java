@@ -28,6 +28,13 @@ class SimulationTest {
     campaign.run(0, SEEDS, CORES);
 
     assertThat(campaign.failures()).map(Simulation.Outcome::report).isEmpty();
+    // A run that strays outside the promises ends early, and must not come to hide the others.
+    assertThat(
+            campaign.seedsWith().entrySet().stream()
+                .filter(sighting -> sighting.getKey().startsWith("excused: "))
+                .mapToLong(sighting -> sighting.getValue())
+                .sum())
+        .isLessThanOrEqualTo(SEEDS / 200);
     // A run that passes shows nothing about the paths that it never took.
     assertThat(campaign.seedsWith())
         .containsKeys(
