@@ -20,6 +20,9 @@ import java.util.concurrent.locks.LockSupport;
 /// Starts `./quillhouse` and other commands, and sees that none outlives this JVM. Any thread may
 /// call it.
 public final class Launcher {
+  /// Turns off the optimising compiler.
+  public static final String QUICK_START = "-XX:TieredStopAtLevel=1";
+
   private static final int COMMAND_TIMEOUT_MINUTES = 10;
   private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
   private static final Set<Process> CHILDREN = ConcurrentHashMap.newKeySet();
@@ -69,7 +72,7 @@ public final class Launcher {
 
   /// Runs `./quillhouse` to its end.
   public static Result run(String... arguments) {
-    return run(quillhouse(List.of("-XX:TieredStopAtLevel=1"), List.of(arguments)));
+    return run(quillhouse(List.of(QUICK_START), List.of(arguments)));
   }
 
   /// Runs any command to its end, with nothing on its standard input.

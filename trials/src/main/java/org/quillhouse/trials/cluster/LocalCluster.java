@@ -125,6 +125,11 @@ public final class LocalCluster extends ClusterDirectory {
     return new Options(nodes);
   }
 
+  /// Nodes that live for seconds, in which the optimising compiler would only double their cost.
+  public static Options brief(int nodes) {
+    return of(nodes).jvmOptions(Launcher.QUICK_START);
+  }
+
   /// Starts a node that is not running, without waiting for it to be ready.
   public void start(Node node) {
     if (isRunning(node)) {

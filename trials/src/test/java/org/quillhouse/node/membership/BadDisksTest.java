@@ -39,8 +39,7 @@ final class BadDisksTest {
 
   @BeforeAll
   static void found() throws Exception {
-    cluster =
-        LocalCluster.of(3).in(dir.resolve("cluster")).jvmOptions("-XX:TieredStopAtLevel=1").init();
+    cluster = LocalCluster.brief(3).in(dir.resolve("cluster")).init();
     ZooKeeperSettings.install(NodeConfig.read(cluster.node("n1").config()));
     // A new cluster's ZooKeeper begins with any two.
     List<Node> two = cluster.nodes().subList(0, 2);

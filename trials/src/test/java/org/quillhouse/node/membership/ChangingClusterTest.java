@@ -52,10 +52,9 @@ class ChangingClusterTest {
   static void startAllButOne() throws Exception {
     newPorts = PortBlock.claim();
     cluster =
-        LocalCluster.of(4)
+        LocalCluster.brief(4)
             .in(dir.resolve("cluster"))
             .initOptions("--replace-after", "" + WAIT_SECONDS)
-            .jvmOptions("-XX:TieredStopAtLevel=1")
             .init();
     nodes("n1", "n2", "n3").forEach(cluster::start);
     nodes("n1", "n2", "n3").forEach(cluster::awaitReady);

@@ -18,7 +18,7 @@ import org.quillhouse.trials.cluster.LocalCluster;
 class GuardedZooKeeperTest {
   @Test
   void zooKeeperServesOnlyTheClustersNodes() throws Exception {
-    try (var cluster = LocalCluster.of(3).tls().jvmOptions("-XX:TieredStopAtLevel=1").start()) {
+    try (var cluster = LocalCluster.brief(3).tls().start()) {
       for (Node node : cluster.nodes()) {
         Patience.until(
             node.name() + " to join", () -> cluster.metric(node, "quillhouse_joined") == 1);

@@ -13,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Laptops;
+import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
 /// Reporters who never stop typing, and an archive whose writer has gone home. A laptop would hide
@@ -42,7 +43,7 @@ final class Newsroom implements AutoCloseable {
 
   Newsroom(LocalCluster cluster, Path dir) throws InterruptedException {
     this.cluster = cluster;
-    laptops = new Laptops(dir, cluster.ca(), List.of("-XX:TieredStopAtLevel=1"), _ -> {});
+    laptops = new Laptops(dir, cluster.ca(), List.of(Launcher.QUICK_START), _ -> {});
     String token = cluster.token("desk", "reporter");
     laptops.call("archivist", "start", "token", token, "servers", cluster.urls());
     for (int i = 0; i < ARCHIVED_STORIES; i++) {

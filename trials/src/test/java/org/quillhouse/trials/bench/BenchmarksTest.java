@@ -20,7 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// That the benchmarks measure what they say, and can fail. No time is asserted.
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class BenchmarksTest {
-  private final LocalCluster cluster = LocalCluster.of(3).start();
+  private final LocalCluster cluster = LocalCluster.brief(3).start();
 
   @AfterAll
   void stop() {

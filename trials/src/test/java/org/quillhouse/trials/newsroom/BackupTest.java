@@ -35,7 +35,7 @@ class BackupTest {
   void aNewClusterHasAllThatWasAcknowledgedAndTakesLaptopsUnsavedEdits() throws Exception {
     Path file = scratch.resolve("desk.backup");
     String signOff;
-    try (LocalCluster old = Desk.briefCluster(3).start();
+    try (LocalCluster old = LocalCluster.brief(3).start();
         var desk = new Desk(old, scratch.resolve("laptops"))) {
       try (var wire = new WireDesk(old, scratch.resolve("editor"))) {
         wire.typeFromManyTabs("flash", 200);
@@ -54,7 +54,7 @@ class BackupTest {
       assertThat(run("restore", old, file).stderr()).contains("has run before");
     }
 
-    try (LocalCluster fresh = Desk.briefCluster(4).init();
+    try (LocalCluster fresh = LocalCluster.brief(4).init();
         var desk = new Desk(fresh, scratch.resolve("laptops"))) {
       byte[] whole = Files.readAllBytes(file);
       Path cut = Files.write(scratch.resolve("cut"), Arrays.copyOf(whole, whole.length - 1));

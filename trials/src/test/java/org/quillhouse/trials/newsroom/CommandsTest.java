@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.check.Sha256;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -104,8 +106,8 @@ final class CommandsTest {
 
   @Test
   void aNodeThatCannotStartSaysWhyInOneLine() throws IOException {
-    try (var cluster = Desk.briefCluster(3).init();
-        var other = Desk.briefCluster(3).init()) {
+    try (var cluster = LocalCluster.brief(3).init();
+        var other = LocalCluster.brief(3).init()) {
       Node n1 = cluster.node("n1");
       Node n2 = cluster.node("n2");
       int port = URI.create(n1.url()).getPort();
@@ -140,7 +142,7 @@ final class CommandsTest {
   @Test
   void statusShowsWhatIsDownAndInspectReadsItsDiskWithoutChangingIt() throws Exception {
     String text = "\uFEFFZażółć 🗞\r\nno newline after this";
-    try (var cluster = Desk.briefCluster(3).start();
+    try (var cluster = LocalCluster.brief(3).start();
         var desk = new Desk(cluster, dir.resolve("laptops"))) {
       Node n2 = cluster.node("n2");
       desk.seat("ana", n2, "budget");
@@ -188,7 +190,7 @@ final class CommandsTest {
     try (var paths = Files.walk(folder)) {
       for (Path path : paths.toList()) {
         String bytes = Files.isDirectory(path) ? "" : Files.readString(path, ISO_8859_1);
-        contents.put(path, Files.getLastModifiedTime(path) + " " + Desk.sha256(bytes));
+        contents.put(path, Files.getLastModifiedTime(path) + " " + Sha256.of(bytes));
       }
     }
     return contents;

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.check.Sha256;
 
 final class CrashTest {
   private static final String STORY = "verdict";
@@ -30,7 +32,7 @@ final class CrashTest {
   @Test
   void everyAcknowledgedEditIsOnTwoDisksAfterEverythingIsKilledInMidWord() throws Exception {
     int keys = 5000;
-    try (var cluster = Desk.briefCluster(3).start();
+    try (var cluster = LocalCluster.brief(3).start();
         var desk = new Desk(cluster, dir.resolve("laptops"))) {
       List<String> typists = desk.seatTypists(6, STORY);
       Thread typing =
@@ -76,7 +78,7 @@ final class CrashTest {
 
   @Test
   void aNodeThatReachesNoOtherAcknowledgesNothing() throws Exception {
-    try (var cluster = Desk.briefCluster(3).start();
+    try (var cluster = LocalCluster.brief(3).start();
         var desk = new Desk(cluster, dir.resolve("laptops"))) {
       Node alone = cluster.node("n1");
       desk.seat("ana", alone, STORY);
@@ -101,7 +103,7 @@ final class CrashTest {
   @ParameterizedTest
   @EnumSource
   void aNodeWithABadDiskRefillsByItselfAndNeverAnswersWithOldText(Mishap disk) throws Exception {
-    try (var cluster = Desk.briefCluster(3).start()) {
+    try (var cluster = LocalCluster.brief(3).start()) {
       Node victim = cluster.node("n3");
       try (var desk = new Desk(cluster, dir.resolve("laptops"))) {
         desk.seat("ana", cluster.node("n1"), STORY, "unread");
@@ -139,7 +141,7 @@ final class CrashTest {
 
   @Test
   void storiesOpenAndSaveAndANodeRestartsWithZooKeeperDown() throws Exception {
-    try (var cluster = Desk.briefCluster(6).start();
+    try (var cluster = LocalCluster.brief(6).start();
         var desk = new Desk(cluster, dir.resolve("laptops"))) {
       // The first node of each rack runs ZooKeeper.
       List<Node> keepers = cluster.nodes().subList(0, 3);
@@ -169,7 +171,7 @@ final class CrashTest {
     Path full = Files.createFile(dir.resolve("full"));
     List<String> limit =
         List.of("bash", "-c", "[ -e \"$0\" ] && ulimit -f 1024; exec \"$@\"", full.toString());
-    var options = Desk.briefCluster(3).wrapper(n -> n.name().equals("n2") ? limit : List.of());
+    var options = LocalCluster.brief(3).wrapper(n -> n.name().equals("n2") ? limit : List.of());
     try (var cluster = options.start();
         var desk = new Desk(cluster, dir.resolve("laptops"))) {
       Node n2 = cluster.node("n2");
@@ -189,8 +191,8 @@ final class CrashTest {
       Files.delete(full);
       cluster.start(n2);
       desk.laptops.awaitSaved("ana", STORY, edit);
-      assertThat(Desk.sha256(Desk.savedText(cluster, n2, STORY)))
-          .isEqualTo(Desk.sha256("Transcript: " + transcript));
+      assertThat(Sha256.of(Desk.savedText(cluster, n2, STORY)))
+          .isEqualTo(Sha256.of("Transcript: " + transcript));
     }
   }
 

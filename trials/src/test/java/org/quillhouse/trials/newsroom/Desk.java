@@ -1,13 +1,9 @@
 package org.quillhouse.trials.newsroom;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.newsroom.Eventually.eventually;
 
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -15,23 +11,18 @@ import java.util.stream.IntStream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Laptops;
+import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.check.Sha256;
 
 /// People at laptops, all in one `quillhouse laptops` process, in front of a real cluster.
 final class Desk implements AutoCloseable {
-  static final String QUICK_START = "-XX:TieredStopAtLevel=1";
-
   final Laptops laptops;
   private final LocalCluster cluster;
 
   Desk(LocalCluster cluster, Path dir) {
     this.cluster = cluster;
-    this.laptops = new Laptops(dir, cluster.ca(), List.of(QUICK_START), _ -> {});
-  }
-
-  /// Nodes that live for seconds, in which the optimising compiler would only double their cost.
-  static LocalCluster.Options briefCluster(int nodes) {
-    return LocalCluster.of(nodes).jvmOptions(QUICK_START);
+    this.laptops = new Laptops(dir, cluster.ca(), List.of(Launcher.QUICK_START), _ -> {});
   }
 
   /// Starts a laptop that will use no other node, and opens stories on it.
@@ -75,7 +66,7 @@ final class Desk implements AutoCloseable {
               .isZero());
     }
     String text = savedText(cluster, cluster.nodes().getLast(), story);
-    String sha256 = sha256(text);
+    String sha256 = Sha256.of(text);
     for (String name : names) {
       eventually(() ->
           assertThat(laptops.call(name, "digest", "story", story).get("sha256").asString())
@@ -84,7 +75,7 @@ final class Desk implements AutoCloseable {
     }
     for (Node home : cluster.homes(story)) {
       eventually(() ->
-          assertThat(sha256(cluster.localText(home, story).body()))
+          assertThat(Sha256.of(cluster.localText(home, story).body()))
               .as("%s's copy", home.name())
               .isEqualTo(sha256));
     }
@@ -108,15 +99,6 @@ final class Desk implements AutoCloseable {
   /// A character that nobody else types, and that takes two UTF-16 units.
   static String key(int number) {
     return Character.toString(0x20000 + number);
-  }
-
-  static String sha256(String text) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError(e);
-    }
   }
 
   @Override

@@ -49,7 +49,7 @@ class FindingStoriesTest {
   @BeforeAll
   static void fileSomeStories() throws InterruptedException {
     cluster =
-        Desk.briefCluster(4)
+        LocalCluster.brief(4)
             .in(dir.resolve("cluster"))
             .tls()
             .initOptions("--replace-after", "15")

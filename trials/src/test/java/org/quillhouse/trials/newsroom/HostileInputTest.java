@@ -56,7 +56,7 @@ import org.quillhouse.trials.cluster.LocalCluster;
 final class HostileInputTest {
   private static final String STORY = "lead";
 
-  private final LocalCluster cluster = Desk.briefCluster(3).start();
+  private final LocalCluster cluster = LocalCluster.brief(3).start();
   private final Node target = cluster.node("n1");
   private final Desk desk = new Desk(cluster, cluster.dir().resolve("laptops"));
   private final ClusterSecret secret = new ClusterFolder(cluster.dir()).secret();

@@ -30,7 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class HttpTest {
   private static final String TEXT = "Embargoed: rates rise ↑ 🗞";
 
-  private final LocalCluster cluster = Desk.briefCluster(4).start();
+  private final LocalCluster cluster = LocalCluster.brief(4).start();
   private final Node n1 = cluster.node("n1");
   private final String admin = cluster.adminToken();
   private final String reader = cluster.token("rea", "reader");

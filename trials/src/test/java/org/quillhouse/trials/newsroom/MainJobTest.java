@@ -24,7 +24,7 @@ final class MainJobTest {
   private static final int NODES =
       3 * Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 10);
 
-  private final LocalCluster cluster = Desk.briefCluster(NODES).start();
+  private final LocalCluster cluster = LocalCluster.brief(NODES).start();
 
   @AfterAll
   void stop() {

@@ -25,6 +25,7 @@ import org.quillhouse.node.http.OpenApi;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.check.Sha256;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Timeout(300)
 class OpenApiTest {
   private static final JsonMapper JSON = JsonMapper.shared();
-  private static final LocalCluster cluster = Desk.briefCluster(3).start();
+  private static final LocalCluster cluster = LocalCluster.brief(3).start();
   private static final Node node = cluster.node("n1");
   private static final JsonNode api =
       JSON.readTree(cluster.get(node, "/openapi.json").join().body());
@@ -63,7 +64,7 @@ class OpenApiTest {
       desk.appendAndSave("ana", "verdict", "Guilty.");
     }
     String version = call("get /api/stories/{story}/proof", "", 200).get("version").asString();
-    var words = Map.of("version", version, "from", 0, "to", 7, "sha256", Desk.sha256("Guilty."));
+    var words = Map.of("version", version, "from", 0, "to", 7, "sha256", Sha256.of("Guilty."));
     var release = Map.of("kind", "release", "signedAt", Instant.now().toString(), "words", words);
     signOff = call("post /api/stories/{story}/sign-offs", release, 200).get("id").asString();
     eventually(() -> assertThat(call("get /api/stories", "", 200).get("stories")).isNotEmpty());

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.trials.cluster.Laptops;
 import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.check.Sha256;
 import org.quillhouse.trials.text.BigStory;
 import org.quillhouse.trials.text.Splice;
 import tools.jackson.databind.JsonNode;
@@ -51,14 +52,14 @@ final class ReporterReturnsTest {
             && bystandersKeys < 100_000);
 
         String merged = train.agreedText(STORY, List.of("rui"));
-        assertThat(Desk.sha256(desk.agreedText(STORY, List.of("ana", "ben"))))
-            .isEqualTo(Desk.sha256(merged));
-        assertThat(Desk.sha256(only(merged, c -> c < 128)))
+        assertThat(Sha256.of(desk.agreedText(STORY, List.of("ana", "ben"))))
+            .isEqualTo(Sha256.of(merged));
+        assertThat(Sha256.of(only(merged, c -> c < 128)))
             .as("the desk's text")
-            .isEqualTo(Desk.sha256(big.typed().text()));
-        assertThat(Desk.sha256(only(merged, Character::isSupplementaryCodePoint)))
+            .isEqualTo(Sha256.of(big.typed().text()));
+        assertThat(Sha256.of(only(merged, Character::isSupplementaryCodePoint)))
             .as("the reporter's text")
-            .isEqualTo(Desk.sha256(only(offlineText, Character::isSupplementaryCodePoint)));
+            .isEqualTo(Sha256.of(only(offlineText, Character::isSupplementaryCodePoint)));
         assertThat(only(merged, c -> c == BYSTANDERS_KEY)).hasSize(bystandersKeys);
       }
     }

@@ -20,7 +20,7 @@ class RevocationTest {
   /// ZooKeeper's members are n1 to n3, and two of them never start.
   @Test
   void aRevokedUserIsShutOutEverywhereWithNoZooKeeperAndStaysOut() throws InterruptedException {
-    try (LocalCluster cluster = Desk.briefCluster(6).init();
+    try (LocalCluster cluster = LocalCluster.brief(6).init();
         var desk = new Desk(cluster, scratch.resolve("laptops"))) {
       List<Node> running = cluster.nodes().subList(2, 6);
       running.forEach(cluster::start);

@@ -23,7 +23,7 @@ import org.quillhouse.trials.cluster.LocalCluster;
 /// `cat`, `put` and `tail`.
 @Timeout(300)
 class ScriptsTest {
-  private static final LocalCluster cluster = Desk.briefCluster(3).start();
+  private static final LocalCluster cluster = LocalCluster.brief(3).start();
 
   @TempDir Path scratch;
 
@@ -100,6 +100,6 @@ class ScriptsTest {
   }
 
   private static ProcessBuilder command(String... arguments) {
-    return Launcher.quillhouse(List.of(Desk.QUICK_START), List.of(arguments));
+    return Launcher.quillhouse(List.of(Launcher.QUICK_START), List.of(arguments));
   }
 }

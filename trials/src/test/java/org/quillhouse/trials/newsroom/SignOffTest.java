@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.check.Sha256;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -49,7 +50,7 @@ final class SignOffTest {
 
   @BeforeAll
   static void start(@TempDir Path dir) {
-    cluster = LocalCluster.of(3).start();
+    cluster = LocalCluster.brief(3).start();
     desk = new WireDesk(cluster, dir);
     one = cluster.nodes().getFirst();
     other = cluster.nodes().getLast();
@@ -95,7 +96,7 @@ final class SignOffTest {
         .put("version", proof.get("version").asString())
         .put("from", 0)
         .put("to", 3)
-        .put("sha256", Desk.sha256(proof.get("text").asString()));
+        .put("sha256", Sha256.of(proof.get("text").asString()));
 
     String id = desk.sign(other, "scores", request);
 
@@ -117,7 +118,7 @@ final class SignOffTest {
   void wordsThatDifferOrAreNotSavedAreRefusedAndLeaveNothing() {
     Story story = desk.write("quote", "I did not", Map.of());
     ObjectNode misquoted = release(story);
-    misquoted.withObject("words").put("sha256", Desk.sha256("I did"));
+    misquoted.withObject("words").put("sha256", Sha256.of("I did"));
     ObjectNode tooLong = release(story);
     tooLong.withObject("words").put("to", 10);
     ObjectNode noVersion = release(story);

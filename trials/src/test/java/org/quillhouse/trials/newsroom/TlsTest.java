@@ -92,7 +92,7 @@ final class TlsTest {
   }
 
   private static LocalCluster.Options hostsOfEachKind() {
-    return Desk.briefCluster(3).tls().hosts(List.of("127.0.0.1", "127.0.0.2", "localhost")::get);
+    return LocalCluster.brief(3).tls().hosts(List.of("127.0.0.1", "127.0.0.2", "localhost")::get);
   }
 
   private static void copy(Node from, Node to, String... files) throws IOException {

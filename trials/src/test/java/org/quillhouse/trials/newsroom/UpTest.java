@@ -86,7 +86,7 @@ final class UpTest {
   }
 
   private Process up() {
-    var builder = Launcher.quillhouse(List.of(Desk.QUICK_START), arguments());
+    var builder = Launcher.quillhouse(List.of(Launcher.QUICK_START), arguments());
     started.add(Launcher.start(builder.redirectError(dir.resolve("up.log").toFile())));
     return started.getLast();
   }

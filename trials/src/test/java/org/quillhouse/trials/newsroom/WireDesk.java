@@ -26,6 +26,7 @@ import org.quillhouse.text.Replica;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.check.Sha256;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -90,7 +91,7 @@ final class WireDesk implements AutoCloseable {
         .put("version", Base64.getUrlEncoder().encodeToString(version.toBytes()))
         .put("from", from)
         .put("to", to)
-        .put("sha256", Desk.sha256(story.text(from, to)));
+        .put("sha256", Sha256.of(story.text(from, to)));
     return request;
   }
 

@@ -36,7 +36,7 @@ final class WireFaultsTest {
 
   @Test
   void aWireSystemMissesNothingWhileNodesDieInMidRequestAndLoseTheirDisks(@TempDir Path dir) {
-    try (var cluster = LocalCluster.of(4).start();
+    try (var cluster = LocalCluster.brief(4).start();
         var desk = new WireDesk(cluster, dir)) {
       List<Node> nodes = cluster.nodes();
       var editors = new ArrayList<CompletableFuture<?>>();
