@@ -48,6 +48,9 @@ final class Socket implements Connection {
   private boolean sending;
   private boolean closed;
 
+  /// Reset, though a paused process may not have heard yet. What it sends now goes nowhere.
+  private boolean broken;
+
   private Socket(Wires wires, Life life, Host remote) {
     this.wires = wires;
     this.time = wires.time;
@@ -119,6 +122,7 @@ final class Socket implements Connection {
 
   /// Something on the way has ended the connection. Only this end is told.
   void reset() {
+    broken = true;
     outgoing.clear();
     if (!closed) {
       time.note(() -> life.host + " is hung up on by " + remote);
@@ -158,6 +162,9 @@ final class Socket implements Connection {
   }
 
   private void queue(Packet packet, int bytes) {
+    if (broken) {
+      return;
+    }
     long now = time.nowMicros();
     int bytesPerMilli = Math.min(life.host.bytesPerMilli, remote.bytesPerMilli);
     lineFreeMicros = Math.max(lineFreeMicros, now) + bytes * Timeline.MILLI / bytesPerMilli;
