@@ -41,3 +41,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A story that over 3,000 tabs had typed in could not be signed off. | Its version did not fit in a request. | Reading; `SignOffTest` |
 | Review missed a clash with the end of a burst that had been seen in part, and with a run of backspaces. | Only the first stamp to name a burst counted how much of it was seen, and a delete was dated by its first key. | Reasoning, and then a naive oracle |
 | A story with a headline and no text said nothing of what changed while its user was away. | "Has a copy" was taken to mean "has text". | The test of clashes in fields |
+| One wiped disk needed an operator, if a shard had been moved on before its newcomer had copied it. | The successor had one fit home and an unfit predecessor to copy from. This was first put outside the promises; now such a move waits. | The simulator, and a second reader who would not take the excuse |
+| A shard stopped when its three homes took three placements with one number. | Only a placement with two fit homes could take the next number. The simulator was first kept from causing this; now the homes break the tie. | The same |

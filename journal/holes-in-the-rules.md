@@ -55,3 +55,15 @@ had no way out of that state; now the placement that has two fit homes takes the
 
 R13 also had a placement take effect once both homes that stay had fsynced it, which stops the shard if one of them dies at that moment. Any two of the three old homes are enough,
 since every old pair includes one of them; and a newcomer copies from just such a pair. So no separate step is needed.
+
+With three rivals, each old home may take another. Once one of them has heard the other two say so, each fit, it knows that no rival ever had two homes, and so that nothing was saved
+under any. It renumbers the one with the lowest fingerprint, so all who see the tie end it alike. A home keeps its mark between rivals, even if one of them replaced it.
+
+## R13: a seat could be passed on empty
+
+D replaces C, and E replaces D before D is fit. Then B loses its disk. E and B need two sources, and have only A: C is no longer named, and D has only part. So the newest
+home is now replaced only when it is fit, or has been silent for the whole wait after which any node is given up, or is silent and retired.
+
+What is left is two lost disks. D may have voted with B for a story that it had copied ahead of the rest, so while D is silent nobody can answer without it, by any rule. If D returns,
+C and D together do have all. To use that, a placement would have to name every holder of the seat since the last fit one, and each would need a second kind of mark, for "unfit but has lost nothing".
+That is a second way to become fit, for the return of a node that was declared dead, and was not built. `cluster recover` ends it, and C and D then hand over what they have.

@@ -2,6 +2,7 @@ package org.quillhouse.sync;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -67,6 +68,23 @@ public record Placement(int shard, int number, List<Home> homes, @Nullable Strin
       }
     }
     return 0;
+  }
+
+  /// The home that took the place of [#replaced], or with none any of the first three.
+  public Home newest() {
+    return Collections.max(homes, Comparator.comparingInt(Home::since));
+  }
+
+  /// The three homes that there were before the newest joined.
+  public List<String> namesBefore() {
+    return homes.stream()
+        .map(home -> replaced != null && home.equals(newest()) ? replaced : home.name())
+        .toList();
+  }
+
+  /// Whether both came from the same homes by one move, made at the same number.
+  public boolean hasSameOrigin(Placement other) {
+    return newest().since() == other.newest().since() && namesBefore().equals(other.namesBefore());
   }
 
   /// The next placement, in which `joining` has the place of `leaving`.

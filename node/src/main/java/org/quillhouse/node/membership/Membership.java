@@ -265,7 +265,7 @@ public final class Membership implements Register {
     boolean wasBusy = mover.isBusy();
     List<Mover.Join> joins = mover.step(assignment, roster.get(), view, nowMillis());
     if (!joins.isEmpty()) {
-      nodeThread.execute(() -> joins.forEach(it -> node.proposeJoin(it.shard(), it.replacing())));
+      nodeThread.execute(() -> joins.forEach(it -> propose(node, it)));
     }
     if (!wasBusy && mover.isBusy()) {
       log.info(
@@ -275,6 +275,12 @@ public final class Membership implements Register {
       log.info(
           "Now a fit home of {} shards", view.shards().stream().filter(ShardStatus::fit).count());
     }
+  }
+
+  /// A silent home counts as lost after Helix's wait, or at once if the operator has retired it.
+  private void propose(Node node, Mover.Join join) {
+    boolean serving = roster.get().is(join.replacing(), Standing.SERVING);
+    node.proposeJoin(join.shard(), join.replacing(), serving ? config.replaceAfter().toMillis() : 0);
   }
 
   private void shareRoster(Session session) throws KeeperException, InterruptedException {

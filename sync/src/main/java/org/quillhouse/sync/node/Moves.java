@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +30,13 @@ final class Moves {
   private final Map<String, Integer> heldOnConnection = new HashMap<>();
 
   private final Set<String> handingOver = new HashSet<>();
-  private boolean hasRival;
+
+  /// Other placements with this one's number, by fingerprint: one for each node that asked to join.
+  private final Map<Long, Placement> rivals = new HashMap<>();
+
+  /// The rival under which each node has said that it is fit. It takes no other with this number.
+  private final Map<String, Placement> rivalTakenBy = new HashMap<>();
+
   private long proposeAtMillis;
   private long handOverAtMillis;
 
@@ -42,28 +49,36 @@ final class Moves {
     fitAtMillis.clear();
     heldOnConnection.clear();
     handingOver.clear();
-    hasRival = false;
+    rivals.clear();
+    rivalTakenBy.clear();
     proposeAtMillis = 0;
     handOverAtMillis = 0;
   }
 
   void onSummary(String peer, Reply.Summary summary) {
-    if (summary.standing() == Standing.FIT) {
+    fitAtMillis.remove(peer);
+    if (summary.standing() != Standing.FIT) {
+      return;
+    }
+    if (summary.placement() == shard.fingerprint()) {
       fitAtMillis.put(peer, node.clock.nowMillis());
-    } else {
-      fitAtMillis.remove(peer);
+    } else if (rivals.containsKey(summary.placement())) {
+      rivalTakenBy.put(peer, rivals.get(summary.placement()));
     }
   }
 
   /// Takes one step towards replacing the home `leaving`. The caller repeats it until that is done.
-  void proposeJoin(String leaving) {
+  void proposeJoin(String leaving, long lostAfterMillis) {
     Placement present = shard.placement();
     if (shard.isHome() || !present.hasHome(leaving)) {
       return;
     }
-    List<String> staying = present.names().stream().filter(name -> !name.equals(leaving)).toList();
-    if (!staying.stream().allMatch(this::isFit)) {
-      staying.forEach(home -> node.peers.get(home).repair.inquire(shard));
+    var needed = new ArrayList<>(present.names());
+    if (!mayStillBeCopying(leaving, lostAfterMillis)) {
+      needed.remove(leaving);
+    }
+    if (!needed.stream().allMatch(this::isFit)) {
+      needed.forEach(home -> node.peers.get(home).repair.inquire(shard));
     } else if (node.clock.nowMillis() >= proposeAtMillis) {
       proposeAtMillis = node.clock.nowMillis() + REPEAT_MILLIS;
       node.register.compareAndSet(present, present.replace(leaving, node.name), node::learn);
@@ -71,12 +86,12 @@ final class Moves {
   }
 
   /// Another placement has this one's number, which only a register that lost its data can cause.
-  void onRival() {
-    hasRival = true;
+  void onRival(Placement rival) {
+    rivals.put(rival.fingerprint(), rival);
   }
 
   void overruleRival() {
-    if (hasRival) {
+    if (!rivals.isEmpty()) {
       node.learn(shard.placement().renumber());
     }
   }
@@ -97,7 +112,7 @@ final class Moves {
   }
 
   void tick() {
-    if (hasRival && shard.standing() == Standing.FIT) {
+    if (!rivals.isEmpty() && shard.standing() == Standing.FIT) {
       lookForSupport();
     }
     if (isFormerHome() && shard.otherHomes().stream().allMatch(this::holds)) {
@@ -124,7 +139,33 @@ final class Moves {
       overruleRival();
     } else {
       others.forEach(other -> node.peers.get(other).repair.inquire(shard));
+      breakTie();
     }
+  }
+
+  /// If the three homes of the last placement each took another, nothing was saved under any of
+  /// them, and any will do. All who see that pick the same.
+  private void breakTie() {
+    Placement own = shard.placement();
+    List<Placement> taken =
+        own.namesBefore().stream()
+            .map(home -> home.equals(node.name) ? own : rivalTakenBy.get(home))
+            .filter(each -> each != null && each.hasSameOrigin(own))
+            .distinct()
+            .sorted(Comparator.comparingLong(Placement::fingerprint))
+            .toList();
+    if (taken.size() == Placement.HOMES) {
+      node.learn(taken.getFirst().renumber());
+    }
+  }
+
+  /// A home that is replaced before it is fit leaves its successor nothing to copy, so that one
+  /// more lost disk would stop the shard. All but the newest were fit when that joined.
+  private boolean mayStillBeCopying(String home, long lostAfterMillis) {
+    Placement present = shard.placement();
+    Peer peer = node.peers.get(home);
+    boolean lost = peer.isSilent() && peer.silentMillis() >= lostAfterMillis;
+    return present.replaced() != null && present.newest().name().equals(home) && !lost;
   }
 
   private boolean isFormerHome() {

@@ -207,9 +207,11 @@ public final class Node {
 
   /// Takes one step towards being a home of `shard` in the place of `replacing`. Call it a few
   /// times a second until [#shards] shows that this node is.
-  public void proposeJoin(int shard, String replacing) {
+  ///
+  /// @param lostAfterMillis how long a silent home that may not be fit yet is waited for
+  public void proposeJoin(int shard, String replacing, long lostAfterMillis) {
     if (isReady()) {
-      shards.get(shard).moves.proposeJoin(replacing);
+      shards.get(shard).moves.proposeJoin(replacing, lostAfterMillis);
     }
   }
 

@@ -104,11 +104,10 @@ final class Repair {
     }
     Shard shard = pass.shard;
     pass.standing = summary.standing();
-    pass.failed = summary.placement() != shard.fingerprint();
     if (isValid(pass)) {
       shard.moves.onSummary(peer.name, summary);
     }
-    pass.failed |= !shard.isHome();
+    pass.failed = summary.placement() != shard.fingerprint() || !shard.isHome();
 
     var differing = new ArrayList<Bucket>();
     for (int index = 0; isValid(pass) && index < theirs.size(); index++) {

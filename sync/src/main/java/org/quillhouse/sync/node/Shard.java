@@ -195,11 +195,10 @@ final class Shard {
     // A home that is replaced may be copied from, unless it may have left and come back unawares,
     // which takes two placements before the one that replaces it.
     boolean justReplaced =
-        node.name.equals(next.replaced())
-            && (isHome()
-                ? next.number() <= placement.number() + 2
-                : next.homes().equals(placement.homes()));
-    boolean keepsMark = (sameRole && isHome()) || justReplaced;
+        node.name.equals(next.replaced()) && isHome() && next.number() <= placement.number() + 2;
+    // To be replaced in a placement that is then renumbered, or loses to a rival, changes nothing.
+    boolean sameMove = next.hasSameOrigin(placement) && next.namesBefore().contains(node.name);
+    boolean keepsMark = (sameRole && isHome()) || justReplaced || sameMove;
     placement = next;
     fingerprint = next.fingerprint();
     otherHomes = othersIn(next, node.name);

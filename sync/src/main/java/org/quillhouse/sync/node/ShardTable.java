@@ -76,7 +76,7 @@ final class ShardTable {
       shard.adopt(placement);
     } else if (placement.number() == shard.placement().number()
         && !placement.equals(shard.placement())) {
-      shard.moves.onRival();
+      shard.moves.onRival(placement);
     }
   }
 

@@ -65,8 +65,8 @@ final class DiskLosses {
     }
   }
 
-  /// A home that is replaced before it was ever fit leaves its successor nothing to copy, and so is
-  /// a second lost disk until the successor is fit.
+  /// A home that was taken for lost, and had never been fit, has nothing to give its successor even
+  /// if it returns. It is a second lost disk until the successor is fit.
   private void checkOnlyOneIsMissing(Server lost) {
     Cluster cluster = world.cluster;
     Optional<Node> witness =
@@ -79,14 +79,14 @@ final class DiskLosses {
       Predicate<String> neverFit =
           name -> cluster.server(name).neverFit.contains(placement.shard());
       if (former != null
+          && cluster.server(former).givenUp.contains(placement.shard())
           && neverFit.test(former)
           && placement.hasHome(lost.name())
           && (lost.isGone() || !status.fit())
-          && placement.names().stream()
-              .filter(home -> !home.equals(lost.name()))
-              .anyMatch(neverFit)) {
+          && !placement.newest().name().equals(lost.name())
+          && neverFit.test(placement.newest().name())) {
         throw new Simulation.OutsideThePromises(
-            "a disk was lost, and a home replaced before it was fit");
+            "a disk was lost while a lost home was being replaced");
       }
     }
   }

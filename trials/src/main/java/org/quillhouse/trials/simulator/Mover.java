@@ -20,6 +20,9 @@ final class Mover {
   /// Shards that cannot move must not keep the others waiting for ever.
   private static final int STEPS_PER_TURN = 12;
 
+  /// As impatient as a node can be told to be.
+  private static final long LOST_AFTER_MILLIS = 0;
+
   private final World world;
   private final Cluster cluster;
   private final Registry registry;
@@ -83,7 +86,7 @@ final class Mover {
         asked++;
         placement.names().stream()
             .filter(home -> cluster.server(home).member.rack().equals(self.rack()))
-            .forEach(home -> node.proposeJoin(placement.shard(), home));
+            .forEach(home -> node.proposeJoin(placement.shard(), home, LOST_AFTER_MILLIS));
       }
     }
     restingAtRevision = asked == 0 ? cluster.revision() : 0;

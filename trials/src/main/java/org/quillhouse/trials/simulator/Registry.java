@@ -1,9 +1,7 @@
 package org.quillhouse.trials.simulator;
 
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.quillhouse.sync.Placement;
@@ -15,7 +13,6 @@ final class Registry {
   private final Dice dice;
   private final int slowestMicros;
   private Map<Integer, Placement> entries = new TreeMap<>();
-  private final Set<Placement> granted = new HashSet<>();
   private long revision;
   private boolean down;
   private boolean forgetful;
@@ -60,25 +57,14 @@ final class Registry {
         time.after(
             delayMicros(),
             () -> {
-              if (!down && !wouldBeThirdRival(next)) {
+              if (!down) {
                 Placement now = compareAndSet(expected, next);
                 if (now == next) {
-                  granted.add(next);
                   onGranted.accept(next);
                 }
                 life.after(delayMicros(), () -> holds.accept(now));
               }
             });
-  }
-
-  /// Three homes with three placements under one number need the operator. It takes a register that
-  /// loses its data twice within one move.
-  private boolean wouldBeThirdRival(Placement next) {
-    return !granted.contains(next)
-        && granted.stream()
-                .filter(each -> each.shard() == next.shard() && each.number() == next.number())
-                .count()
-            >= 2;
   }
 
   long delayMicros() {

@@ -16,6 +16,7 @@ import org.quillhouse.sync.node.Disk;
 import org.quillhouse.sync.node.Meter;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.Reading;
+import org.quillhouse.sync.node.Register;
 import org.quillhouse.sync.node.Supervisor;
 import org.quillhouse.sync.node.Surroundings;
 import org.quillhouse.text.Batch;
@@ -37,6 +38,9 @@ final class Server {
 
   /// The shards that it has joined, and has not been fit for since.
   final Set<Integer> neverFit = new HashSet<>();
+
+  /// The shards in which it was taken for lost, and so replaced without being heard.
+  final Set<Integer> givenUp = new HashSet<>();
 
   boolean diskIsStuck;
   boolean diskIsFull;
@@ -96,7 +100,7 @@ final class Server {
     var life = new Life(host, world.time, dice);
     var shell = new Shell(life);
     var disk = new NodeDisk(this, life, world, reason -> shell.node().onDiskFailure(reason));
-    Registry registry = world.cluster.registry;
+    Register register = world.cluster.registry.registerFor(life, this::onJoined);
     var node =
         new Node(
             charter,
@@ -106,7 +110,10 @@ final class Server {
                 disk,
                 world.wires.networkOf(life),
                 world.cluster::checkToken,
-                registry.registerFor(life, this::onJoined),
+                (expected, next, holds) -> {
+                  onProposed(next, shell.node());
+                  register.compareAndSet(expected, next, holds);
+                },
                 shell));
     running = new Running(life, node, disk);
     host.powered = true;
@@ -215,8 +222,16 @@ final class Server {
     return name();
   }
 
+  private void onProposed(Placement placement, Node node) {
+    String replaced = Objects.requireNonNull(placement.replaced());
+    if (!node.isReachable(replaced)) {
+      world.cluster.server(replaced).givenUp.add(placement.shard());
+    }
+  }
+
   private void onJoined(Placement placement) {
     neverFit.add(placement.shard());
+    givenUp.remove(placement.shard());
     String replaced = placement.replaced();
     if (replaced != null && world.cluster.server(replaced).running == null) {
       world.oracle.onReplacedWhileDown(world.cluster.server(replaced).platter, placement.shard());

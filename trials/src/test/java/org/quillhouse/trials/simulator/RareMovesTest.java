@@ -1,0 +1,88 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Reading;
+
+/// Moves that chance seldom brings about, staged in the simulator's world. Each rack has three
+/// nodes, and the story has been typed in.
+class RareMovesTest {
+  private static final String STORY = "budget";
+  private static final int SHARD = Shards.of(STORY);
+
+  private final Timeline time = new Timeline(null);
+  private final World world =
+      new World(
+          new Mix(9, 1, List.of(STORY), 0, 20, 10, List.of(), 0, 0, 500, 500, 500),
+          new Dice(1),
+          time);
+  private final Cluster cluster = world.cluster;
+  private final Placement first = cluster.placementOf(STORY);
+  private final List<Server> homes = new ArrayList<>();
+
+  @BeforeEach
+  void typeAStory() {
+    Simulation.silenceLogs();
+    cluster.found(true);
+    first.names().forEach(name -> homes.add(cluster.server(name)));
+    var ana = new Journalist(world, "laptop", "ana");
+    ana.start();
+    time.runFor(2 * Timeline.SECOND);
+    ana.goHome();
+  }
+
+  @Test
+  void threeHomesThatTookThreePlacementsWithOneNumberAgreeOnOne() {
+    for (Server home : homes) {
+      home.node().orElseThrow().learn(first.replace(home.name(), spare(home, 0).name()));
+    }
+
+    time.runFor(3 * Timeline.SECOND);
+
+    assertThatTheStoryReads();
+  }
+
+  @Test
+  void oneLostDiskNeedsNoOperatorWhenAShardIsMovedOnBeforeItWasCopied() {
+    Server newcomer = spare(homes.getFirst(), 0);
+    Server successor = spare(homes.getFirst(), 1);
+    Server wiped = homes.getLast();
+    // The newcomer hears only one home, which is too few to copy the shard from.
+    var cut = new Wires.Cut(List.of(homes.get(0).host, homes.get(1).host), List.of(newcomer.host));
+    world.wires.cut(cut);
+    newcomer.node().orElseThrow().learn(first.replace(homes.getFirst().name(), newcomer.name()));
+    time.runFor(Timeline.SECOND);
+    cluster.assign(SHARD, successor.member);
+    time.runUntil(() -> cluster.placementOf(STORY).hasHome(successor.name()), 3 * Timeline.SECOND);
+
+    wiped.crash(true);
+    wiped.replaceDisk(new Platter());
+    wiped.start();
+    world.wires.mend(cut);
+    time.runFor(10 * Timeline.SECOND);
+
+    assertThatTheStoryReads();
+    assertThat(cluster.unrest()).isEmpty();
+  }
+
+  private Server spare(Server home, int index) {
+    return cluster.servers().stream()
+        .filter(each -> each != home && each.member.rack().equals(home.member.rack()))
+        .toList()
+        .get(index);
+  }
+
+  /// The oracle checks that the answer has all that was saved.
+  private void assertThatTheStoryReads() {
+    var answers = new ArrayList<Reading>();
+    homes.get(1).read(STORY, answers::add);
+    time.runFor(5 * Timeline.SECOND);
+    assertThat(answers).singleElement().isInstanceOf(Reading.Found.class);
+  }
+}
