@@ -29,8 +29,16 @@ just shown too. A theme is one thing to test (moves, lost disks, forgeries) with
 12 failures from at least four new bugs. That is no controlled comparison, since there were more seeds too; but nearly all of the failures had the forgery theme.
 
 **Limits are kept by the saboteur, not forgiven by the oracle,** where that can be done. A second disk is lost only when the cluster itself says that the first has been made
-good, and the oracle holds it to that word. Three cases outside the promises cannot be foreseen, so they are detected and counted as `excused`. In one, reads may be old
-until the rolled-back disk is made good, and all else is still checked. The other two end the run. The register never gives one number out three times, which would need the operator.
+good, and the oracle holds it to that word. What cannot be foreseen is detected and counted as `excused`. The summary prints each count, and a run fails
+if together they come to more than one seed in 500, plus five.
+
+| Excuse | Exactly when | What is still checked |
+| --- | --- | --- |
+| An old read | A rolled-back home has not been found out, and each missing step is on one disk alone, of a node that it could not hear. | Every other step of that read, and all else |
+| A second lost disk | A home was silent when it was replaced, had never been fit, and another home's disk is lost before its successor is fit. | The run ends |
+| A stranded laptop | No list of members that reached it, and that it had time to store, names a living node. | It is given one, and held to every promise |
+
+The first was once any read of any story, from a rollback and half a second of any silence until the disk was made good. That covered part of 5% of all runs.
 
 ## The long run
 

@@ -280,7 +280,8 @@ public final class Membership implements Register {
   /// A silent home counts as lost after Helix's wait, or at once if the operator has retired it.
   private void propose(Node node, Mover.Join join) {
     boolean serving = roster.get().is(join.replacing(), Standing.SERVING);
-    node.proposeJoin(join.shard(), join.replacing(), serving ? config.replaceAfter().toMillis() : 0);
+    node.proposeJoin(
+        join.shard(), join.replacing(), serving ? config.replaceAfter().toMillis() : 0);
   }
 
   private void shareRoster(Session session) throws KeeperException, InterruptedException {

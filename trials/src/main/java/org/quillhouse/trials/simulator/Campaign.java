@@ -10,6 +10,13 @@ import java.util.stream.Stream;
 
 /// Runs a range of seeds on several threads, and adds up what they came across.
 final class Campaign {
+  /// A run that is excused shows less. So all excuses together may be used once in this many seeds,
+  /// and a few times more, which lets a short campaign be unlucky.
+  private static final int SEEDS_PER_EXCUSE = 500;
+
+  private static final int SPARE_EXCUSES = 5;
+  private static final String EXCUSED = "excused: ";
+
   private final Map<Long, Simulation.Outcome> failures = new TreeMap<>();
   private final Map<String, Long> seedsWith = new TreeMap<>();
   private final int maxFailures;
@@ -56,6 +63,25 @@ final class Campaign {
   /// For each thing that was sighted, in how many seeds.
   synchronized Map<String, Long> seedsWith() {
     return new TreeMap<>(seedsWith);
+  }
+
+  synchronized long mostExcused() {
+    return seeds / SEEDS_PER_EXCUSE + SPARE_EXCUSES;
+  }
+
+  /// For each excuse that was used, in how many seeds.
+  synchronized Map<String, Long> excuses() {
+    Map<String, Long> excuses = seedsWith();
+    excuses.keySet().removeIf(what -> !what.startsWith(EXCUSED));
+    return excuses;
+  }
+
+  synchronized long excused() {
+    return excuses().values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  synchronized boolean excusesTooMuch() {
+    return excused() > mostExcused();
   }
 
   synchronized String summary() {

@@ -161,7 +161,7 @@ final class Cluster {
     return all.stream().allMatch(server -> hearsAll(server, all));
   }
 
-  static boolean hearsAll(Server server, List<Server> others) {
+  private static boolean hearsAll(Server server, List<Server> others) {
     return server
         .node()
         .filter(node -> others.stream().allMatch(other -> node.isReachable(other.name())))

@@ -1,10 +1,13 @@
 package org.quillhouse.trials.simulator;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.Meter;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ShardStatus;
 
@@ -13,9 +16,13 @@ import org.quillhouse.sync.node.ShardStatus;
 final class DiskLosses {
   private static final long LOOK_MICROS = 100 * Timeline.MILLI;
 
+  /// A home goes ahead without another only after most of a second without hearing it.
+  private static final int SILENT_LOOKS = 4;
+
   private final World world;
   private final Dice dice;
   private boolean claimed;
+  private int madeGood;
 
   DiskLosses(World world) {
     this.world = world;
@@ -48,20 +55,35 @@ final class DiskLosses {
     world.sightings.count("disk: rolled back");
     server.crash(dice.nextBoolean());
     server.replaceDisk(backup);
-    watchForSilence(server, 0);
+    watchForSilence(server, new HashMap<>(), madeGood);
     // A home that nobody has found out vouches before it has caught up with both others.
     awaitRecovery(server, world.oracle::isAllOnTwoDisksThatExist);
   }
 
-  /// Reads may be old only if the node goes for most of a second without hearing some other.
-  private void watchForSilence(Server server, int looksInARow) {
-    if (looksInARow >= 4) {
-      world.oracle.excuseOldReads();
-    } else if (claimed) {
-      boolean silence =
-          server.node().isPresent() && !Cluster.hearsAll(server, world.cluster.servers());
-      int looks = silence ? looksInARow + 1 : server.node().isPresent() ? 0 : looksInARow;
-      world.time.after(LOOK_MICROS, () -> watchForSilence(server, looks));
+  private void watchForSilence(Server server, Map<Server, Integer> looksUnheard, int loss) {
+    if (loss != madeGood) {
+      return;
+    }
+    server.node().ifPresent(node -> countSilence(node, looksUnheard));
+    world.oracle.onRollbackUnnoticedBy(
+        world.cluster.servers().stream()
+            .filter(other -> looksUnheard.getOrDefault(other, 0) >= SILENT_LOOKS)
+            .map(Server::platter)
+            .toList());
+    world.time.after(LOOK_MICROS, () -> watchForSilence(server, looksUnheard, loss));
+  }
+
+  /// One that has been silent for long enough stays so until the node is told that its disk is old.
+  /// It may have no memory to tell it by, and then only its steps can mend the matter.
+  private void countSilence(Node node, Map<Server, Integer> looksUnheard) {
+    for (Server other : world.cluster.servers()) {
+      if (node.meter(Meter.OLD_DISKS_TOTAL) > 0) {
+        looksUnheard.remove(other);
+      } else if (!node.isReachable(other.name())) {
+        looksUnheard.merge(other, 1, Integer::sum);
+      } else if (looksUnheard.getOrDefault(other, 0) < SILENT_LOOKS) {
+        looksUnheard.remove(other);
+      }
     }
   }
 
@@ -100,6 +122,7 @@ final class DiskLosses {
               && world.cluster.unrest().isEmpty()) {
             world.time.note(() -> "the lost disk has been made good");
             claimed = false;
+            madeGood++;
             world.oracle.onDiskMadeGood();
           } else {
             checkOnlyOneIsMissing(lost);

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Network;
 import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.sync.laptop.LaptopMachine;
@@ -26,7 +27,7 @@ import org.quillhouse.sync.wire.Presence;
 final class Journalist {
   private static final int MAX_PASTES = 2;
 
-  record Backup(LaptopFolder folder, Map<String, Notebook> notebooks) {}
+  record Backup(LaptopFolder folder, Map<String, Notebook> notebooks, Acquaintance acquaintance) {}
 
   private record Running(Life life, LaptopMachine machine) {}
 
@@ -35,12 +36,13 @@ final class Journalist {
 
   private final World world;
   private final Dice dice;
-  private final Settings settings;
   private final int diskMicros;
   private final List<String> stories;
   private final Map<String, Notebook> notebooks = new LinkedHashMap<>();
   private final Map<String, OpenStory> open = new LinkedHashMap<>();
+  private Settings settings;
   private LaptopFolder folder;
+  private Acquaintance acquaintance = new Acquaintance();
   private @Nullable Running running;
   private @Nullable Runnable afterNextSave;
   private boolean started;
@@ -88,9 +90,9 @@ final class Journalist {
     world.time.note(() -> host + " starts");
     var life = new Life(host, world.time, dice);
     Storage storage = folder.openFor(life, diskMicros);
-    var machine =
-        new LaptopMachine(
-            settings, life, dice.fork(), world.wires.networkOf(life), storage, new Listener());
+    acquaintance = acquaintance.onDisk();
+    Network network = acquaintance.overhear(world.wires.networkOf(life), life);
+    var machine = new LaptopMachine(settings, life, dice.fork(), network, storage, new Listener());
     running = new Running(life, machine);
     host.powered = true;
     notebooks.values().forEach(Notebook::onRestart);
@@ -147,15 +149,27 @@ final class Journalist {
     gone = true;
   }
 
+  /// A laptop that was away while every node that it knew was replaced has to be given another.
+  void askTheWayIfStranded() {
+    List<String> living = world.cluster.servers().stream().map(it -> it.member.url()).toList();
+    if (!gone && Collections.disjoint(living, settings.servers()) && !acquaintance.hasAny(living)) {
+      world.sightings.count("excused: a laptop was away while all its nodes were replaced");
+      settings = new Settings(user, user, living, false, false, settings.looseBytes());
+      crash(false);
+      start();
+    }
+  }
+
   Backup backUp() {
     var copies = new LinkedHashMap<String, Notebook>();
     notebooks.forEach((story, notebook) -> copies.put(story, notebook.copy()));
-    return new Backup(folder.backUp(), copies);
+    return new Backup(folder.backUp(), copies, acquaintance.onDisk());
   }
 
   void restore(Backup backup) {
     crash(true);
     folder = backup.folder();
+    acquaintance = backup.acquaintance();
     notebooks.putAll(backup.notebooks());
   }
 

@@ -1,6 +1,7 @@
 package org.quillhouse.trials.simulator;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,18 +19,21 @@ import org.quillhouse.text.Version;
 /// A step is *published* once any node has acknowledged it, streamed it to a laptop or given it in
 /// a read. From that very moment it must be on two disks, and in every later open and read.
 final class Oracle {
+  /// What an open or a read must hold: all that was published at `look`, when it was asked for.
+  record Due(String story, Version published, int look) {}
+
   /// The disk of a home that was replaced during a dispute while it was down, and still is down.
   private record Unheard(Platter disk, int shard) {}
 
   private final Map<String, Script> scripts = new LinkedHashMap<>();
   private final Sightings sightings;
+  private final BlindSpots blindSpots = new BlindSpots();
   private final List<Platter> disks = new ArrayList<>();
   private final List<Unheard> unheard = new ArrayList<>();
 
   /// The disk that was lost, as it last was. It counts as one of the two until it is made good.
   private @Nullable Platter lost;
 
-  private boolean readsMayBeOld;
   private boolean twoDisksAreLost;
 
   Oracle(List<String> stories, Sightings sightings) {
@@ -65,18 +69,16 @@ final class Oracle {
     twoDisksAreLost = true;
   }
 
-  /// The one case that the design leaves outside its promises: a home was rolled back, and has not
-  /// heard from all who might have told it so.
-  void excuseOldReads() {
-    sightings.add("excused: a rollback that nobody could notice", readsMayBeOld ? 0 : 1);
-    readsMayBeOld = true;
+  /// A home that was rolled back may be vouching without having heard the owners of these disks.
+  void onRollbackUnnoticedBy(Collection<Platter> silent) {
+    blindSpots.look(scripts.values(), disks, silent);
   }
 
   /// From here on, two disks that still exist must have everything.
   void onDiskMadeGood() {
     lost = null;
     twoDisksAreLost = false;
-    readsMayBeOld = false;
+    onRollbackUnnoticedBy(List.of());
     checkDisks();
   }
 
@@ -139,17 +141,24 @@ final class Oracle {
   }
 
   /// What an open or a read that is asked for now must hold. A forger's edits may be in dispute.
-  Version due(String story) {
+  Due due(String story) {
     var counts = new HashMap<>(script(story).published);
     counts.keySet().removeIf(Intruder::isForger);
-    return Version.of(counts);
+    return new Due(story, Version.of(counts), blindSpots.now());
   }
 
-  void checkCurrent(Version answer, Version due, String what) {
+  void checkCurrent(Version answer, Due due, String what) {
     sightings.count("checked: an open or a read is current");
-    Violation.unless(
-        readsMayBeOld || answer.covers(due),
-        () -> what + " lacks what was saved before: it has " + answer + " of " + due);
+    for (Author author : due.published().counts().keySet()) {
+      int count = answer.count(author);
+      if (count < due.published().count(author)) {
+        Violation.unless(
+            blindSpots.hides(due.story(), author, count, due.look()),
+            () ->
+                what + " lacks what was saved before: it has " + answer + " of " + due.published());
+        sightings.count("excused: an old read after a rollback that nobody could notice");
+      }
+    }
   }
 
   String describe(Platter disk) {

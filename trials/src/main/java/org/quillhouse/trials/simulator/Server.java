@@ -164,7 +164,7 @@ final class Server {
 
   /// Asks for the saved text, and checks the answer before passing it on.
   void read(String story, Consumer<Reading> then) {
-    Version due = world.oracle.due(story);
+    Oracle.Due due = world.oracle.due(story);
     node()
         .ifPresent(node ->
             node.read(

@@ -63,16 +63,18 @@ public final class SimulateCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     var campaign = new Campaign(maxFailures, this::onOutcome);
     campaign.run(first, endless ? Long.MAX_VALUE : seeds, threads);
-    if (sightings) {
-      campaign.seedsWith().forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
-    }
+    (sightings ? campaign.seedsWith() : campaign.excuses())
+        .forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
+    System.out.printf(
+        "%,d excused, which is %s the cap of %,d%n",
+        campaign.excused(), campaign.excusesTooMuch() ? "OVER" : "within", campaign.mostExcused());
     System.out.printf(
         "%s; %.0f s on %d threads%n",
         campaign.summary(), (System.nanoTime() - startNanos) / 1e9, threads);
     if (!campaign.failures().isEmpty()) {
       System.out.println("The first to fail: " + campaign.failures().getFirst().report());
     }
-    return campaign.failures().isEmpty();
+    return campaign.failures().isEmpty() && !campaign.excusesTooMuch();
   }
 
   private void onOutcome(Simulation.Outcome outcome) {

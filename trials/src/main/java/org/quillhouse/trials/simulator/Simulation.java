@@ -123,6 +123,7 @@ final class Simulation {
     }
     intruder.stopForging();
     saboteur.heal();
+    desk.forEach(Journalist::askTheWayIfStranded);
     inquest.allCopiesMatch();
     inquest.shardsSettle();
     inquest.everythingOpens();

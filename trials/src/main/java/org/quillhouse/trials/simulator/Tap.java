@@ -22,11 +22,11 @@ import org.quillhouse.text.Version;
 final class Tap {
   private static final class Link {
     final String story;
-    final Version due;
+    final Oracle.Due due;
     Version has;
     AuthorTable authors = new AuthorTable();
 
-    Link(Request.Open open, Version due) {
+    Link(Request.Open open, Oracle.Due due) {
       this.story = open.story();
       this.due = due;
       this.has = open.version();

@@ -59,7 +59,9 @@ class RareMovesTest {
     newcomer.node().orElseThrow().learn(first.replace(homes.getFirst().name(), newcomer.name()));
     time.runFor(Timeline.SECOND);
     cluster.assign(SHARD, successor.member);
-    time.runUntil(() -> cluster.placementOf(STORY).hasHome(successor.name()), 3 * Timeline.SECOND);
+    for (int ms = 0; ms < 3_000 && !cluster.placementOf(STORY).hasHome(successor.name()); ms++) {
+      time.runFor(Timeline.MILLI);
+    }
 
     wiped.crash(true);
     wiped.replaceDisk(new Platter());

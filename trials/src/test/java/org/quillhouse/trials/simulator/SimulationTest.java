@@ -28,13 +28,7 @@ class SimulationTest {
     campaign.run(0, SEEDS, CORES);
 
     assertThat(campaign.failures()).map(Simulation.Outcome::report).isEmpty();
-    // A run that strays outside the promises ends early, and must not come to hide the others.
-    assertThat(
-            campaign.seedsWith().entrySet().stream()
-                .filter(sighting -> sighting.getKey().startsWith("excused: "))
-                .mapToLong(sighting -> sighting.getValue())
-                .sum())
-        .isLessThanOrEqualTo(SEEDS / 200);
+    assertThat(campaign.excusesTooMuch()).as("too many of %s", campaign.excuses()).isFalse();
     // A run that passes shows nothing about the paths that it never took.
     assertThat(campaign.seedsWith())
         .containsKeys(
