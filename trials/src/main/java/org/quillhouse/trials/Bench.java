@@ -1,6 +1,7 @@
 package org.quillhouse.trials;
 
 import org.quillhouse.trials.bench.AgedBench;
+import org.quillhouse.trials.bench.BesideBench;
 import org.quillhouse.trials.bench.BrowserBench;
 import org.quillhouse.trials.bench.CapacityBench;
 import org.quillhouse.trials.bench.DeskBench;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
       CapacityBench.class,
       AgedBench.class,
       SearchBench.class,
+      BesideBench.class,
       OverloadBench.class,
       BrowserBench.class,
     })

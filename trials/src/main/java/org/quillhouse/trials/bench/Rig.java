@@ -1,6 +1,8 @@
 package org.quillhouse.trials.bench;
 
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,8 +18,11 @@ import org.quillhouse.laptop.LaptopOptions;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /// What a benchmark runs on: a cluster, its own or somebody else's, and this part's laptops.
 final class Rig implements AutoCloseable {
@@ -102,6 +107,30 @@ final class Rig implements AutoCloseable {
 
   CompletableFuture<Laptop> start(String user, int number, LaptopListener listener) {
     return start(newFolder(), optionsFor(user, number), listener);
+  }
+
+  /// Any answer but 200 fails the benchmark.
+  CompletableFuture<JsonNode> get(Node node, String path, String token) {
+    return send(cluster.request(node, path), token);
+  }
+
+  CompletableFuture<JsonNode> post(Node node, String path, Object body, String token) {
+    var json = HttpRequest.BodyPublishers.ofString(JsonMapper.shared().writeValueAsString(body));
+    return send(cluster.request(node, path).POST(json), token);
+  }
+
+  private CompletableFuture<JsonNode> send(HttpRequest.Builder request, String token) {
+    return cluster
+        .http()
+        .sendAsync(
+            request.header("Authorization", "Bearer " + token).build(),
+            HttpResponse.BodyHandlers.ofString())
+        .thenApply(answer -> {
+          if (answer.statusCode() != 200) {
+            throw new BenchFailure(answer.uri() + " says " + answer.body());
+          }
+          return JsonMapper.shared().readTree(answer.body());
+        });
   }
 
   /// After a failure: keeps the nodes' logs and data, and says where.

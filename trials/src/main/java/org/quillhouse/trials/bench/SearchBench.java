@@ -4,21 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.URLEncoder;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
-import org.quillhouse.node.desk.Card;
 import org.quillhouse.node.desk.Listing;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
@@ -27,6 +24,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// `quillhouse bench search`. One client asks one question at a time, of each node in turn. No two
@@ -37,6 +35,9 @@ public final class SearchBench extends ClusterBenchmark {
   private static final int INDEXING_SECONDS = 7_200;
   private static final int DISKS_AT_ONCE = 10;
   private static final int FRESHNESS_TRIES = 10;
+
+  /// Enough for every list, and every list of mine, to be checked in full.
+  private static final int SCANNED = 10_000;
 
   private enum Kind {
     LIST("list"),
@@ -61,6 +62,7 @@ public final class SearchBench extends ClusterBenchmark {
   @SuppressWarnings("NullAway.Init")
   private Archive archive;
 
+  private final Map<Integer, String> latest = new HashMap<>();
   private String token = "";
   private double indexingSeconds;
   private int asked;
@@ -72,6 +74,9 @@ public final class SearchBench extends ClusterBenchmark {
           "this benchmark fills the disks of its own cluster, and takes no --dir");
     }
     archive = new Archive(options.scaled(stories), options.seed);
+    for (int story = Math.max(0, archive.size() - SCANNED); story < archive.size(); story++) {
+      latest.put(story, wordsOf(story));
+    }
     return onCluster(
         meeting,
         options.nodes,
@@ -98,7 +103,7 @@ public final class SearchBench extends ClusterBenchmark {
 
   @Override
   String checked() {
-    return "Every answer was in order, and had only stories that fit its question.";
+    return "Every answer was in order, had only stories that fit, and lacked none looked for.";
   }
 
   @Override
@@ -109,7 +114,13 @@ public final class SearchBench extends ClusterBenchmark {
     figures.add("indexing them from nothing", "s", indexingSeconds);
     List<Node> nodes = rig.cluster().nodes();
     ask(rig, nodes, options.warmUpSeconds, new Figures(), "");
+    Usage before = Usage.read(rig.cluster());
+    int askedBefore = asked;
     ask(rig, nodes, options.seconds, figures, "");
+    double cores =
+        Usage.read(rig.cluster()).since(before).stream().mapToDouble(Usage.Load::cores).sum();
+    int questions = (asked - askedBefore) * Kind.values().length;
+    figures.add("all nodes' CPU for a question", "ms", cores * options.seconds * 1000 / questions);
     figures.add("a change tops the list, worst of ten", "ms", worstFreshnessMillis(rig));
     double largest =
         nodes.stream()
@@ -146,15 +157,11 @@ public final class SearchBench extends ClusterBenchmark {
         Map.of(
             "question", Map.of("words", "", "writer", "", "limit", 1),
             "shards", IntStream.range(0, Shards.COUNT).toArray());
-    var body =
-        HttpRequest.BodyPublishers.ofString(JsonMapper.shared().writeValueAsString(everything));
+    String admin = rig.cluster().adminToken();
     return rig.cluster().nodes().stream()
         .map(node ->
-            send(
-                    rig,
-                    rig.cluster().request(node, "/api/desk/part").POST(body),
-                    rig.cluster().adminToken())
-                .thenApply(answer -> JsonMapper.shared().readTree(answer).path("covered").size())
+            rig.post(node, "/api/desk/part", everything, admin)
+                .thenApply(answer -> answer.path("covered").size())
                 .exceptionally(_ -> 0))
         .toList()
         .stream()
@@ -168,13 +175,15 @@ public final class SearchBench extends ClusterBenchmark {
     int partial = 0;
     for (long end = System.nanoTime() + seconds * 1_000_000_000L; System.nanoTime() - end < 0; ) {
       for (Kind kind : Kind.values()) {
-        Query query = draw(kind, random.nextInt(archive.size()), random);
+        int source = random.nextInt(archive.size());
+        int limit = 30 + asked % 41;
+        Query query = draw(kind, source, random);
         Node node = nodes.get(random.nextInt(nodes.size()));
         long began = System.nanoTime();
-        Listing listing = get(rig, node, query.parameters() + "&limit=" + (30 + asked % 41));
+        Listing listing = get(rig, node, query.parameters() + "&limit=" + limit);
         spreads.get(kind.ordinal()).add((System.nanoTime() - began) / 1000);
         partial += listing.partial() ? 1 : 0;
-        check(query, listing);
+        check(query, limit, source, listing);
       }
       asked++;
     }
@@ -189,33 +198,37 @@ public final class SearchBench extends ClusterBenchmark {
 
   /// Words are drawn from a story, so the common ones come up as often as they occur.
   private Query draw(Kind kind, int story, RandomGenerator random) {
-    List<String> words = wordsOf(story);
+    List<String> words = List.of(wordsOf(story).strip().split(" ", -1));
     int at = random.nextInt(words.size() - 10);
-    List<String> two = List.of(words.get(at), words.get(at + 7));
-    List<String> three = words.subList(at, at + 3);
+    String one = words.get(at);
+    String other = words.get(at + 7);
+    String three = String.join(" ", words.subList(at, at + 3));
     return switch (kind) {
       case LIST -> new Query("mine=false", _ -> true);
       case MINE -> new Query("mine=true", n -> archive.writer(n).equals(archive.writer(0)));
       case RARE -> new Query(search(archive.ownWord(story)), n -> n == story);
-      case WORDS -> new Query(search(String.join(" ", two)), n -> wordsOf(n).containsAll(two));
-      case PHRASE ->
-          new Query(
-              search('"' + String.join(" ", three) + '"'),
-              n -> Collections.indexOfSubList(wordsOf(n), three) >= 0);
+      case WORDS -> new Query(search(one + " " + other), n -> has(n, one) && has(n, other));
+      case PHRASE -> new Query(search('"' + three + '"'), n -> has(n, three));
     };
   }
 
-  private void check(Query query, Listing listing) {
-    List<Card> cards = listing.stories();
-    var inOrder = new ArrayList<>(cards);
-    inOrder.sort(Comparator.comparingLong(Card::changedAtMillis).reversed());
+  /// An answer has only stories that fit, latest first. Unless it says that it is partial, it
+  /// leaves out none of the latest [#SCANNED], nor `source`, except to keep to its limit.
+  private void check(Query query, int limit, int source, Listing listing) {
+    List<Integer> found =
+        listing.stories().stream()
+            .map(card -> archive.numberOf(card.id()))
+            .dropWhile(number -> number < 0)
+            .toList();
+    int oldest = listing.stories().size() < limit || found.isEmpty() ? 0 : found.getLast();
     boolean right =
-        (listing.partial() || !cards.isEmpty())
-            && cards.equals(inOrder)
-            && cards.stream()
-                .mapToInt(card -> archive.numberOf(card.id()))
-                .filter(number -> number >= 0)
-                .allMatch(query.fits());
+        listing.stories().size() <= limit
+            && found.equals(found.stream().distinct().sorted(Comparator.reverseOrder()).toList())
+            && found.stream().allMatch(number -> number >= 0 && query.fits().test(number))
+            && (listing.partial()
+                || Stream.concat(Stream.of(source), latest.keySet().stream())
+                    .filter(number -> number >= oldest && query.fits().test(number))
+                    .allMatch(found::contains));
     if (!right) {
       throw new BenchFailure("the answer to " + query.parameters() + " is wrong: " + listing);
     }
@@ -244,8 +257,14 @@ public final class SearchBench extends ClusterBenchmark {
     return worstNanos / 1e6;
   }
 
-  private List<String> wordsOf(int story) {
-    return List.of(archive.text(story).split("\\s+", -1));
+  private boolean has(int story, String words) {
+    return wordsOf(story).contains(" " + words + " ");
+  }
+
+  /// With a space on each side of every word.
+  private String wordsOf(int story) {
+    String kept = latest.get(story);
+    return kept != null ? kept : " " + archive.text(story).replaceAll("\\s+", " ") + " ";
   }
 
   private static String search(String words) {
@@ -253,22 +272,7 @@ public final class SearchBench extends ClusterBenchmark {
   }
 
   private Listing get(Rig rig, Node node, String parameters) {
-    var request = rig.cluster().request(node, "/api/stories?" + parameters);
-    return JsonMapper.shared().readValue(send(rig, request, token).join(), Listing.class);
-  }
-
-  private static CompletableFuture<String> send(
-      Rig rig, HttpRequest.Builder request, String token) {
-    return rig.cluster()
-        .http()
-        .sendAsync(
-            request.header("Authorization", "Bearer " + token).build(),
-            HttpResponse.BodyHandlers.ofString())
-        .thenApply(answer -> {
-          if (answer.statusCode() != 200) {
-            throw new BenchFailure(answer.uri() + " says " + answer.body());
-          }
-          return answer.body();
-        });
+    JsonNode answer = rig.get(node, "/api/stories?" + parameters, token).join();
+    return JsonMapper.shared().treeToValue(answer, Listing.class);
   }
 }
