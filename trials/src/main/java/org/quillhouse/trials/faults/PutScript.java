@@ -56,12 +56,7 @@ final class PutScript {
       throw new UncheckedIOException(e);
     }
     List<String> arguments =
-        List.of(
-            "put",
-            story,
-            "--dir=" + caller.cluster().dir(),
-            "--state=" + dir.resolve("put"),
-            "--timeout=4s");
+        List.of("put", story, "--dir=" + caller.cluster().dir(), "--timeout=4s");
     long sentMicros = caller.recorder().nowMicros();
     Process process =
         Launcher.start(

@@ -23,6 +23,7 @@ final class WireCheck {
   /// How far a node's clock may be from the record's.
   private static final long CLOCKS_DIFFER_MICROS = 250_000;
 
+  private static final int LONGEST_VERSION_SHOWN = 2048;
   private static final List<String> CHANGING = List.of("followedBy", "conflictsWith", "withdrawn");
 
   /// A sign-off, less the parts that may change.
@@ -149,10 +150,13 @@ final class WireCheck {
     }
     String version = request.path("words").path("version").asString("");
     JsonNode fields = fieldsAtVersion.get(List.of(statement.path("story").asString(), version));
+    ObjectNode asked = (ObjectNode) request.deepCopy();
+    if (version.length() > LONGEST_VERSION_SHOWN) {
+      asked.withObject("words").put("version", "sha256:" + Sha256.of(version));
+    }
     boolean asAsked =
         List.of("kind", "follows", "words").stream()
-            .allMatch(
-                part -> !request.has(part) || request.path(part).equals(statement.path(part)));
+            .allMatch(part -> !asked.has(part) || asked.path(part).equals(statement.path(part)));
     if (!asAsked || (fields != null && !fields.equals(statement.path("fields")))) {
       findings.broken(Promise.TRUE_SIGN_OFFS, statement + " is not " + request + " with " + fields);
     }
