@@ -21,7 +21,7 @@ import org.quillhouse.node.config.DurableFiles;
 /// A backup, written and read as a stream. Inside gzip, whose checksum covers it all, are a line
 /// with the format, each [Parcel] after a byte 1, and a byte 0. It has its name only once it is
 /// complete and fsynced. Any thread may add to it.
-public final class BackupFile implements AutoCloseable {
+final class BackupFile implements AutoCloseable {
   private static final byte[] FORMAT = "quillhouse backup 1\n".getBytes(US_ASCII);
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -32,7 +32,7 @@ public final class BackupFile implements AutoCloseable {
   private final DataOutputStream out;
   private long stories;
 
-  public BackupFile(Path path) throws IOException {
+  BackupFile(Path path) throws IOException {
     this.path = path.toAbsolutePath();
     // A temporary file is for its owner's eyes only, as embargoed stories should be.
     draft = Files.createTempFile(this.path.getParent(), path.getFileName() + ".", ".part");
@@ -61,14 +61,14 @@ public final class BackupFile implements AutoCloseable {
     }
   }
 
-  public synchronized void add(Parcel parcel) throws IOException {
+  synchronized void add(Parcel parcel) throws IOException {
     out.writeBoolean(true);
     parcel.write(out);
     stories++;
   }
 
   /// Returns how many stories it has.
-  public synchronized long finish() throws IOException {
+  synchronized long finish() throws IOException {
     out.writeBoolean(false);
     out.flush();
     zip.finish();

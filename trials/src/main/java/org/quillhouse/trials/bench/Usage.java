@@ -1,5 +1,7 @@
 package org.quillhouse.trials.bench;
 
+import static org.quillhouse.trials.cluster.ClusterDirectory.sumOf;
+
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,8 +28,8 @@ record Usage(long atNanos, List<OfNode> nodes) {
                     .thenApply(answer ->
                         new OfNode(
                             node,
-                            sample(answer.body(), "process_cpu_time_ns_total") / 1e9,
-                            sample(answer.body(), "process_resident_memory_bytes") / 1e6)));
+                            sumOf(answer.body(), "process_cpu_time_ns_total") / 1e9,
+                            sumOf(answer.body(), "process_resident_memory_bytes") / 1e6)));
     return new Usage(atNanos, nodes.stream().filter(node -> node.cpuSeconds() > 0).toList());
   }
 
@@ -54,13 +56,5 @@ record Usage(long atNanos, List<OfNode> nodes) {
     }
     loads.sort(Comparator.comparingDouble(Load::cores).reversed());
     return loads;
-  }
-
-  private static double sample(String metrics, String name) {
-    return metrics
-        .lines()
-        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
   }
 }

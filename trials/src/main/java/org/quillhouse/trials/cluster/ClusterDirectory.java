@@ -133,11 +133,13 @@ public class ClusterDirectory implements AutoCloseable {
     throw new IllegalStateException("no node names the homes of " + story);
   }
 
-  /// The sum of the samples whose line starts with `name`, which may go on into the labels.
   public final double metric(Node node, String name) {
-    return get(node, "/metrics")
-        .join()
-        .body()
+    return sumOf(get(node, "/metrics").join().body(), name);
+  }
+
+  /// The sum of the samples whose line starts with `name`, which may go on into the labels.
+  public static double sumOf(String metrics, String name) {
+    return metrics
         .lines()
         .filter(line -> line.startsWith(name))
         .filter(line -> name.contains("{") || "{ ".indexOf(line.charAt(name.length())) >= 0)
