@@ -63,8 +63,7 @@ Half of the bugs that it found come from one id with two contents, which looked 
 edits from a disk: a home took an edit that built on a forged id while it had the *other* content under that id, voted for it, and later set both aside. Now no unsaved edit
 rests on another user's unsaved ones. That rule had been [rejected](holes-in-the-rules.md) because it deadlocks after a restart. It does not, once a log is read as evidence.
 
-One hole stays. Homes A and B have X and Y, and C's disk is lost: C may have voted for either, and only C may have known the result. Closing it would take a second round of
-fsyncs before any keystroke is shown. Leaving both unsaved for ever would instead strand everybody who had typed after X. So it is [outside the promises](../docs/design.md#outside-the-promises).
+One hole stayed for a long time. Homes A and B have X and Y, and C's disk is lost: C may have voted for either, and only C may have known the result. [lost-votes.md](lost-votes.md) tells how it was closed.
 
 ## Where the simulator itself was wrong
 

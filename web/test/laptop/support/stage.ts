@@ -21,8 +21,9 @@ export class Stage implements Clock {
     return machine.tab(undefined, {
       clock: this,
       network: (url, receiver) => {
-        this.#calls.push(new Call(url, receiver));
-        return { send() {}, close() {} };
+        const call = new Call(url, receiver);
+        this.#calls.push(call);
+        return { send: (message) => void call.heard.push(message), close() {} };
       },
     });
   }
@@ -47,6 +48,8 @@ export class Stage implements Clock {
 
 /** One dial, as its node sees it. */
 class Call {
+  readonly heard: Uint8Array[] = [];
+
   constructor(
     readonly node: string,
     readonly laptop: Receiver,

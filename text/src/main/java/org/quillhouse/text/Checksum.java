@@ -13,6 +13,7 @@ public record Checksum(long key) {
   private static final int FIELD = 5;
   private static final int SIGN_OFF = 6;
   private static final int STAMP = 7;
+  private static final int NAME = 8;
 
   public long of(Edit edit) {
     long author = absorb(0, edit.author());
@@ -44,6 +45,11 @@ public record Checksum(long key) {
       case Edit.SignOff signOff ->
           absorbStep(absorb(absorb(first, SIGN_OFF), signOff.statement()), number, 0);
     };
+  }
+
+  /// Stands for the author itself, in a sum of steps.
+  public long of(Author author) {
+    return absorb(NAME, author);
   }
 
   /// The checksum of the first `upTo` steps of `author`, at a cost that follows their number.

@@ -63,10 +63,24 @@ final class RunningNodes implements AutoCloseable {
     }
   }
 
+  /// Returns whether some node had the witness's laptop stranded.
+  boolean believe(ClusterRoutes.Witness witness) {
+    return survey().reports().keySet().stream()
+            .map(node ->
+                admin.ask(posting(node, ClusterRoutes.BELIEVE, witness).build(), Boolean.class))
+            .filter(answer -> answer.join().orElse(false))
+            .count()
+        > 0;
+  }
+
   private CompletableFuture<Optional<Report>> post(String node, String path, Object body) {
+    return send(posting(node, path, body));
+  }
+
+  private HttpRequest.Builder posting(String node, String path, Object body) {
     String url = Objects.requireNonNull(members.get(node)).url() + path;
     var json = HttpRequest.BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body));
-    return send(admin.request(url).POST(json));
+    return admin.request(url).POST(json);
   }
 
   private CompletableFuture<Optional<Report>> send(HttpRequest.Builder request) {

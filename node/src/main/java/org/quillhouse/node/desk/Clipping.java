@@ -54,8 +54,11 @@ record Clipping(
   private static List<byte[]> firstBatches(Iterator<Disk.Entry> entries) {
     var batches = new ArrayList<byte[]>();
     for (long bytes = 0; entries.hasNext() && bytes < MAX_BUILD_BYTES; ) {
-      batches.add(entries.next().value());
-      bytes += Batch.bytesToBuild(batches.getLast());
+      Disk.Entry entry = entries.next();
+      if (Layout.holdsEdits(entry.key())) {
+        batches.add(entry.value());
+        bytes += Batch.bytesToBuild(entry.value());
+      }
     }
     return batches;
   }

@@ -12,8 +12,7 @@ import org.quillhouse.sync.Role;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
 
-/// What `quillhouse cluster` asks of a node. Each POST can be repeated safely, and is answered with
-/// a [Report].
+/// What `quillhouse cluster` asks of a node. Each POST can be repeated safely.
 public final class ClusterRoutes {
   public static final String REPORT = "/api/cluster/report";
 
@@ -25,6 +24,11 @@ public final class ClusterRoutes {
 
   /// Takes the numbers of shards, to be rebuilt from what survives.
   public static final String RECOVER = "/api/cluster/recover";
+
+  /// Takes a [Witness], and answers whether that user's laptop is stranded on this node.
+  public static final String BELIEVE = "/api/cluster/believe";
+
+  public record Witness(String story, String user) {}
 
   private final CoreLoop core;
   private final Node node;
@@ -42,7 +46,8 @@ public final class ClusterRoutes {
         Route.get(ROSTER, Role.ADMIN, _ -> Response.json(membership.roster())),
         Route.get(ZOOKEEPER, Role.ADMIN, _ -> Response.json(membership.recollect())),
         Route.post(ROSTER, Role.ADMIN, this::mergeRoster),
-        Route.post(RECOVER, Role.ADMIN, this::recover));
+        Route.post(RECOVER, Role.ADMIN, this::recover),
+        Route.post(BELIEVE, Role.ADMIN, this::believe));
   }
 
   private Response mergeRoster(Request request) throws InterruptedException, CoreBusyException {
@@ -58,6 +63,11 @@ public final class ClusterRoutes {
     requireReady();
     core.execute(() -> Arrays.stream(shards).forEach(node::recover));
     return report();
+  }
+
+  private Response believe(Request request) throws InterruptedException, CoreBusyException {
+    Witness witness = request.json(Witness.class);
+    return Response.json(core.ask(() -> node.believe(witness.story(), witness.user())));
   }
 
   private Response report() throws InterruptedException, CoreBusyException {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.Track.Unsaved;
+import org.quillhouse.sync.wire.Reply.Vote;
 import org.quillhouse.text.Admission;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Checksum;
@@ -41,6 +42,8 @@ final class Copy implements Known {
     void onSaved(Edit edit, @Nullable Unsaved was);
 
     void onSetAside(List<Edit> edits);
+
+    void onBarred();
   }
 
   private static final long TRACK_BYTES = 200;
@@ -49,6 +52,7 @@ final class Copy implements Known {
   private final History saved = new History();
   private final Map<Author, Track> tracks = new LinkedHashMap<>();
   private final Set<Track> unsettled = new LinkedHashSet<>();
+  private final Set<Author> barred = new LinkedHashSet<>();
   private @Nullable Listener listener;
   private long arrivals;
   private long unsavedBytes;
@@ -79,16 +83,30 @@ final class Copy implements Known {
     return unsettled;
   }
 
+  /// The authors of whom no more is taken unless it is saved. See [Disputes].
+  Set<Author> barred() {
+    return barred;
+  }
+
+  void bar(Author author) {
+    if (barred.add(author)) {
+      digest += checksum.of(author);
+      if (listener != null) {
+        listener.onBarred();
+      }
+    }
+  }
+
   /// About how much memory all but the unsaved edits take. O(authors).
   long savedBytes() {
-    return saved.sizeBytes() + TRACK_BYTES * tracks.size();
+    return saved.sizeBytes() + TRACK_BYTES * (tracks.size() + barred.size());
   }
 
   long unsavedBytes() {
     return unsavedBytes;
   }
 
-  /// Equal for copies that have the same edits, whichever of them each knows to be saved.
+  /// Equal for copies that have the same edits and bars, whichever edits each knows to be saved.
   long digest() {
     return digest;
   }
@@ -232,7 +250,8 @@ final class Copy implements Known {
     return same;
   }
 
-  /// Takes back the author's unsaved steps from `number` on, and whatever refers to them.
+  /// Takes back the author's unsaved steps from `number` on, and whatever refers to them. All their
+  /// authors are barred, or this node might go on to vote for other content in their place.
   void setAside(Author author, int number) {
     var entries = new ArrayList<Unsaved>();
     var wasDurable = new LinkedHashMap<Track, Integer>();
@@ -257,6 +276,7 @@ final class Copy implements Known {
       }
       if (count(edit.author()) < edit.end()) {
         aside.add(edit);
+        bar(edit.author());
       }
     }
     wasDurable.forEach((track, count) -> track.markDurable(Math.min(count, track.applied())));
@@ -273,6 +293,33 @@ final class Copy implements Known {
         .sorted(comparingLong(Unsaved::order))
         .map(Unsaved::edit)
         .toList();
+  }
+
+  /// How far each author is on this node's disk, where that is further than is known to be saved.
+  List<Vote> openVotes() {
+    var votes = new ArrayList<Vote>();
+    for (Track track : unsettled) {
+      if (track.durable() > track.saved()) {
+        votes.add(new Vote(track.author, track.durable(), track.sumAt(track.durable())));
+      }
+    }
+    return votes;
+  }
+
+  /// Whether this copy has the very content that was voted for, or has those steps saved.
+  boolean has(Vote vote) {
+    Track track = tracks.get(vote.author());
+    return track != null
+        && vote.count() <= track.applied()
+        && (vote.count() <= track.saved() || track.sumAt(vote.count()) == vote.checksum());
+  }
+
+  boolean hasOnDisk(Vote vote) {
+    return has(vote) && track(vote.author()).durable() >= vote.count();
+  }
+
+  boolean hasSaved(Vote vote) {
+    return saved.count(vote.author()) >= vote.count();
   }
 
   boolean hasOnDisk(Version version) {

@@ -32,8 +32,8 @@ final class Gate {
     this.meters = meters;
     while (seats.size() < Placement.HOMES) {
       seats.add(
-          new Testimony(
-              report -> copy.hasSaved(report.saved()) && copy.hasSaved(report.unsaved())));
+          new Testimony(report ->
+              copy.hasSaved(report.saved()) && report.unsaved().stream().allMatch(copy::hasSaved)));
     }
   }
 

@@ -12,7 +12,6 @@ import org.quillhouse.text.Edit;
 import org.quillhouse.text.HoldBack;
 import org.quillhouse.text.Id;
 import org.quillhouse.text.Known;
-import org.quillhouse.text.Version;
 
 /// Takes in a story's offered edits: applies each, holds it (R7) or refuses it, and passes it on.
 ///
@@ -38,7 +37,6 @@ final class Intake {
   private final Story story;
   private final Node node;
   private final Copy copy;
-  private final Disputes disputes = new Disputes();
   private final Set<Link> holding = new LinkedHashSet<>();
   private final List<Edit> outbox = new ArrayList<>();
   private final Alarm forwarding;
@@ -69,7 +67,7 @@ final class Intake {
 
   /// The copy has applied or saved more of `author`.
   void wake(Author author) {
-    if (!disputes.partings(author).isEmpty()) {
+    if (!story.disputes.partings(author).isEmpty()) {
       pressDispute(author);
     }
     if (holding.isEmpty()) {
@@ -100,34 +98,6 @@ final class Intake {
     return !copy.unsaved(entry -> entry.arrivedMillis() >= to).isEmpty();
   }
 
-  /// The home in `seat` has other content than this node offered it for a step of `author`.
-  void onContradicted(int seat, Author author, int number) {
-    if (number < copy.saved().count(author) || number >= copy.count(author)) {
-      return;
-    }
-    disputes
-        .note(author, seat, number, copy.saved().count(author))
-        .ifPresent(from -> copy.setAside(author, from));
-    story.voice.onDispute();
-    story.settle();
-  }
-
-  void forgetObjections(int seat) {
-    disputes.forget(seat);
-  }
-
-  Version withoutBarred(Version version) {
-    return disputes.withoutBarred(version);
-  }
-
-  List<Integer> partings(Author author) {
-    return disputes.partings(author);
-  }
-
-  boolean isDisputed(Author author) {
-    return disputes.involves(author.user());
-  }
-
   /// Objections to steps that have since been saved no longer count, so the homes are asked afresh.
   private void pressDispute(Author author) {
     Track track = copy.find(author);
@@ -139,14 +109,11 @@ final class Intake {
   /// A newcomer takes over a seat, and with it the votes cast from that seat. So it takes the
   /// former home's unsaved edits before any others, which might give the same ids other contents.
   private boolean mustWaitForPredecessor(Link link) {
-    return !story.voice.vouches()
-        && story
-            .shard
-            .predecessor()
-            .filter(former -> link.isLaptop() || !link.caller().equals(former))
-            .filter(former -> !node.peers.get(former).isSilent())
-            .filter(former -> !story.upstreams.copiedFrom().containsKey(former))
-            .isPresent();
+    return story
+        .upstreams
+        .awaitedPredecessor()
+        .filter(former -> link.isLaptop() || !link.caller().equals(former))
+        .isPresent();
   }
 
   /// Other homes are never refused: they must be able to catch up for anything to be saved.
@@ -180,11 +147,11 @@ final class Intake {
 
   /// Returns false if the edit was refused.
   private boolean admit(Link link, Edit edit) {
-    int disputed =
-        Math.max(
-            copy.firstDifference(edit),
-            disputes.firstBarred(edit, copy.saved().count(edit.author())));
+    int disputed = firstUnacceptable(edit);
     if (disputed >= 0) {
+      if (link.isFromStorer()) {
+        copy.bar(edit.author());
+      }
       if (link.isLaptop()) {
         node.meters.count(Meter.DISPUTES_TOTAL);
         link.refuse(false, "step " + disputed + " of " + edit.author() + " has other content");
@@ -215,6 +182,16 @@ final class Intake {
     };
   }
 
+  /// The first step that has other content here or is barred, or -1.
+  private int firstUnacceptable(Edit edit) {
+    int different = copy.firstDifference(edit);
+    if (different >= 0 || !copy.barred().contains(edit.author())) {
+      return different;
+    }
+    int firstNew = Math.max(edit.number(), copy.count(edit.author()));
+    return firstNew < edit.end() ? firstNew : -1;
+  }
+
   private boolean hold(Link link, Edit edit, Id missing) {
     // There is no need to ask for what is missing: the homes stream all that is saved, unasked.
     if (link.held.hold(edit, missing) == HoldBack.Outcome.FULL) {
@@ -230,7 +207,8 @@ final class Intake {
       return false;
     }
     int authors = copy.saved().authorsOf(author.user()).size() + copy.unsettled().size();
-    return authors >= MAX_AUTHORS_PER_USER;
+    long barred = copy.barred().stream().filter(it -> it.user().equals(author.user())).count();
+    return authors + barred >= MAX_AUTHORS_PER_USER;
   }
 
   /// A node passes on the edits of many users, so its held edits are tried again at any progress.

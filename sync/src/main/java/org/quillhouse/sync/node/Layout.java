@@ -41,7 +41,10 @@ public final class Layout {
   enum Section {
     PAGE,
     TAIL,
-    LOG
+    LOG,
+
+    /// Not a batch, but the list of barred authors (R5). Only a story with a forgery has it.
+    BARRED
   }
 
   /// Is told what a write means for the stories.
@@ -87,8 +90,17 @@ public final class Layout {
   /// All of a story's edits, saved or not, from the entries under its [#storyPrefix].
   public static List<byte[]> batches(Iterator<Disk.Entry> entries) {
     var batches = new ArrayList<byte[]>();
-    entries.forEachRemaining(entry -> batches.add(entry.value()));
+    entries.forEachRemaining(entry -> {
+      if (holdsEdits(entry.key())) {
+        batches.add(entry.value());
+      }
+    });
     return batches;
+  }
+
+  /// Whether the value of this key, under a [#storyPrefix], is a batch.
+  public static boolean holdsEdits(byte[] key) {
+    return sectionOf(key) != Section.BARRED;
   }
 
   public static byte[] digestsPrefix(int shard) {

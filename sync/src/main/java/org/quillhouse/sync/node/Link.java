@@ -90,7 +90,11 @@ final class Link {
     story.audience.add(this);
     if (isLaptop()) {
       tellHomes();
-      ticket = story.whenCurrent(() -> stream(story, has));
+      ticket =
+          story.whenCurrent(() -> {
+            story.witnesses.examine(this, has);
+            stream(story, has);
+          });
     } else {
       if (!isFromHome()) {
         story.use();
@@ -116,6 +120,7 @@ final class Link {
     }
     switch (request) {
       case Request.Offer offer -> onOffer(story, offer);
+      case Request.HandBack back -> story.witnesses.onHandBack(this, back.batch());
       case Request.More _ -> {
         credit = Math.min(credit + 1, CHUNKS_IN_FLIGHT);
         pump();
@@ -182,6 +187,7 @@ final class Link {
     }
     story.audience.remove(this);
     story.intake.forget(this);
+    story.witnesses.forget(this);
     if (ticket != null) {
       story.gate.withdraw(ticket);
     }

@@ -106,6 +106,11 @@ final class Shard {
     return settled && isFit() && synced;
   }
 
+  /// Whether it has vouched for the whole shard since it started, and so knows all its own votes.
+  boolean hasCaughtUp() {
+    return synced;
+  }
+
   /// Whether this home has the shard, but has yet to hear what it missed from one that is there.
   boolean isRejoining() {
     return isFit()

@@ -4,7 +4,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.quillhouse.sync.node.Layout.Section;
+import org.quillhouse.sync.wire.Parts;
 import org.quillhouse.text.Batch;
+import org.quillhouse.text.ByteReader;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Edit;
 
@@ -27,7 +29,10 @@ record Stored(Copy copy, Pages pages, Footprint footprint, int logRecords) {
       }
       Disk.Entry entry = entries.next();
       Section section = Layout.sectionOf(entry.key());
-      List<Edit> edits = Batch.decode(entry.value(), Integer.MAX_VALUE);
+      List<Edit> edits =
+          Layout.holdsEdits(entry.key())
+              ? Batch.decode(entry.value(), Integer.MAX_VALUE)
+              : List.of();
       for (Edit edit : edits) {
         boolean applied =
             section == Section.LOG ? copy.addLogged(edit, nowMillis) : copy.addSaved(edit);
@@ -39,6 +44,9 @@ record Stored(Copy copy, Pages pages, Footprint footprint, int logRecords) {
         case PAGE -> pages.add(Pages.Page.of(entry.value(), edits));
         case TAIL -> {}
         case LOG -> logRecords++;
+        case BARRED ->
+            Parts.readList(new ByteReader(entry.value()), ByteReader::readAuthor)
+                .forEach(copy::bar);
       }
     }
     footprint.startOver();

@@ -39,6 +39,8 @@ final class Story implements Copy.Listener {
   final Tally tally;
   final Gate gate;
   final Intake intake;
+  final Disputes disputes;
+  final Witnesses witnesses;
   final Voice voice;
   final Upstreams upstreams;
   final Audience audience;
@@ -52,6 +54,7 @@ final class Story implements Copy.Listener {
   private long activeAtWeight = -1;
   private long meteredUnsavedBytes;
   private boolean contentSetAside;
+  private boolean newlyBarred;
   private boolean settling;
   private boolean dropped;
 
@@ -66,6 +69,8 @@ final class Story implements Copy.Listener {
     tally = new Tally(copy);
     gate = new Gate(copy, node.meters);
     intake = new Intake(this, node);
+    disputes = new Disputes(this);
+    witnesses = new Witnesses(this, node);
     voice = new Voice(this);
     upstreams = new Upstreams(this, node);
     audience = new Audience(this, node);
@@ -174,6 +179,18 @@ final class Story implements Copy.Listener {
     }
   }
 
+  @Override
+  public void onBarred() {
+    newlyBarred = true;
+    if (log != null) {
+      log.bar();
+    }
+  }
+
+  boolean hasDisputesOnDisk() {
+    return log == null || log.hasDisputesOnDisk();
+  }
+
   /// Saves what the votes allow and wakes what was held, until neither leads to more. Then tells
   /// people.
   void settle() {
@@ -191,6 +208,11 @@ final class Story implements Copy.Listener {
     } while (!progressed.isEmpty());
     settling = false;
 
+    disputes.abstain();
+    if (newlyBarred) {
+      newlyBarred = false;
+      voice.reportToAll();
+    }
     if (contentSetAside) {
       // Others' idea of what this node has is now wrong, and new links put that right.
       contentSetAside = false;
@@ -241,6 +263,7 @@ final class Story implements Copy.Listener {
   /// three homes would keep each other busy for ever.
   void sweep(boolean memoryIsShort) {
     withRoom(Room::sweep);
+    witnesses.review();
     if (!upstreams.isDownloading()) {
       footprint.trim();
     }

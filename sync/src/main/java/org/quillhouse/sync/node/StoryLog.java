@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.quillhouse.sync.node.Layout.Section;
+import org.quillhouse.sync.wire.Parts;
 import org.quillhouse.sync.wire.Reply.Vote;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Batch;
+import org.quillhouse.text.ByteWriter;
 import org.quillhouse.text.Edit;
 
 /// Keeps a home's disk up to date with its [Copy] of one story (R4).
@@ -24,6 +26,8 @@ final class StoryLog {
   private final List<Edit> unwritten = new ArrayList<>();
   private final Set<Author> authors = new LinkedHashSet<>();
   private final List<Edit> aside = new ArrayList<>();
+  private int disputes;
+  private int disputesOnDisk;
   private int records;
   private int pagesWritten;
   private long durableDigest;
@@ -51,7 +55,17 @@ final class StoryLog {
 
   void setAside(List<Edit> edits) {
     aside.addAll(edits);
+    bar();
+  }
+
+  void bar() {
+    disputes++;
     snapshot();
+  }
+
+  /// Whether a restart would find every bar, and nothing that has been set aside.
+  boolean hasDisputesOnDisk() {
+    return disputesOnDisk == disputes;
   }
 
   void snapshot() {
@@ -93,8 +107,10 @@ final class StoryLog {
     }
     forgetUnwritten();
     writing = true;
+    int disputesWritten = disputes;
     whenDurable.add(() -> {
       writing = false;
+      disputesOnDisk = disputesWritten;
       story.shard.digests.change(story.id, durableDigest, digest);
       durableDigest = digest;
       if (!abandoned) {
@@ -120,6 +136,11 @@ final class StoryLog {
       changes.add(new Disk.Delete(Layout.batch(story.id, Section.LOG, --records)));
     }
     gatherRecord(changes, story.copy.unsaved(_ -> true));
+    if (!story.copy.barred().isEmpty()) {
+      var out = new ByteWriter();
+      Parts.writeList(out, List.copyOf(story.copy.barred()), ByteWriter::writeAuthor);
+      changes.add(put(Section.BARRED, 0, out.toBytes()));
+    }
     if (!aside.isEmpty()) {
       byte[] key = Layout.setAside(story.id, node.clock.epochMillis());
       changes.add(new Disk.Put(key, Batch.encode(aside)));

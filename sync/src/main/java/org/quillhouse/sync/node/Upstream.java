@@ -41,6 +41,7 @@ final class Upstream {
   private int laptops;
   private boolean wantsReport;
   private boolean refused;
+  private boolean handedBack;
   private long lastChunkMillis;
 
   Upstream(Story story, Node node, Peer peer) {
@@ -115,7 +116,7 @@ final class Upstream {
       case Reply.Company company -> story.room().hear(company.presences());
       case Reply.Differs differs -> {
         if (isHome()) {
-          story.intake.onContradicted(seat, differs.author(), differs.number());
+          story.disputes.onContradicted(seat, differs.author(), differs.number());
         }
       }
       case Reply.Refused refusal -> {
@@ -123,7 +124,7 @@ final class Upstream {
         story.watchClosely();
       }
       case Reply.Reopen _ -> reopen();
-      case Reply.Homes _, Reply.Saved _, Reply.Elsewhere _, Reply.Nearer _ ->
+      case Reply.Homes _, Reply.Saved _, Reply.Elsewhere _, Reply.Nearer _, Reply.Wanted _ ->
           throw new MalformedException("a reply that is meant for laptops");
     }
   }
@@ -210,6 +211,10 @@ final class Upstream {
       refused = false;
       relay(story.copy.unsaved(_ -> true));
     }
+    if (handedBack) {
+      handedBack = false;
+      story.upstreams.probe(this);
+    }
     if (parked && story.upstreams.claimBulk(this)) {
       resumeIfParked();
     }
@@ -221,14 +226,26 @@ final class Upstream {
   }
 
   /// Versions only count steps, and an unsaved one may have other content here. So what the peer
-  /// has saved must be saved here too, and a home that is being filled takes a side in each dispute
-  /// from those who were there before it may vote.
+  /// has saved must be saved here too, and what it has voted for must be the same here, or barred.
   private boolean hasCopied(Reply.Report report) {
     Copy copy = story.copy;
     return copy.hasSaved(report.saved())
         && copy.hasOnDisk(report.saved())
-        && copy.hasOnDisk(report.unsaved())
-        && (story.shard.isFit() || copy.hasOnDisk(story.intake.withoutBarred(report.disputed())));
+        && copy.barred().containsAll(report.barred())
+        && story.hasDisputesOnDisk()
+        && (story.shard.isFit() ? report.unsaved().stream() : report.held())
+            .allMatch(vote -> copy.hasOnDisk(vote) || copy.barred().contains(vote.author()));
+  }
+
+  /// A guest may be the last to know which content was saved. See [Witnesses].
+  private void handBack(Reply.Report report) {
+    List<Edit> edits =
+        story.copy.saved().lacking(report.saved(), Wire.OFFER_WEIGHT, report.barred()::contains);
+    if (!edits.isEmpty()) {
+      peer.send(new Request.HandBack(link, Batch.encode(edits)));
+      handedBack = true;
+      story.watchClosely();
+    }
   }
 
   private void onVotes(Reply.Durable durable) {
@@ -239,6 +256,14 @@ final class Upstream {
   }
 
   private void onReport(Reply.Report report) {
+    story.disputes.onReport(peer.name, report);
+    if (link != report.link()) {
+      // Something was set aside, and the story has new links.
+      return;
+    }
+    if (!story.isHome() && !report.barred().isEmpty()) {
+      handBack(report);
+    }
     boolean current = report.placement() == story.shard.fingerprint();
     vouches = current && isHome() && report.vouches();
     laptops = report.laptops();
@@ -305,7 +330,7 @@ final class Upstream {
     story.upstreams.releaseBulk(this);
     if (isHome()) {
       story.tally.forget(seat);
-      story.intake.forgetObjections(seat);
+      story.disputes.forget(seat);
     }
   }
 }

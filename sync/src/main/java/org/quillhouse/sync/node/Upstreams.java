@@ -107,6 +107,15 @@ final class Upstreams {
     return sources;
   }
 
+  /// The home that this one replaces, while it answers and this one has yet to copy it.
+  Optional<String> awaitedPredecessor() {
+    return story
+        .shard
+        .predecessor()
+        .filter(former -> !story.voice.vouches() && !node.peers.get(former).isSilent())
+        .filter(former -> !copiedFrom().containsKey(former));
+  }
+
   /// The link to `home`, if that vouches for the story and answers.
   Optional<Upstream> ifSound(String home) {
     return links.stream()

@@ -1,12 +1,9 @@
 package org.quillhouse.sync.node;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.quillhouse.sync.wire.Reply.Report;
 import org.quillhouse.sync.wire.Reply.Vote;
-import org.quillhouse.text.Author;
-import org.quillhouse.text.Version;
 
 /// What this node says about a story: its votes, which save edits (R5), and its reports, which let
 /// reads through (R10). Neither counts unless the node vouches for the story (R11), which is
@@ -64,24 +61,21 @@ final class Voice {
   /// A home that has just linked has missed the votes for what is still unsaved.
   void repeatVotes(Link link) {
     if (vouches) {
-      tell(link, withCommonGround(openVotes()));
+      tell(link, withCommonGround(story.copy.openVotes()));
     }
   }
 
   /// The steps before a disputed one may be common ground, and the rest must not hold up reads.
   void onDispute() {
-    vote(openVotes());
+    vote(story.copy.openVotes());
     reportToAll();
   }
 
   Report report(int link, long probe) {
-    var unsaved = new LinkedHashMap<Author, Integer>();
-    var disputed = new LinkedHashMap<Author, Integer>();
-    for (Track track : story.copy.unsettled()) {
-      if (track.durable() > track.saved()) {
-        (story.intake.isDisputed(track.author) ? disputed : unsaved)
-            .put(track.author, track.durable());
-      }
+    var unsaved = new ArrayList<Vote>();
+    var disputed = new ArrayList<Vote>();
+    for (Vote vote : story.copy.openVotes()) {
+      (story.disputes.involves(vote.author().user()) ? disputed : unsaved).add(vote);
     }
 
     return new Report(
@@ -92,8 +86,9 @@ final class Voice {
         vouches,
         story.audience.laptops().size(),
         story.copy.saved().version(),
-        Version.of(unsaved),
-        Version.of(disputed));
+        unsaved,
+        disputed,
+        List.copyOf(story.copy.barred()));
   }
 
   /// This node may be one of the two homes that its own gate must hear.
@@ -105,33 +100,23 @@ final class Voice {
   }
 
   private void speakUp() {
-    vote(openVotes());
+    vote(story.copy.openVotes());
     reportToAll();
     story.settle();
   }
 
-  private void reportToAll() {
+  void reportToAll() {
     story.audience.nodes().forEach(Link::report);
     if (!story.gate.isEmpty()) {
       story.upstreams.probeAll();
     }
   }
 
-  private List<Vote> openVotes() {
-    var votes = new ArrayList<Vote>();
-    for (Track track : story.copy.unsettled()) {
-      if (track.durable() > track.saved()) {
-        votes.add(new Vote(track.author, track.durable(), track.sumAt(track.durable())));
-      }
-    }
-    return votes;
-  }
-
   /// A vote is no use to a home with other content, but one for the steps before they part is.
   private List<Vote> withCommonGround(List<Vote> reached) {
     var votes = new ArrayList<>(reached);
     for (Vote vote : reached) {
-      for (int parting : story.intake.partings(vote.author())) {
+      for (int parting : story.disputes.partings(vote.author())) {
         Track track = story.copy.find(vote.author());
         if (track != null && track.saved() < parting && parting < vote.count()) {
           votes.add(new Vote(vote.author(), parting, track.sumAt(parting)));

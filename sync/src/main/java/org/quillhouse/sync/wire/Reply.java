@@ -1,10 +1,12 @@
 package org.quillhouse.sync.wire;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Role;
 import org.quillhouse.text.Author;
+import org.quillhouse.text.Id;
 import org.quillhouse.text.Version;
 
 /// What the node that was dialled says. A field named `placement` is a [Placement#fingerprint].
@@ -61,6 +63,9 @@ public sealed interface Reply {
   /// The story would be saved and seen sooner, and at less cost, on this node. It is only advice.
   record Nearer(int link, String node) implements OnLink {}
 
+  /// Asks for a [Request.HandBack] of these steps, and their authors' later ones.
+  record Wanted(int link, List<Id> steps) implements OnLink {}
+
   /// Who has come, moved or gone.
   record Company(int link, List<Presence> presences) implements OnLink {}
 
@@ -81,6 +86,7 @@ public sealed interface Reply {
   /// @param laptops how many have the story open on this node
   /// @param unsaved the authors that it has further on its disk than it knows to be saved
   /// @param disputed the same, for authors whose edits may never be saved
+  /// @param barred the authors of whom it takes no more unsaved steps
   record Report(
       int link,
       long probe,
@@ -89,16 +95,21 @@ public sealed interface Reply {
       boolean vouches,
       int laptops,
       Version saved,
-      Version unsaved,
-      Version disputed)
-      implements OnLink, ToNode {}
+      List<Vote> unsaved,
+      List<Vote> disputed,
+      List<Author> barred)
+      implements OnLink, ToNode {
+    public Stream<Vote> held() {
+      return Stream.concat(unsaved.stream(), disputed.stream());
+    }
+  }
 
   /// A vouching home's vote: it has these authors' edits on its disk.
   record Durable(int link, long placement, List<Vote> votes) implements OnLink, ToNode {}
 
   record Vote(Author author, int count, long checksum) {}
 
-  /// This node has other content than was offered for the step `number` of `author`.
+  /// This node has other content than was offered for the step `number` of `author`, or bars it.
   record Differs(int link, Author author, int number) implements OnLink, ToNode {}
 
   record Summaries(List<Summary> shards) implements ToNode {}

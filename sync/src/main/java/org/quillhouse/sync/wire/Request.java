@@ -36,6 +36,10 @@ public sealed interface Request {
   /// Says where the user is in the story, and asks to hear where the others are.
   record Here(int link, byte[] whereabouts) implements OnLink {}
 
+  /// Edits that the sender was given as saved and the homes lack, as a standalone batch. A laptop
+  /// sends it only in answer to [Reply.Wanted].
+  record HandBack(int link, byte[] batch) implements OnLink {}
+
   /// A node's first message.
   ///
   /// @param run of the sender, as in its [Progress]

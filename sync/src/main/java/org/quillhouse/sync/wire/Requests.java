@@ -9,6 +9,7 @@ import org.quillhouse.sync.wire.Request.Announce;
 import org.quillhouse.sync.wire.Request.Close;
 import org.quillhouse.sync.wire.Request.Compare;
 import org.quillhouse.sync.wire.Request.Greet;
+import org.quillhouse.sync.wire.Request.HandBack;
 import org.quillhouse.sync.wire.Request.Handover;
 import org.quillhouse.sync.wire.Request.Hello;
 import org.quillhouse.sync.wire.Request.Here;
@@ -51,6 +52,10 @@ public final class Requests {
       case Here(int link, byte[] whereabouts) -> {
         begin(out, 8, link);
         out.writeBytes(whereabouts);
+      }
+      case HandBack(int link, byte[] batch) -> {
+        begin(out, 9, link);
+        out.writeBytes(batch);
       }
       case Greet(int protocol, var from, long run, var remembered) -> {
         begin(out, 32, protocol);
@@ -100,6 +105,7 @@ public final class Requests {
           case 5 -> new More(in.readInt());
           case 6, 7 -> new Offer(in.readInt(), kind == 7, in.readBytes());
           case 8 -> new Here(in.readInt(), in.readBytes());
+          case 9 -> new HandBack(in.readInt(), in.readBytes());
           case 32 ->
               new Greet(
                   in.readInt(), Parts.readMember(in), in.readVarint(), Parts.readProgress(in));

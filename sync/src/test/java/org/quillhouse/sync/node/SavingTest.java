@@ -112,7 +112,9 @@ class SavingTest {
 
     assertThat(savedText()).isEqualTo("exempt");
     assertThat(copy.unsaved(_ -> true)).containsExactly(bystander);
-    assertThat(copy.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander));
+    assertThat(copy.barred()).containsExactly(ANA, ANA_AFTER_RESTART);
+    long bars = CHECKSUM.of(ANA) + CHECKSUM.of(ANA_AFTER_RESTART);
+    assertThat(copy.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander) + bars);
   }
 
   @Test

@@ -29,10 +29,10 @@ final class DiskLosses {
     this.dice = world.dice.fork();
   }
 
-  /// Returns whether the caller may lose this server's disk, which it then must.
-  boolean claim(Server server) {
-    boolean free = !claimed && !world.oracle.mayDecideADispute(server.platter());
-    claimed |= free;
+  /// Returns whether the caller may lose a disk, which it then must.
+  boolean claim() {
+    boolean free = !claimed;
+    claimed = true;
     return free;
   }
 
@@ -54,6 +54,7 @@ final class DiskLosses {
     world.time.note(() -> server + " is rolled back to " + world.oracle.describe(backup));
     world.sightings.count("disk: rolled back");
     server.crash(dice.nextBoolean());
+    world.oracle.lostVotes.onRolledBack(backup, server.platter());
     server.replaceDisk(backup);
     watchForSilence(server, new HashMap<>(), madeGood);
     // A home that nobody has found out vouches before it has caught up with both others.

@@ -32,6 +32,7 @@ final class Inquest {
   private static final List<Meter> IDLE_METERS =
       List.of(
           Meter.LAPTOPS,
+          Meter.LAPTOPS_STRANDED,
           Meter.STORIES_LOADED,
           Meter.HELD_BYTES,
           Meter.UNSAVED_BYTES,
@@ -72,7 +73,8 @@ final class Inquest {
       Violation.unless(
           Set.copyOf(versions.values()).size() == 1,
           () -> "after five seconds the copies of " + story + " differ: " + differences(versions));
-      Version published = Version.of(world.oracle.script(story).published);
+      Version published =
+          world.oracle.lostVotes.certain(story, Version.of(world.oracle.script(story).published));
       Violation.unless(
           versions.values().iterator().next().covers(published),
           () -> "saved edits of " + story + " are lost: " + versions + " of " + published);
@@ -106,8 +108,14 @@ final class Inquest {
       for (OpenStory story : person.openStories()) {
         person.check(story);
         Version version = story.replica().history().version();
+        // A story that was closed may have been the only witness of a forgery.
+        Version had = Objects.requireNonNull(before.get(story.id()));
         Violation.unless(
-            Objects.equals(version, before.get(story.id())),
+            world
+                .oracle
+                .lostVotes
+                .certain(story.id(), version)
+                .equals(world.oracle.lostVotes.certain(story.id(), had)),
             () ->
                 person.host
                     + " has "
@@ -115,8 +123,11 @@ final class Inquest {
                     + " of "
                     + story.id()
                     + ", and the cluster had "
-                    + before.get(story.id()));
+                    + had);
       }
+    }
+    if (world.mix.hasForgers()) {
+      allCopiesMatch();
     }
   }
 

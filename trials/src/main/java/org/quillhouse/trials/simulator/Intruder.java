@@ -59,6 +59,12 @@ final class Intruder {
     }
   }
 
+  /// Gives `author`'s first steps this content at one server.
+  void forge(String story, Server server, Author author, String text) {
+    var edit = new Edit.Insert(author, 0, new Stamp(0, List.of()), null, Side.RIGHT, text);
+    offer(open(newLife(), server, author.user(), story), List.of(edit));
+  }
+
   /// Sends far more than may be held of edits whose references never come.
   void flood(String story, Server server) {
     var nobody = new IdRange(new Author("nobody", 0), 0, 15_000);

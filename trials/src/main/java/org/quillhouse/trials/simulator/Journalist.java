@@ -203,6 +203,10 @@ final class Journalist {
     stories.forEach(this::open);
   }
 
+  void type(OpenStory story) {
+    notebook(story.id()).type(story, 3, dice);
+  }
+
   void check(OpenStory story) {
     notebook(story.id()).check(story.replica(), user);
   }
@@ -299,7 +303,10 @@ final class Journalist {
     @Override
     public void onRefused(String story, boolean retryable, String reason) {
       Violation.unless(
-          retryable || reason.contains("revoked"), () -> host + " is refused for good: " + reason);
+          retryable
+              || reason.contains("revoked")
+              || (world.mix.hasForgers() && reason.contains("in doubt")),
+          () -> host + " is refused for good: " + reason);
     }
   }
 }

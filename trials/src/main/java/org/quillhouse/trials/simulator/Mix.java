@@ -35,6 +35,7 @@ record Mix(
           List.of(Trouble.MOVED_SHARD, Trouble.MOVED_SHARD, Trouble.WIPED_DISK, Trouble.OLD_DISK),
           List.of(Trouble.FORGERY, Trouble.FORGERY),
           List.of(Trouble.FORGERY, Trouble.MOVED_SHARD),
+          List.of(Trouble.SPLIT_VOTE, Trouble.SPLIT_VOTE),
           List.of(
               Trouble.LAPTOP_CRASH,
               Trouble.LAPTOP_CRASH_AFTER_SAVE,
@@ -80,6 +81,10 @@ record Mix(
 
   boolean allows(Trouble trouble) {
     return troubles.contains(trouble);
+  }
+
+  boolean hasForgers() {
+    return allows(Trouble.FORGERY) || allows(Trouble.SPLIT_VOTE);
   }
 
   /// Half of all runs take a theme, with a few of the troubles that make it hard.

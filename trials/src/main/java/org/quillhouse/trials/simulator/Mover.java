@@ -1,8 +1,6 @@
 package org.quillhouse.trials.simulator;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
@@ -13,8 +11,6 @@ import org.quillhouse.sync.node.ShardStatus;
 /// register's placements, late; writes back what the register has lost; and asks to join the shards
 /// that the node has been assigned.
 final class Mover {
-  static final String REPLACED_UNHEARD = "a home was replaced unheard during a dispute";
-
   private static final int SHARDS_AT_ONCE = 32;
 
   /// Shards that cannot move must not keep the others waiting for ever.
@@ -23,21 +19,18 @@ final class Mover {
   /// As impatient as a node can be told to be.
   private static final long LOST_AFTER_MILLIS = 0;
 
-  private final World world;
   private final Cluster cluster;
   private final Registry registry;
   private final Dice dice;
   private final Member self;
   private final Life life;
   private final Node node;
-  private final Map<String, Integer> looksUnheard = new HashMap<>();
   private List<Member> toldMembers = List.of();
   private long toldRevision;
   private int restingAtRevision;
   private int steps;
 
   Mover(World world, Member self, Life life, Node node) {
-    this.world = world;
     this.cluster = world.cluster;
     this.registry = cluster.registry;
     this.dice = world.dice.fork();
@@ -54,9 +47,6 @@ final class Mover {
     start();
     if (!node.isReady()) {
       return;
-    }
-    if (world.mix.allows(Trouble.FORGERY)) {
-      world.mix.stories().forEach(this::checkPredecessorIsHeard);
     }
     if (registry.isDown()) {
       return;
@@ -90,23 +80,6 @@ final class Mover {
       }
     }
     restingAtRevision = asked == 0 ? cluster.revision() : 0;
-  }
-
-  /// To replace a home that cannot be heard is to lose its disk, as far as a dispute is concerned.
-  private void checkPredecessorIsHeard(String story) {
-    Placement placement = node.placementOf(story);
-    String former = placement.replaced();
-    boolean unheard =
-        former != null
-            && placement.since(self.name()) > 1
-            && !node.isReachable(former)
-            && !node.shards().get(placement.shard()).fit();
-    int looks = unheard ? looksUnheard.merge(story, 1, Integer::sum) : 0;
-    if (former != null
-        && looks > 1
-        && world.oracle.mayDecideADispute(cluster.server(former).platter())) {
-      throw new Simulation.OutsideThePromises(REPLACED_UNHEARD);
-    }
   }
 
   private void writeBack(Placement known) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Version;
@@ -22,14 +21,11 @@ final class Oracle {
   /// What an open or a read must hold: all that was published at `look`, when it was asked for.
   record Due(String story, Version published, int look) {}
 
-  /// The disk of a home that was replaced during a dispute while it was down, and still is down.
-  private record Unheard(Platter disk, int shard) {}
-
   private final Map<String, Script> scripts = new LinkedHashMap<>();
+  final LostVotes lostVotes = new LostVotes(scripts.values());
   private final Sightings sightings;
   private final BlindSpots blindSpots = new BlindSpots();
   private final List<Platter> disks = new ArrayList<>();
-  private final List<Unheard> unheard = new ArrayList<>();
 
   /// The disk that was lost, as it last was. It counts as one of the two until it is made good.
   private @Nullable Platter lost;
@@ -52,16 +48,7 @@ final class Oracle {
   void onDiskLost(Platter disk) {
     disks.remove(disk);
     lost = disk;
-  }
-
-  void onReplacedWhileDown(Platter disk, int shard) {
-    if (mayDecideADispute(disk)) {
-      unheard.add(new Unheard(disk, shard));
-    }
-  }
-
-  void onStarted(Platter disk) {
-    unheard.removeIf(each -> each.disk() == disk);
+    lostVotes.onDiskLost();
   }
 
   /// Until they are made good, one copy must do.
@@ -72,6 +59,9 @@ final class Oracle {
   /// A home that was rolled back may be vouching without having heard the owners of these disks.
   void onRollbackUnnoticedBy(Collection<Platter> silent) {
     blindSpots.look(scripts.values(), disks, silent);
+    if (!silent.isEmpty()) {
+      lostVotes.onSilence();
+    }
   }
 
   /// From here on, two disks that still exist must have everything.
@@ -79,6 +69,7 @@ final class Oracle {
     lost = null;
     twoDisksAreLost = false;
     onRollbackUnnoticedBy(List.of());
+    lostVotes.onDiskMadeGood();
     checkDisks();
   }
 
@@ -86,26 +77,9 @@ final class Oracle {
     return scripts.values().stream()
         .allMatch(script ->
             script.published.entrySet().stream()
-                .allMatch(each -> copies(script, each.getKey(), each.getValue()) >= 2));
-  }
-
-  /// Whether the disk has forged steps that have not reached two others. If it were lost then, two
-  /// homes could be left with two contents, and no way to tell which had been saved.
-  boolean mayDecideADispute(Platter disk) {
-    for (Script script : scripts.values()) {
-      Holding holding = disk.holding(script.prefix);
-      for (Author author : holding.authors().stream().filter(Intruder::isForger).toList()) {
-        List<Edit> steps = holding.steps(author, holding.count(author));
-        if (disks.stream()
-                .filter(
-                    each -> each.holding(script.prefix).steps(author, steps.size()).equals(steps))
-                .count()
-            < 3) {
-          return true;
-        }
-      }
-    }
-    return false;
+                .allMatch(each ->
+                    copies(script, each.getKey(), each.getValue()) >= 2
+                        || lostVotes.explain(script, each.getKey(), each.getValue())));
   }
 
   void checkDisks() {
@@ -181,24 +155,23 @@ final class Oracle {
         return;
       }
     }
-    throw new Violation(
-        node
-            + " calls "
-            + count
-            + " steps of "
-            + author
-            + " saved, and no two disks agree on them");
+    Violation.unless(
+        lostVotes.explain(script, author, count),
+        () ->
+            node
+                + " calls "
+                + count
+                + " steps of "
+                + author
+                + " saved, and no two disks agree on them");
   }
 
   private void checkSaved(Script script, Author author, int count, String when) {
     int copies = copies(script, author, count);
     int lostCopies = lost != null && holds(lost, script, author, count) ? 1 : 0;
     boolean kept = copies + lostCopies >= 2 || (twoDisksAreLost && copies > 0);
-    if (!kept && wasOutvotedUnheard(script, author, count)) {
-      throw new Simulation.OutsideThePromises(Mover.REPLACED_UNHEARD);
-    }
     Violation.unless(
-        kept,
+        kept || lostVotes.explain(script, author, count),
         () ->
             "step "
                 + (count - 1)
@@ -210,16 +183,6 @@ final class Oracle {
                 + copies
                 + " disks "
                 + when);
-  }
-
-  /// Whether forged steps that had been saved are left only with a home that nobody could ask.
-  private boolean wasOutvotedUnheard(Script script, Author author, int count) {
-    return Intruder.isForger(author)
-        && count <= script.published.getOrDefault(author, 0)
-        && unheard.stream()
-            .anyMatch(each ->
-                each.shard() == Shards.of(script.story)
-                    && holds(each.disk(), script, author, count));
   }
 
   private int copies(Script script, Author author, int count) {

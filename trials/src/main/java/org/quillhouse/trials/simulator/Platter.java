@@ -31,7 +31,10 @@ final class Platter {
         case Disk.Put(byte[] key, byte[] value) -> {
           boolean isNew = entries.put(key, value) == null;
           var story = storyAt(key);
-          if (story != null && isNew && !hasPrefix(entries.higherKey(key), story.getKey())) {
+          if (story != null
+              && isNew
+              && Layout.holdsEdits(key)
+              && !hasPrefix(entries.higherKey(key), story.getKey())) {
             story.getValue().add(Batch.decode(value, Integer.MAX_VALUE));
           } else {
             destructive |= forget(key);

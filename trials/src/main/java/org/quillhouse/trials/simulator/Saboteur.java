@@ -1,6 +1,7 @@
 package org.quillhouse.trials.simulator;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -130,8 +131,7 @@ final class Saboteur {
         });
       }
       case CORRUPT_DISK -> {
-        // The loss comes later, by when the disk might hold the deciding vote on a forgery.
-        if (!world.mix.allows(Trouble.FORGERY) && losses.claim(server)) {
+        if (losses.claim()) {
           server.diskIsCorrupt = true;
           later(() -> {
             losses.wipe(server);
@@ -140,7 +140,7 @@ final class Saboteur {
         }
       }
       case WIPED_DISK -> {
-        if (losses.claim(server)) {
+        if (losses.claim()) {
           losses.wipe(server);
           later(server::start);
         }
@@ -148,14 +148,14 @@ final class Saboteur {
       case OLD_DISK -> {
         Platter backup = server.platter().copy();
         later(() -> {
-          if (!over && !server.isGone() && losses.claim(server)) {
+          if (!over && !server.isGone() && losses.claim()) {
             losses.rollBack(server, backup);
             later(server::start);
           }
         });
       }
       case DEAD_NODE -> {
-        if (losses.claim(server)) {
+        if (losses.claim()) {
           losses.destroy(server);
           later(() -> evacuate(server));
         }
@@ -207,6 +207,7 @@ final class Saboteur {
       }
       case TOKEN_REVOKED -> revoke(person.user);
       case FORGERY -> intruder.forge(story, forgeryTargets(story));
+      case SPLIT_VOTE -> splitVote(story);
       case FLOOD -> intruder.flood(story, server);
       case DEAF_READER -> intruder.neverRead(story, server);
     }
@@ -221,6 +222,49 @@ final class Saboteur {
     return dice.nextBoolean()
         ? cluster.placementOf(story).names().stream().map(cluster::server).toList()
         : Stream.generate(() -> aimAt(story)).limit(dice.nextInt(2, 5)).toList();
+  }
+
+  /// Gives a forgery one content on a home that is cut off, and another on the other two. Then one
+  /// of those two forgets that it was saved, and the other loses its disk or its seat.
+  private void splitVote(String story) {
+    var homes =
+        new ArrayList<>(cluster.placementOf(story).names().stream().map(cluster::server).toList());
+    Collections.shuffle(homes, dice);
+    Server dissenter = homes.get(0);
+    Server supporter = homes.get(1);
+    Server decider = homes.get(2);
+    Platter backup = decider.platter().copy();
+    List<Host> one = List.of(dissenter.host);
+    List<Host> others = List.of(supporter.host, decider.host);
+    var cuts = List.of(new Wires.Cut(one, others), new Wires.Cut(others, one));
+    cuts.forEach(world.wires::cut);
+    intruder.forge(story, List.of(decider, dissenter));
+    after(
+        100 + dice.scaled(10, 600),
+        () -> {
+          cuts.forEach(world.wires::mend);
+          if (!over && !decider.isGone()) {
+            crash(supporter);
+            silence(decider, story, backup);
+          }
+        });
+  }
+
+  private void silence(Server decider, String story, Platter backup) {
+    if (dice.oneIn(3) || !losses.claim()) {
+      separate(List.of(decider.host), nodes());
+      move(story, decider.member.rack());
+    } else if (world.mix.allows(Trouble.DEAD_NODE)) {
+      losses.destroy(decider);
+      later(() -> evacuate(decider));
+    } else {
+      if (dice.oneIn(3)) {
+        losses.rollBack(decider, backup);
+      } else {
+        losses.wipe(decider);
+      }
+      later(decider::start);
+    }
   }
 
   private void crash(Server server) {

@@ -96,7 +96,6 @@ final class Server {
       return;
     }
     world.time.note(() -> this + " starts");
-    world.oracle.onStarted(platter);
     var life = new Life(host, world.time, dice);
     var shell = new Shell(life);
     var disk = new NodeDisk(this, life, world, reason -> shell.node().onDiskFailure(reason));
@@ -131,6 +130,7 @@ final class Server {
       was.life().end();
       was.disk().interrupt();
       host.onDeath(powerCut);
+      world.oracle.lostVotes.onCrash(platter);
     }
   }
 
@@ -232,10 +232,7 @@ final class Server {
   private void onJoined(Placement placement) {
     neverFit.add(placement.shard());
     givenUp.remove(placement.shard());
-    String replaced = placement.replaced();
-    if (replaced != null && world.cluster.server(replaced).running == null) {
-      world.oracle.onReplacedWhileDown(world.cluster.server(replaced).platter, placement.shard());
-    }
+    world.oracle.lostVotes.onMoved(placement.shard());
   }
 
   private void checkBound(Node node, Meter meter, long most) {

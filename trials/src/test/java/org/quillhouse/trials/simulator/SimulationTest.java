@@ -47,6 +47,7 @@ class SimulationTest {
             "sent: company",
             "sent: go elsewhere",
             "sent: new members",
+            "sent: hand it back",
             "sent: not now",
             "sent: try again");
     for (Trouble trouble : Trouble.values()) {

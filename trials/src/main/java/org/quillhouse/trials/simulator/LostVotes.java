@@ -1,0 +1,138 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Layout;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Version;
+
+/// What the [Oracle] allows once a home has lost its disk or its seat, and with it perhaps the
+/// deciding vote on a forgery (R5). Forged steps that were saved may then leave the disks, until a
+/// witness hands them back. They may never come back with other content.
+final class LostVotes {
+  private static final String VOTES_AGAIN =
+      "a rollback that nobody could notice took a vote on a forgery";
+
+  /// A disk that has been put back, and the one that it replaced.
+  private record Rollback(Platter now, Platter was) {}
+
+  private final Collection<Script> scripts;
+  private final Set<Integer> movedShards = new HashSet<>();
+
+  /// Each beginning of a forger's steps, and the nodes that have ever had it on disk.
+  private final Map<List<Edit>, Set<String>> everHeld = new HashMap<>();
+
+  private boolean hasLostADisk;
+  private @Nullable Rollback unnoticed;
+  private boolean wentAhead;
+
+  LostVotes(Collection<Script> scripts) {
+    this.scripts = scripts;
+  }
+
+  void onMoved(int shard) {
+    movedShards.add(shard);
+  }
+
+  void onDiskLost() {
+    hasLostADisk = true;
+  }
+
+  void onRolledBack(Platter now, Platter was) {
+    unnoticed = new Rollback(now, was);
+  }
+
+  /// The node that was rolled back may be vouching without having heard both other homes.
+  void onSilence() {
+    wentAhead = true;
+    endIfFooled();
+  }
+
+  /// After a restart, a node takes all that is on its disk for its own votes.
+  void onCrash(Platter disk) {
+    if (unnoticed != null && unnoticed.now() == disk) {
+      endIfFooled();
+    }
+  }
+
+  void onDiskMadeGood() {
+    unnoticed = null;
+    wentAhead = false;
+  }
+
+  void onWritten(Platter disk, String node) {
+    for (Script script : scripts) {
+      Holding holding = disk.holding(script.prefix);
+      for (Author author : forgersIn(holding)) {
+        for (int count = 1; count <= holding.count(author); count++) {
+          everHeld.computeIfAbsent(holding.steps(author, count), _ -> new HashSet<>()).add(node);
+        }
+      }
+      byte[] mark = Layout.fitMark(Shards.of(script.story));
+      if (unnoticed != null && unnoticed.was().has(mark) && !unnoticed.now().has(mark)) {
+        unnoticed = null;
+      }
+    }
+    if (wentAhead) {
+      endIfFooled();
+    }
+  }
+
+  boolean mayTouch(String story) {
+    return hasLostADisk || movedShards.contains(Shards.of(story));
+  }
+
+  /// As much of `version` as cannot be in doubt.
+  Version certain(String story, Version version) {
+    var counts = new HashMap<>(version.counts());
+    counts.keySet().removeIf(author -> Intruder.isForger(author) && mayTouch(story));
+    return Version.of(counts);
+  }
+
+  /// Whether these are forged steps that may be in doubt, in a content that two nodes once had.
+  boolean explain(Script script, Author author, int count) {
+    return Intruder.isForger(author)
+        && mayTouch(script.story)
+        && everHeld.keySet().stream()
+            .filter(this::wasOnTwoDisks)
+            .filter(steps -> steps.size() == count && steps.getFirst().author().equals(author))
+            .anyMatch(steps ->
+                steps.stream().allMatch(step -> script.agrees(step, script.count(author))));
+  }
+
+  /// A node that cannot know that it was rolled back has taken other content than it had saved.
+  private void endIfFooled() {
+    if (unnoticed == null) {
+      return;
+    }
+    for (Script script : scripts) {
+      Holding now = unnoticed.now().holding(script.prefix);
+      Holding was = unnoticed.was().holding(script.prefix);
+      for (Author author : forgersIn(now)) {
+        int both = Math.min(now.count(author), was.count(author));
+        int same = 0;
+        while (same < both && now.steps(author, same + 1).equals(was.steps(author, same + 1))) {
+          same++;
+        }
+        if (same < both && wasOnTwoDisks(was.steps(author, same + 1))) {
+          throw new Simulation.OutsideThePromises(VOTES_AGAIN);
+        }
+      }
+    }
+  }
+
+  private boolean wasOnTwoDisks(List<Edit> steps) {
+    return everHeld.getOrDefault(steps, Set.of()).size() >= 2;
+  }
+
+  private static List<Author> forgersIn(Holding holding) {
+    return holding.authors().stream().filter(Intruder::isForger).toList();
+  }
+}
