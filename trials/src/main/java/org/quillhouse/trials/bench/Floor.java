@@ -12,26 +12,45 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/// The least that any save could take during a run: one round trip and one fsync.
+/// What the machines themselves took during a run, with no part of Quillhouse in the way.
 ///
-/// The round trip is a TCP handshake with a node, which its kernel answers. The fsync is of a few
-/// bytes in a file that does not grow, on this machine's disk.
-final class Floor {
-  private static final long EVERY_MILLIS = 50;
+/// A round trip is a TCP handshake with a node, which its kernel answers. An fsync is of a few
+/// bytes in a file that does not grow, on the load machine's disk.
+///
+/// @param save one round trip and one fsync: the least that any save could take
+/// @param slowestTrip the slowest of the round trips that all the parts make at one moment, which
+///   between them reach every node. The last screen waits for the slowest machine in the same way.
+record Floor(Spread save, Spread slowestTrip) {
+  private static final long EVERY_NANOS = 100_000_000;
   private static final int CONNECT_MILLIS = 200;
 
-  private Floor() {}
+  /// One part's microseconds at each moment. A node that is down gives 0.
+  record Samples(long[] saves, long[] slowestTrips) {}
 
-  static CompletableFuture<Spread> measure(Rig rig, long fromNanos, long toNanos) {
+  static Floor of(List<Samples> parts) {
+    var floor = new Floor(new Spread(), new Spread());
+    for (Samples part : parts) {
+      Arrays.stream(part.saves()).filter(micros -> micros > 0).forEach(floor.save::add);
+    }
+    for (int i = 0; parts.size() > 1 && i < parts.getFirst().saves().length; i++) {
+      int moment = i;
+      floor.slowestTrip.add(
+          parts.stream().mapToLong(part -> part.slowestTrips()[moment]).max().orElseThrow());
+    }
+    return floor;
+  }
+
+  static CompletableFuture<Samples> measure(Rig rig, long fromNanos, int seconds) {
     Path folder = rig.newFolder();
+    int moments = (int) (seconds * 1_000_000_000L / EVERY_NANOS);
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            Waits.sleepUntil(fromNanos);
-            return sample(Files.createDirectories(folder), rig.cluster().urls(), toNanos);
+            return sample(rig, Files.createDirectories(folder), fromNanos, moments);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -39,32 +58,44 @@ final class Floor {
         task -> Thread.ofPlatform().daemon().name("floor").start(task));
   }
 
-  private static Spread sample(Path folder, List<String> urls, long toNanos) throws IOException {
-    var floor = new Spread();
+  private static Samples sample(Rig rig, Path folder, long fromNanos, int moments)
+      throws IOException {
+    var samples = new Samples(new long[moments], new long[moments]);
+    List<String> urls = rig.cluster().urls();
+    int parts = rig.meeting().parts();
+    int share = parts == 1 ? 1 : Math.ceilDiv(urls.size(), parts);
     try (var file = FileChannel.open(folder.resolve("floor"), CREATE_NEW, WRITE)) {
       file.write(ByteBuffer.allocate(4096));
       file.force(true);
-      for (int i = 0; System.nanoTime() - toNanos < 0; i++) {
-        var url = URI.create(urls.get(i % urls.size()));
-        var address = new InetSocketAddress(url.getHost(), url.getPort());
-        long began = System.nanoTime();
-        if (connects(address)) {
+      for (int i = 0; i < moments; i++) {
+        long due = fromNanos + i * EVERY_NANOS;
+        Waits.sleepUntil(due);
+        long trip = 0;
+        // A node that is cut off takes two moments to give up on, and those are left out.
+        for (int k = 0; k < share && System.nanoTime() - due < EVERY_NANOS; k++) {
+          trip = roundTripMicros(urls.get((i + rig.meeting().index() + k * parts) % urls.size()));
+          samples.slowestTrips()[i] = Math.max(samples.slowestTrips()[i], trip);
+        }
+        if (trip > 0) {
+          long began = System.nanoTime();
           file.write(ByteBuffer.allocate(64).putInt(0, i), 0);
           file.force(false);
-          floor.add((System.nanoTime() - began) / 1000);
+          samples.saves()[i] = trip + (System.nanoTime() - began) / 1000;
         }
-        Waits.sleepMillis(EVERY_MILLIS);
       }
     }
-    return floor;
+    return samples;
   }
 
-  private static boolean connects(InetSocketAddress address) {
+  private static long roundTripMicros(String node) {
+    var url = URI.create(node);
+    var address = new InetSocketAddress(url.getHost(), url.getPort());
     try (var socket = new Socket()) {
+      long began = System.nanoTime();
       socket.connect(address, CONNECT_MILLIS);
-      return true;
+      return 1 + (System.nanoTime() - began) / 1000;
     } catch (IOException _) {
-      return false;
+      return 0;
     }
   }
 }

@@ -90,6 +90,10 @@ final class Meeting implements AutoCloseable {
     return index == 0;
   }
 
+  int index() {
+    return index;
+  }
+
   int parts() {
     return parts;
   }

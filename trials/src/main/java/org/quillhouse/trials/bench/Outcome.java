@@ -46,11 +46,11 @@ final class Outcome {
   private final List<Tape> tapes;
   private final int warmUpSeconds;
   private final int seconds;
-  private final Spread floor;
+  private final Floor floor;
   private final List<Usage.Load> loads;
   private final List<Key> keys = new ArrayList<>();
 
-  Outcome(List<Tape> tapes, int warmUpSeconds, int seconds, Spread floor, List<Usage.Load> loads) {
+  Outcome(List<Tape> tapes, int warmUpSeconds, int seconds, Floor floor, List<Usage.Load> loads) {
     this.tapes = tapes;
     this.warmUpSeconds = warmUpSeconds;
     this.seconds = seconds;
@@ -108,8 +108,8 @@ final class Outcome {
     figures.atLeast(label + "keys", "a second", Math.rint((double) late.count() / seconds), null);
     figures.add(label + "generator's lateness p99", "ms", late.p99());
     figures.add(label + "generator's lateness worst", "ms", late.worst());
-    figures.add(label + "floor (round trip and fsync) p50", "ms", floor.median());
-    figures.add(label + "floor (round trip and fsync) p99", "ms", floor.p99());
+    figures.add(label + "floor (round trip and fsync) p50", "ms", floor.save().median());
+    figures.add(label + "floor (round trip and fsync) p99", "ms", floor.save().p99());
     figures.add(label + "laptops' moves to another node", "", moves());
     double resident = loads.stream().mapToDouble(Usage.Load::residentMegabytes).max().orElse(0);
     // A node can read its own only on Linux.
@@ -121,6 +121,9 @@ final class Outcome {
     figures.add(label + "CPU, all nodes", "cores", serverCores());
     figures.add(label + "CPU, all laptops", "cores", tapes.stream().mapToDouble(Tape::cores).sum());
     if (tapes.size() > 1) {
+      figures.add(
+          label + "round trip to the slowest machine p50", "ms", floor.slowestTrip().median());
+      figures.add(label + "round trip to the slowest machine p99", "ms", floor.slowestTrip().p99());
       long error = tapes.stream().mapToLong(Tape::clockErrorMicros).max().orElse(0);
       figures.add(label + "error between the parts' clocks", "ms", error / 1000.0);
     }

@@ -29,7 +29,10 @@ final class Shift implements AutoCloseable {
   private record Place(Seat seat, String story, @Nullable Typist typist) {}
 
   private record Under(
-      Meeting.Offset offset, Usage usage, double cpuSeconds, CompletableFuture<Spread> floor) {}
+      Meeting.Offset offset,
+      Usage usage,
+      double cpuSeconds,
+      CompletableFuture<Floor.Samples> floor) {}
 
   private final Rig rig;
   private final Shape shape;
@@ -127,10 +130,7 @@ final class Shift implements AutoCloseable {
     sleepUntil(-1);
     Usage usage = readUsage();
     warmUpLoads = usage.since(idle);
-    var floor =
-        meeting.isLeader()
-            ? Floor.measure(rig, nanosAt(0), toNanos)
-            : CompletableFuture.completedFuture(new Spread());
+    var floor = Floor.measure(rig, nanosAt(0), seconds);
     sleepUntil(0);
     under = new Under(offset, usage, Usage.ownCpuSeconds(), floor);
     rig.say("measuring");
@@ -168,7 +168,8 @@ final class Shift implements AutoCloseable {
         .forEach(t -> audit.expectSaved(t.writer().story(), t.writer().user(), t.due().length));
     places.forEach(place -> audit.expectEqual(place.seat().story()));
     List<Tape> tapes = rig.meeting().gather(tape, Tape.class);
-    return new Outcome(tapes, warmUpSeconds(), seconds, began.floor().join(), loads);
+    Floor floor = Floor.of(rig.meeting().gather(began.floor().join(), Floor.Samples.class));
+    return new Outcome(tapes, warmUpSeconds(), seconds, floor, loads);
   }
 
   @Override

@@ -98,7 +98,7 @@ public final class TrainBench extends ClusterBenchmark {
     up = line.payloadUp() - up;
     down = line.payloadDown() - down;
     Tape tape = seat.ask(() -> seat.export(nanos -> (nanos - fromNanos) / 1000)).join();
-    var outcome = new Outcome(List.of(tape), 0, 60 * MINUTES, new Spread(), List.of());
+    var outcome = new Outcome(List.of(tape), 0, 60 * MINUTES, Floor.of(List.of()), List.of());
     Spread saved = outcome.of(_ -> true).saved();
     var audit = new Audit(rig);
     audit.expectSaved(seat.story().id(), seat.user(), (int) saved.count());

@@ -74,7 +74,8 @@ final class BenchmarksTest {
         new Tape(List.of(typed), List.of(new Tape.Seen(ana, at(1_600))), List.of(), 0, 0, 0, 0);
     var far = new Tape(List.of(), List.of(new Tape.Seen(ana, at(1_900))), List.of(), 0, 0, 0, 0);
 
-    var waited = new Outcome(List.of(near, far), 0, 1, new Spread(), List.of()).of(_ -> true);
+    var waited =
+        new Outcome(List.of(near, far), 0, 1, Floor.of(List.of()), List.of()).of(_ -> true);
 
     assertThat(List.of(waited.late().worst(), waited.saved().worst(), waited.seen().worst()))
         .containsExactly(0.4, 0.5, 0.9);
