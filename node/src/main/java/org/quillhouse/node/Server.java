@@ -18,6 +18,7 @@ import org.quillhouse.node.http.EditorRoutes;
 import org.quillhouse.node.http.HealthRoutes;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.OpenApi;
+import org.quillhouse.node.http.Press;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Router;
 import org.quillhouse.node.http.StoryRoutes;
@@ -96,13 +97,14 @@ public final class Server {
 
     desk = new Desk(config, watchedDisk, core, node, others);
     startUp = new StartUp(config.self(), core, node, this::startChores);
-    stories = new StoryRoutes(core, node);
+    var press = new Press(core, node);
+    stories = new StoryRoutes(core, node, press);
     List<Route> routes = new ArrayList<>(stories.routes());
     routes.addAll(
         new HealthRoutes(config.self().name(), core, node, others, metrics::saveTimes).routes());
     routes.addAll(new EditorRoutes(tls != null).routes());
     routes.addAll(new ClusterRoutes(core, node, membership).routes());
-    routes.addAll(new SignOffRoutes(core, node, InstantSource.system()).routes());
+    routes.addAll(new SignOffRoutes(core, node, press, InstantSource.system()).routes());
     routes.addAll(new RevocationRoutes(core, node, revocations).routes());
     routes.addAll(new SignInRoutes(config.signIn(), tokens).routes());
     routes.addAll(new BackupRoutes(core, node).routes());

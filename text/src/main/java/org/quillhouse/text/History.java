@@ -135,6 +135,11 @@ public final class History implements Known {
     return notes.fieldChanges();
   }
 
+  /// Every sign-off, in the order of their arrival.
+  public List<Edit> signOffs() {
+    return notes.signOffs();
+  }
+
   /// The edit that would set a field as `author`'s next step. It is not applied.
   public Edit.Field nextField(Author author, String name, String value, long epochSeconds) {
     Edit.Field winner = notes.winner(name);

@@ -55,6 +55,10 @@ final class Notes {
     return Collections.unmodifiableSortedMap(fields);
   }
 
+  List<Edit> signOffs() {
+    return all.stream().map(Note::edit).filter(Edit.SignOff.class::isInstance).toList();
+  }
+
   List<Edit.Field> fieldChanges() {
     return all.stream()
         .filter(note -> note.edit() instanceof Edit.Field)

@@ -30,9 +30,20 @@ public final class Replica {
   public static Replica load(List<byte[]> batches) {
     var replica = new Replica();
     for (byte[] batch : batches) {
-      Batch.decode(batch, new AuthorTable(), Integer.MAX_VALUE, replica::applyLoaded);
+      Batch.decode(batch, new AuthorTable(), Integer.MAX_VALUE, replica::load);
     }
     return replica;
+  }
+
+  /// Applies an edit that must be ready.
+  ///
+  /// @throws MalformedException if it is not
+  public void load(Edit edit) {
+    switch (apply(edit)) {
+      case Admission.Applied _, Admission.Duplicate _ -> {}
+      case Admission.Missing(Id id) -> throw new MalformedException(id + " is missing");
+      case Admission.Invalid(String reason) -> throw new MalformedException(reason);
+    }
   }
 
   /// Every edit, as one packed batch.
@@ -134,6 +145,11 @@ public final class Replica {
 
   /// The text as it was for a replica at `version`, which this one must cover. O(story).
   public String textAt(Version version) {
+    return version.equals(history.version()) ? text() : textAt(version, 0, Integer.MAX_VALUE);
+  }
+
+  /// As much of that text as lies from `from` up to `to`.
+  public String textAt(Version version, int from, int to) {
     checkArgument(history.version().covers(version), "that version has not arrived");
     AuthorLogs logs = history.logs;
     var counts = new int[logs.size()];
@@ -141,12 +157,15 @@ public final class Replica {
     var markers = new Markers(logs, log -> counts[log.index]);
     var text = new StringBuilder();
     PieceTree pieces = order.pieces();
-    for (int place = pieces.next(0); place != NOWHERE; place = pieces.next(place)) {
+    int position = 0;
+    for (int place = pieces.next(0);
+        place != NOWHERE && position < to;
+        place = pieces.next(place)) {
       long piece = pieces.piece(place);
       int author = Piece.author(Piece.first(piece));
       int end = Math.min(counts[author], Piece.step(Piece.last(piece)) + 1);
-      for (int step = Piece.step(Piece.first(piece)); step < end; step++) {
-        if (!markers.isDeleted(author, step)) {
+      for (int step = Piece.step(Piece.first(piece)); step < end && position < to; step++) {
+        if (!markers.isDeleted(author, step) && position++ >= from) {
           text.appendCodePoint(logs.get(author).characters.get(step));
         }
       }
@@ -215,7 +234,9 @@ public final class Replica {
   /// Checks the order against the history, for tests. O(story).
   public void checkInvariants() {
     order.pieces().checkInvariants();
-    checkState(textAt(history.version()).equals(text()), "the markers do not match the deletes");
+    checkState(
+        textAt(history.version(), 0, Integer.MAX_VALUE).equals(text()),
+        "the markers do not match the deletes");
     long weight = 0;
     var again = new History();
     for (Edit edit : history.lacking(Version.EMPTY, Integer.MAX_VALUE)) {
@@ -247,14 +268,6 @@ public final class Replica {
       history.append(edits.getLast());
     }
     return edits;
-  }
-
-  private void applyLoaded(Edit edit) {
-    switch (apply(edit)) {
-      case Admission.Applied _, Admission.Duplicate _ -> {}
-      case Admission.Missing(Id id) -> throw new MalformedException(id + " is missing");
-      case Admission.Invalid(String reason) -> throw new MalformedException(reason);
-    }
   }
 
   private interface StepsVisitor {

@@ -1,11 +1,12 @@
 package org.quillhouse.node.signoff;
 
+import static org.quillhouse.node.signoff.LongVersions.shortened;
+
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.Problem;
@@ -36,8 +37,17 @@ record Approval(
     }
   }
 
-  /// Calls `proofAt` with a version, unless this is a hold or a kill.
-  Statement check(String story, String by, SignOffs signOffs, Function<String, Proof> proofAt) {
+  /// The words that it signs off. A hold or a kill has none.
+  @Nullable Words wordsToProve() {
+    if (!required(kind, "a kind").hasWords()) {
+      return null;
+    }
+    required(required(words, "words").version(), "a version");
+    return words;
+  }
+
+  /// Makes the statement, given the `proof` of [#wordsToProve].
+  Statement check(String story, String by, SignOffs signOffs, @Nullable Proof proof) {
     Kind kind = required(this.kind, "a kind");
     Instant signedAt = required(this.signedAt, "signedAt");
     String reason = Objects.requireNonNullElse(this.reason, "");
@@ -55,8 +65,8 @@ record Approval(
             follows,
             earlier == null ? null : earlier.first(),
             earlier == null ? 1 : earlier.revision() + 1,
-            words == null ? null : words.at(LongVersions.shortened(words.version())),
-            earlier == null || kind.hasWords() ? fieldsOfWords(proofAt) : labels(earlier, signedAt),
+            words == null || proof == null ? null : words.at(shortened(words.version())),
+            proof == null ? labels(Objects.requireNonNull(earlier), signedAt) : proof.fields(),
             reason);
     if (statement.fields().containsKey("embargo") && statement.embargo().isEmpty()) {
       throw new Problem(422, "The story's embargo is not a time such as 2031-05-01T06:00:00Z.");
@@ -77,13 +87,6 @@ record Approval(
           422, "A %s cannot follow a %s.".formatted(kind.word(), earlier.kind().word()));
     }
     return earlier;
-  }
-
-  private SortedMap<String, String> fieldsOfWords(Function<String, Proof> proofAt) {
-    Words named = required(words, "words");
-    Proof proof = proofAt.apply(required(named.version(), "a version"));
-    proof.textOf(named);
-    return proof.fields();
   }
 
   /// A hold or a kill goes out at once, so it says nothing of a story that is still embargoed.

@@ -1,22 +1,22 @@
 package org.quillhouse.node.signoff;
 
 import java.util.List;
+import org.quillhouse.node.http.Press;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.Reading;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
 
 /// The stories as this node's core has them. For any thread but the core's.
 record CoreArchive(CoreLoop core, Node node) implements Archive {
   @Override
-  public List<byte[]> read(String story) throws InterruptedException, CoreBusyException {
-    return switch (core.<Reading>await(answer -> node.read(story, answer))) {
-      case Reading.Found found -> found.batches();
-      case Reading.NoSuchStory _ -> List.of();
-      case Reading.NotNow _ ->
-          throw Problem.notNow("This node cannot be sure what is saved just now.");
-    };
+  public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
+    return Press.batchesOf(core.await(answer -> node.readSignOffs(story, answer))).stream()
+        .flatMap(batch -> Batch.decode(batch, Integer.MAX_VALUE).stream())
+        .map(Edit.SignOff.class::cast)
+        .toList();
   }
 
   @Override

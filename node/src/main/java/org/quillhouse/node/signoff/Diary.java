@@ -55,7 +55,7 @@ final class Diary {
     long endHour = Math.min(hourOf(to) + 1, hourOf(from) + MAX_HOURS_A_READ);
     var notes = new ArrayList<Note>();
     for (long hour = hourOf(from); hour < endHour; hour++) {
-      Archive.signOffsIn(archive.read(idOf(hour))).stream()
+      archive.read(idOf(hour)).stream()
           .map(edit -> Json.MAPPER.readValue(edit.statement(), Note.class))
           .filter(note -> note.due().compareTo(from) > 0 && note.due().compareTo(to) <= 0)
           .distinct()

@@ -72,7 +72,7 @@ final class Feed {
   }
 
   SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
-    return new SignOffs(Archive.signOffsIn(archive.read(story)));
+    return new SignOffs(archive.read(story));
   }
 
   static Cursor beginning(Instant now) {

@@ -43,7 +43,7 @@ final class LongVersions {
     if (!name.startsWith(HASHED)) {
       return name;
     }
-    return Archive.signOffsIn(archive.read(idOf(name))).stream()
+    return archive.read(idOf(name)).stream()
         .map(Edit.SignOff::statement)
         .distinct()
         .sorted()

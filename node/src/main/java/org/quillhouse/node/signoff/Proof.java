@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.quillhouse.node.http.Problem;
-import org.quillhouse.text.Admission;
-import org.quillhouse.text.Batch;
 import org.quillhouse.text.ByteReader;
 import org.quillhouse.text.ByteWriter;
 import org.quillhouse.text.Edit;
@@ -14,7 +12,7 @@ import org.quillhouse.text.MalformedException;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.Version;
 
-/// A story as it stood at one version, rebuilt from its saved edits. Making one costs O(story).
+/// Some of a story as it stood at one version, rebuilt from its saved edits.
 ///
 /// @param version the bytes of a [Version], in base64url
 record Proof(String version, SortedMap<String, String> fields, String text) {
@@ -22,51 +20,44 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
   private static final List<String> FIELDS =
       List.of("slug", "headline", "byline", "dateline", "urgency", "embargo", "note");
 
-  static Proof latest(List<byte[]> batches) {
-    return of(Replica.load(batches));
+  static Proof whole(Replica story, Version saved) {
+    var out = new ByteWriter();
+    saved.write(out);
+    String version = Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+    return new Proof(version, fieldsAt(story, saved), story.textAt(saved));
   }
 
-  /// Throws a [Problem] unless all of `version` is in `batches`, and a laptop could have had it.
-  static Proof at(String version, List<byte[]> batches) {
-    Version wanted = parse(version);
-    var replica = new Replica();
-    for (byte[] batch : batches) {
-      for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
-        int end = Math.min(edit.end(), wanted.count(edit.author()));
-        if (end > edit.number()
-            && replica.apply(edit.slice(edit.number(), end)) instanceof Admission.Missing) {
-          throw new Problem(422, "That version has an edit without what the edit refers to.");
-        }
-      }
+  /// Throws a [Problem] unless these very words are there, and are saved.
+  static Proof of(Words words, Replica story, Version saved) {
+    Version version = parse(words.version());
+    if (!saved.covers(version)) {
+      throw notSaved();
     }
-    if (!replica.history().version().covers(wanted)) {
-      throw new Problem(409, "That version has edits that are not saved yet.");
+    String text = story.textAt(version, words.from(), words.to());
+    if (text.isEmpty()
+        || words.from() < 0
+        || text.codePointCount(0, text.length()) != words.to() - words.from()) {
+      throw new Problem(422, "The range is empty, or outside the text of that version.");
     }
-    return of(replica);
-  }
-
-  /// Throws a [Problem] unless these are the very words that were approved.
-  String textOf(Words words) {
-    int length = text.codePointCount(0, text.length());
-    if (words.from() < 0 || words.from() >= words.to() || words.to() > length) {
-      throw new Problem(422, "The range is empty, or outside a text of length " + length + ".");
-    }
-    int start = text.offsetByCodePoints(0, words.from());
-    String part = text.substring(start, text.offsetByCodePoints(start, words.to() - words.from()));
-    if (!Words.sha256Of(part).equals(words.sha256())) {
+    if (!Words.sha256Of(text).equals(words.sha256())) {
       throw new Problem(422, "The saved text of that version and range has another SHA-256.");
     }
-    return part;
+    return new Proof(words.version(), fieldsAt(story, version), text);
   }
 
-  private static Proof of(Replica replica) {
-    var fields = new TreeMap<>(replica.history().fields());
-    fields.keySet().retainAll(FIELDS);
+  static Problem notSaved() {
+    return new Problem(409, "That version has edits that are not saved yet.");
+  }
+
+  private static SortedMap<String, String> fieldsAt(Replica story, Version version) {
+    var fields = new TreeMap<String, String>();
+    for (Edit.Field change : story.history().fieldChanges()) {
+      if (FIELDS.contains(change.name()) && change.end() <= version.count(change.author())) {
+        fields.put(change.name(), change.value());
+      }
+    }
     fields.values().removeIf(String::isEmpty);
-    var out = new ByteWriter();
-    replica.history().version().write(out);
-    String version = Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
-    return new Proof(version, fields, replica.text());
+    return fields;
   }
 
   private static Version parse(String version) {

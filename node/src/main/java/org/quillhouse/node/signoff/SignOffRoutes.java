@@ -5,6 +5,8 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import org.quillhouse.node.http.Hatch;
+import org.quillhouse.node.http.Press;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.http.Request;
 import org.quillhouse.node.http.Response;
@@ -26,23 +28,23 @@ public final class SignOffRoutes {
 
   private record Copy(Statement statement, String text) {}
 
-  private final Archive archive;
   private final Feed feed;
   private final LongVersions versions;
   private final InstantSource clock;
-  private final Press press = new Press();
+  private final Press press;
 
-  public SignOffRoutes(CoreLoop core, Node node, InstantSource clock) {
-    this.archive = new CoreArchive(core, node);
+  public SignOffRoutes(CoreLoop core, Node node, Press press, InstantSource clock) {
+    var archive = new CoreArchive(core, node);
     this.feed = new Feed(archive);
     this.versions = new LongVersions(archive);
+    this.press = press;
     this.clock = clock;
   }
 
   public List<Route> routes() {
-    var signing = new Hatch("sign-off", 4);
-    var polling = new Hatch("wire-feed", 4);
-    var reading = new Hatch("wire-read", 2);
+    var signing = new Hatch(4);
+    var polling = new Hatch(4);
+    var reading = new Hatch(4);
     return List.of(
         Route.post(SIGN_OFFS, Role.EDITOR, signing.serving(this::sign)),
         Route.get(SIGN_OFFS, Role.READER, polling.serving(this::list)),
@@ -55,22 +57,18 @@ public final class SignOffRoutes {
   private Response sign(Request request) throws InterruptedException, CoreBusyException {
     Approval approval = Approval.parse(request.body());
     String story = request.name("story");
-    List<byte[]> batches = archive.read(story);
-    var signOffs = new SignOffs(Archive.signOffsIn(batches));
+    Words words = approval.wordsToProve();
+    Proof proof = words == null ? null : proofOf(story, words);
+    SignOffs signOffs = feed.signOffsOf(story);
     String user = Objects.requireNonNull(request.pass()).user();
-    Statement statement =
-        approval.check(
-            story,
-            user,
-            signOffs,
-            version -> press.rebuilding(batches, () -> Proof.at(version, batches)));
+    Statement statement = approval.check(story, user, signOffs, proof);
     if (signOffs.find(statement.id()).isEmpty()) {
       Instant now = clock.instant();
       if (Duration.between(statement.signedAt(), now).abs().compareTo(LEEWAY) > 0) {
         throw new Problem(422, "signedAt is too far from the time here, which is " + now + ".");
       }
-      if (approval.words() != null) {
-        versions.keep(approval.words().version());
+      if (words != null) {
+        versions.keep(words.version());
       }
       feed.publish(statement);
       signOffs = feed.signOffsOf(story);
@@ -93,11 +91,10 @@ public final class SignOffRoutes {
   }
 
   private Response proof(Request request) throws InterruptedException, CoreBusyException {
-    List<byte[]> batches = archive.read(request.name("story"));
-    if (batches.isEmpty()) {
-      throw Problem.notFound("There is no such story.");
-    }
-    return Response.json(press.rebuilding(batches, () -> Proof.latest(batches)));
+    return Response.json(
+        press
+            .saved(request.name("story"), Proof::whole)
+            .orElseThrow(() -> Problem.notFound("There is no such story.")));
   }
 
   private Response poll(Request request) throws InterruptedException, CoreBusyException {
@@ -113,8 +110,7 @@ public final class SignOffRoutes {
   }
 
   private Copy copyFor(Request request) throws InterruptedException, CoreBusyException {
-    List<byte[]> batches = archive.read(request.name("story"));
-    var signOffs = new SignOffs(Archive.signOffsIn(batches));
+    SignOffs signOffs = feed.signOffsOf(request.name("story"));
     Statement statement =
         signOffs
             .find(request.name("id"))
@@ -128,8 +124,16 @@ public final class SignOffRoutes {
       }
     }
     Words words = statement.words();
-    return new Copy(
-        statement,
-        words == null ? "" : press.textOf(words.at(versions.whole(words.version())), batches));
+    if (words == null) {
+      return new Copy(statement, "");
+    }
+    Words spelledOut = words.at(versions.whole(words.version()));
+    return new Copy(statement, proofOf(statement.story(), spelledOut).text());
+  }
+
+  private Proof proofOf(String story, Words words) throws InterruptedException, CoreBusyException {
+    return press
+        .saved(story, (replica, saved) -> Proof.of(words, replica, saved))
+        .orElseThrow(Proof::notSaved);
   }
 }

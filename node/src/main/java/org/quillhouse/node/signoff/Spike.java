@@ -82,7 +82,7 @@ final class Spike {
   }
 
   private List<Edit.SignOff> entriesOf(int volume) throws InterruptedException, CoreBusyException {
-    return Archive.signOffsIn(archive.read(idOf(volume)));
+    return archive.read(idOf(volume));
   }
 
   private static boolean isFull(List<Edit.SignOff> entries) {

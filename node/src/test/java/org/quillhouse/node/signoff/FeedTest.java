@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.text.Author;
-import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
 
 /// The feed's rules at the moments that real processes seldom hit: a node that dies between two
@@ -37,21 +36,21 @@ class FeedTest {
     private int writes;
 
     @Override
-    public List<byte[]> read(String story) {
-      return List.of(Batch.encode(stories.getOrDefault(story, List.of())));
+    public List<Edit.SignOff> read(String story) {
+      return List.copyOf(stories.getOrDefault(story, List.of()));
     }
 
     @Override
     public void enter(String story, String statement)
         throws InterruptedException, CoreBusyException {
       beforeWrite.getOrDefault(writes++, () -> {}).happen();
-      List<Edit> edits = stories.computeIfAbsent(story, _ -> new ArrayList<>());
+      List<Edit.SignOff> edits = stories.computeIfAbsent(story, _ -> new ArrayList<>());
       int number = (int) edits.stream().filter(edit -> edit.author().equals(author)).count();
       edits.add(new Edit.SignOff(author, number, null, statement));
     }
   }
 
-  private final Map<String, List<Edit>> stories = new HashMap<>();
+  private final Map<String, List<Edit.SignOff>> stories = new HashMap<>();
   private int servers;
   private Cursor cursor = Feed.beginning(NOON);
 

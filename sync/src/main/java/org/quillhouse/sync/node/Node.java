@@ -129,6 +129,11 @@ public final class Node {
     reads.saved(story, asker);
   }
 
+  /// Like [#read], but gives only the story's sign-offs, each author's in order.
+  public void readSignOffs(String story, Consumer<Reading> asker) {
+    reads.signOffs(story, asker);
+  }
+
   /// Gives this node's own copy as it stands, asking nobody.
   public void readLocal(String story, Consumer<Reading> asker) {
     reads.local(story, asker);

@@ -2,8 +2,10 @@ package org.quillhouse.sync.node;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.text.Batch;
 
 /// Answers requests for a story's text, each exactly once and in bounded time.
 final class Reads {
@@ -36,10 +38,10 @@ final class Reads {
       answer(exists ? new Reading.Found(batches) : new Reading.NoSuchStory());
     }
 
-    void passGate(Story story) {
+    void passGate(Story story, Function<Story, List<byte[]>> part) {
       if (asker != null) {
         Gate.Ticket ticket =
-            story.whenCurrent(() -> answer(story.copy.saved().weight() > 0, story.pages.batches()));
+            story.whenCurrent(() -> answer(story.copy.saved().weight() > 0, part.apply(story)));
         withdraw = () -> story.gate.withdraw(ticket);
       }
     }
@@ -53,9 +55,17 @@ final class Reads {
   }
 
   void saved(String id, Consumer<Reading> asker) {
+    saved(id, story -> story.pages.batches(), asker);
+  }
+
+  void signOffs(String id, Consumer<Reading> asker) {
+    saved(id, story -> List.of(Batch.encode(story.copy.saved().signOffs())), asker);
+  }
+
+  private void saved(String id, Function<Story, List<byte[]>> part, Consumer<Reading> asker) {
     if (admits(asker)) {
       var read = new Read(asker);
-      node.stories.with(id, () -> read.asker != null, read::passGate);
+      node.stories.with(id, () -> read.asker != null, story -> read.passGate(story, part));
     }
   }
 

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +85,24 @@ final class SignOffTest {
     assertThat(ninjs.at("/headlines/0/value").asString()).isEqualTo("Jury returns");
     assertThat(ninjs.at("/bodies/0/value").asString()).isEqualTo("𠀀 Verdict: not guilty.");
     assertThat(desk.signOffs(other, "verdict").getFirst().get("by").asString()).isEqualTo("eve");
+  }
+
+  @Test
+  void aLongStoryThatANodeKeepsInOrderStillGivesEachVersionItsOwnWords() {
+    Story story = desk.write("long", "Counting goes on. ".repeat(20_000), FIELDS);
+    var signed = new LinkedHashMap<String, String>();
+    for (int seat = 0; seat < 3; seat++) {
+      story.delete(5, 9);
+      story.insert(2, ("Seat " + seat + " is held. ").repeat(3_000));
+      desk.write("long", "More.", Map.of("slug", "SEAT-" + seat));
+      signed.put(desk.sign(one, "long", release(story)), story.text());
+      assertThat(Desk.savedText(cluster, one, "long").equals(story.text())).isTrue();
+    }
+
+    signed.forEach((id, words) ->
+        assertThat(desk.fetch(one, "long", id, "text").body().equals(words)).isTrue());
+    assertThat(desk.signOffs(one, "long").stream().map(it -> it.at("/fields/slug").asString()))
+        .containsExactly("SEAT-0", "SEAT-1", "SEAT-2");
   }
 
   @Test
