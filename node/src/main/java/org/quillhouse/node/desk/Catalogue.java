@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.quillhouse.node.desk.Changes.Change;
 import org.quillhouse.node.desk.Changes.Reading;
@@ -36,6 +37,8 @@ final class Catalogue {
   private static final int UNLISTED_MILLIS = 3_000;
 
   private static final int UNSEARCHED_MILLIS = 60_000;
+
+  private record Holdings(BitSet stored, BitSet sound) {}
 
   private final CoreLoop core;
   private final Node node;
@@ -73,22 +76,22 @@ final class Catalogue {
 
   private Part answer(Question question, List<Integer> shards) {
     try {
-      BitSet sound = core.ask(this::soundShards);
+      Holdings here = core.ask(this::holdings);
       Optional<StoryIndex> index = indexer.attend();
-      return index.isEmpty() ? Part.NOTHING : answer(question, shards, sound, index.get());
+      return index.isEmpty() ? Part.NOTHING : answer(question, shards, here, index.get());
     } catch (CoreBusyException | InterruptedException | AlreadyClosedException _) {
       return Part.NOTHING;
     }
   }
 
-  private Part answer(Question question, List<Integer> shards, BitSet sound, StoryIndex index)
+  private Part answer(Question question, List<Integer> shards, Holdings here, StoryIndex index)
       throws InterruptedException, CoreBusyException {
     // In this order, since a story passes from the disk to the changes, and then to the index.
     var asked = new BitSet();
     shards.forEach(asked::set);
     var covered = new BitSet();
     shards.stream()
-        .filter(sound::get)
+        .filter(here.sound()::get)
         .filter(shard -> changes.doubtsAbout(shard) == 0)
         .forEach(covered::set);
 
@@ -103,9 +106,15 @@ final class Catalogue {
         freshCard(change, question).ifPresent(cards::add);
       }
     }
+    List<Integer> unwanted =
+        IntStream.range(0, Shards.COUNT)
+            .filter(shard -> !asked.get(shard))
+            .filter(shard -> here.stored().get(shard) || changes.doubtsAbout(shard) > 0)
+            .boxed()
+            .toList();
     StoryIndex.Found found;
     try {
-      found = index.find(question, shards);
+      found = index.find(question, unwanted);
     } catch (IOException e) {
       indexer.onDamage(index, e);
       return Part.NOTHING;
@@ -118,11 +127,13 @@ final class Catalogue {
 
   /// Called on the core's thread. A shard that has just become sound may have just been copied, so
   /// it is put in doubt until the index has all of it.
-  private BitSet soundShards() {
+  private Holdings holdings() {
+    var stored = new BitSet();
     var sound = new BitSet();
     for (ShardStatus status : node.shards()) {
       Placement placement = status.placement();
       int shard = placement.shard();
+      stored.set(shard, status.stored());
       sound.set(
           shard,
           status.vouches() && placement.names().stream().filter(node::isReachable).count() >= 2);
@@ -131,7 +142,7 @@ final class Catalogue {
       }
       soundAt[shard] = sound.get(shard) ? placement.number() : 0;
     }
-    return sound;
+    return new Holdings(stored, sound);
   }
 
   private static boolean isLate(Change change, Question question, long now) {
@@ -153,7 +164,8 @@ final class Catalogue {
 
   private List<Card> withPresent(List<Card> cards) throws InterruptedException, CoreBusyException {
     List<String> stories = cards.stream().map(Card::id).toList();
-    Map<String, List<String>> present = core.ask(() -> node.usersIn(stories));
+    Map<String, List<String>> present =
+        cards.isEmpty() ? Map.of() : core.ask(() -> node.usersIn(stories));
     return cards.stream()
         .map(card -> card.withPresent(present.getOrDefault(card.id(), List.of())))
         .toList();

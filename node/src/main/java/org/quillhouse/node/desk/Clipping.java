@@ -1,5 +1,6 @@
 package org.quillhouse.node.desk;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -37,15 +38,21 @@ record Clipping(
   /// A burst lasts ten seconds. The rest is for a laptop's clock and line.
   private static final long LIVE_MILLIS = 30_000;
 
-  /// Waits, if need be, until `memory` has room for it.
-  static Clipping read(String id, RocksDisk disk, Memory memory) throws InterruptedException {
+  interface User {
+    void use(Clipping story) throws IOException;
+  }
+
+  /// Waits, if need be, until `memory` has room for it. The room that the replica took is then
+  /// enough for the index's buffers, so it is kept until `user` returns.
+  static void read(String id, RocksDisk disk, Memory memory, User user)
+      throws IOException, InterruptedException {
     List<byte[]> batches = disk.readNow(Layout.storyPrefix(id), Clipping::firstBatches);
     long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
     while (!memory.tryBorrow(bytes)) {
       Thread.sleep(MEMORY_RETRY_MILLIS);
     }
     try {
-      return build(id, batches, bytes);
+      user.use(build(id, batches, bytes));
     } finally {
       memory.giveBack(bytes);
     }

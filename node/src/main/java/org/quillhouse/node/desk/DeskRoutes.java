@@ -25,6 +25,8 @@ final class DeskRoutes {
   private static final int MAX_CANVASSES = 64;
   private static final String DEFAULT_LIMIT = "50";
 
+  private record Outlook(List<Member> inReach, List<ShardStatus> shards) {}
+
   private final Member self;
   private final CoreLoop core;
   private final Node node;
@@ -80,17 +82,21 @@ final class DeskRoutes {
 
   private Listing canvass(Question question) {
     try {
-      List<Member> inReach =
-          core.ask(() -> node.members().stream().filter(m -> node.isReachable(m.name())).toList());
-      List<ShardStatus> shards = core.ask(node::shards);
+      Outlook outlook = core.ask(this::outlook);
+      List<ShardStatus> shards = outlook.shards();
       if (shards.size() < Shards.COUNT) {
         throw Problem.notNow("This node is starting.");
       }
       var placements = shards.stream().map(ShardStatus::placement).toList();
-      return new Canvass(question, self, inReach, placements, this::ask).run();
+      return new Canvass(question, self, outlook.inReach(), placements, this::ask).run();
     } catch (CoreBusyException | InterruptedException _) {
       throw Problem.notNow("This node is too busy to answer.");
     }
+  }
+
+  private Outlook outlook() {
+    return new Outlook(
+        node.members().stream().filter(it -> node.isReachable(it.name())).toList(), node.shards());
   }
 
   private CompletableFuture<Part> ask(Member home, Part.Request request) {

@@ -207,7 +207,10 @@ final class Indexer {
       changes.forget(change);
       return;
     }
-    Clipping story = Clipping.read(change.story(), disk, memory);
+    Clipping.read(change.story(), disk, memory, story -> put(index, story, change));
+  }
+
+  private void put(StoryIndex index, Clipping story, Change change) throws IOException {
     Card card = story.card(story.changedAtMillis(change.atMillis()));
     index.put(story, card, change.digest());
     long restMillis = STORY_REST_MILLIS + story.buildBytes() / BYTES_A_MILLI_OF_REST;
@@ -244,8 +247,11 @@ final class Indexer {
     Change change = changes.of(id);
     if (change == null) {
       // The story may be newer than its digest by now. Then it is among the changes, or in doubt.
-      Clipping story = Clipping.read(id, disk, memory);
-      index.put(story, story.card(Math.min(story.typedAtMillis(), now())), digest);
+      Clipping.read(
+          id,
+          disk,
+          memory,
+          it -> index.put(it, it.card(Math.min(it.typedAtMillis(), now())), digest));
     } else if (change.reading() == null) {
       read(index, change);
     }
@@ -279,7 +285,8 @@ final class Indexer {
   /// Shows searches what has been read, and forgets the changes that the index now tells of.
   private void publish(StoryIndex index) throws IOException {
     long now = now();
-    if (now - refreshedAtMillis >= REFRESH_MILLIS) {
+    // Each refresh writes a segment, which costs more than many stories do.
+    if (now - refreshedAtMillis >= (isAttended() ? REFRESH_MILLIS : COMMIT_MILLIS)) {
       // Those of the refresh before, so that no search falls between the index and the changes.
       long shownAtMillis = refreshedAtMillis;
       refreshedAtMillis = now;

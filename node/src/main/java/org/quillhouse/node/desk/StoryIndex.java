@@ -36,6 +36,7 @@ import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.FieldDoc;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.SearcherManager;
@@ -166,10 +167,14 @@ final class StoryIndex implements Closeable {
     return digestsOf(new Term(ID, story)).containsValue(digest);
   }
 
-  Found find(Question question, List<Integer> shards) throws IOException {
+  /// Looks in all shards but `unwanted`, of which there are mostly none.
+  Found find(Question question, List<Integer> unwanted) throws IOException {
     Query words = Words.queryFor(question.words());
-    var names = shards.stream().map(shard -> new BytesRef(shard.toString())).toList();
-    var query = new BooleanQuery.Builder().add(new TermInSetQuery(SHARD, names), Occur.FILTER);
+    var query = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+    if (!unwanted.isEmpty()) {
+      var names = unwanted.stream().map(shard -> new BytesRef(shard.toString())).toList();
+      query.add(new TermInSetQuery(SHARD, names), Occur.MUST_NOT);
+    }
     if (question.isSearch()) {
       query.add(words, Occur.FILTER);
     }

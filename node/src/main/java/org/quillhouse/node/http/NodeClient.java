@@ -25,6 +25,8 @@ public final class NodeClient {
 
   private final NodeConfig config;
   private @Nullable HttpClient http;
+  private String token = "";
+  private long tokenMinute;
 
   public NodeClient(NodeConfig config) {
     this.config = config;
@@ -43,12 +45,21 @@ public final class NodeClient {
   }
 
   private HttpRequest.Builder request(Member other, String path) {
-    String token =
-        new Tokens(config.secret(), InstantSource.system())
-            .issue("(node)", Role.ADMIN, Duration.ofHours(1));
     return HttpRequest.newBuilder(URI.create(other.url() + path))
         .timeout(TIMEOUT)
-        .header("Authorization", "Bearer " + token);
+        .header("Authorization", "Bearer " + token());
+  }
+
+  /// Good for an hour, and used for a minute.
+  private synchronized String token() {
+    long minute = System.currentTimeMillis() / 60_000;
+    if (minute != tokenMinute) {
+      tokenMinute = minute;
+      token =
+          new Tokens(config.secret(), InstantSource.system())
+              .issue("(node)", Role.ADMIN, Duration.ofHours(1));
+    }
+    return token;
   }
 
   private <T> CompletableFuture<Optional<T>> send(HttpRequest.Builder request, Class<T> type) {
