@@ -104,6 +104,7 @@ final class Dialler {
         .addListener(handshake -> {
           // The laptop would otherwise retry for ever, and nobody would know why.
           if (handshake.cause() instanceof SSLException failure
+              && channel.isActive()
               && warnedOf.size() < MAX_WARNINGS
               && warnedOf.add(server)) {
             LOG.log(System.Logger.Level.WARNING, "TLS with " + server + " failed: " + failure);
