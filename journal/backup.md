@@ -17,7 +17,7 @@ thought through and not built, so they have no figures.
 
 A story can change between the list and the read. So its digest is worked out again from the bytes that were read, and if it differs, it too gets an ordinary read.
 
-A backup is not one instant, which matters only to the wire feed. The feed's volumes are copied first, then its embargo diary, then the stories: the reverse of an entry's needs. So
+A backup is not one instant, which matters only to the wire feed. The feed's volumes are copied first, then its embargo diary, then the stories, and last the long versions that sign-offs name: the reverse of an entry's needs. So
 whatever the restored feed lists can be fetched. The other direction is **not** closed: a sign-off made while the backup ran may be in its story and not in the feed.
 
 ## Putting them back
@@ -36,7 +36,7 @@ Both commands ran in `-Xmx96m`. The nodes had no search index yet.
 | `restore` | 23 s | 45 s | 227 MB on each node |
 | `backup` | 162 s | 57 s | 444 MB before gzip, to the byte as many as went in. Afterwards no story was in any node's memory, and the largest node had 347 MB. |
 
-A backup of one story took 13 s on nine cold nodes with TLS: it lists 256 shards from two homes, three times over. What a backup does to save times has not been measured.
+A backup of one story took 13 s on nine cold nodes with TLS: it lists 256 shards from two homes, three times over (now four). What a backup does to save times has not been measured.
 
 ## `put`
 
@@ -59,4 +59,5 @@ machine is just the one that gets repeated.
 
 One claim and one look is not enough to agree: whoever sees two claims cannot tell whether the other saw only its own and went ahead. It takes two rounds.
 The price is that a put's new words are in the history twice, once packed, and that it uses two of its user's 10,000 authors.
-`AttemptTest` runs tries that stall and die, with edits that are saved long after and reads that take time.
+`AttemptTest` runs tries that stall and die, with edits that are saved long after and reads that take time. It fails within six seeds if one round is
+taken for enough, or one read; both were planted to see that.
