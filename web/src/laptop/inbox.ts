@@ -4,7 +4,7 @@ import type { Clock } from "./clock";
 
 /** With an editor to update, a slice must leave it most of a frame. */
 const WATCHED_SLICE_MILLIS = 5;
-const UNWATCHED_SLICE_MILLIS = 12;
+const UNWATCHED_SLICE_MILLIS = 25;
 const MAX_SLICE_CHANGES = 500;
 /** Others' typing is shown at once, but no more often than this. */
 const LIVE_GAP_MILLIS = 50;

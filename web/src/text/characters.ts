@@ -1,6 +1,3 @@
-import { unitsOf } from "./unicode";
-
-const HOLE = -1;
 const UTF16 = new TextDecoder("utf-16le", { ignoreBOM: true });
 /** Up to this many characters are quicker to join than to hand to the decoder. */
 const SHORT_LENGTH = 32;
@@ -8,34 +5,49 @@ const SHORT_LENGTH = 32;
 /**
  * The characters that one author inserted, indexed by step. Steps that inserted nothing leave a
  * hole, which buys look-up with no search.
+ *
+ * Opening a story asks about characters all over it, and is bound by waits for memory. So whether a
+ * step is a hole is one bit, and how wide a character is costs nothing until one is wide.
  */
 export class Characters {
-  #codePoints = new Int32Array(4);
+  /** The first UTF-16 unit of each character. */
+  #firsts = new Uint16Array(32);
+  /** The second, or 0 if it has none. Absent while none has. */
+  #seconds: Uint16Array | undefined;
+  #holeBits = new Int32Array(1);
 
   /** Stores `text` at the steps from `from` up to `to`. */
   put(from: number, to: number, text: string): void {
-    const codePoints = this.#withRoom(to);
+    this.#makeRoom(to);
+    const firsts = this.#firsts;
     for (let step = from, at = 0; step < to; step++) {
-      const codePoint = text.codePointAt(at) as number;
-      codePoints[step] = codePoint;
-      at += unitsOf(codePoint);
+      const unit = text.charCodeAt(at++);
+      firsts[step] = unit;
+      if ((unit & 0xfc00) === 0xd800) {
+        this.#seconds ??= new Uint16Array(firsts.length);
+        this.#seconds[step] = text.charCodeAt(at++);
+      }
     }
   }
 
   putHoles(from: number, to: number): void {
-    this.#withRoom(to).fill(HOLE, from, to);
+    this.#makeRoom(to);
+    const bits = this.#holeBits;
+    for (let step = from; step < to; step++) {
+      bits[step >> 5] = (bits[step >> 5] as number) | (1 << (step & 31));
+    }
   }
 
   hasHole(from: number, to: number): boolean {
     for (let step = from; step < to; step++) {
-      if (this.#codePoints[step] === HOLE) return true;
+      if ((this.#holeBits[step >> 5] as number) & (1 << (step & 31))) return true;
     }
     return false;
   }
 
   /** How many UTF-16 units the character at `step` takes. */
   unitsAt(step: number): number {
-    return unitsOf(this.#codePoints[step] as number);
+    return this.#seconds?.[step] ? 2 : 1;
   }
 
   text(from: number, to: number): string {
@@ -45,36 +57,39 @@ export class Characters {
     }
     let text = "";
     for (let step = from; step < to; step++) {
-      text += String.fromCodePoint(this.#codePoints[step] as number);
+      text += String.fromCharCode(this.#firsts[step] as number);
+      const second = this.#seconds?.[step];
+      if (second) text += String.fromCharCode(second);
     }
     return text;
   }
 
   /** Writes UTF-16 into `units` from `offset` on, and returns the offset after it. */
   copy(from: number, to: number, units: Uint16Array, offset: number): number {
+    const firsts = this.#firsts;
+    const seconds = this.#seconds;
     let at = offset;
     for (let step = from; step < to; step++) {
-      const codePoint = this.#codePoints[step] as number;
-      if (codePoint > 0xffff) {
-        units[at++] = 0xd7c0 + (codePoint >> 10);
-        units[at++] = 0xdc00 + (codePoint & 0x3ff);
-      } else {
-        units[at++] = codePoint;
-      }
+      units[at++] = firsts[step] as number;
+      if (seconds?.[step]) units[at++] = seconds[step] as number;
     }
     return at;
   }
 
-  #withRoom(steps: number): Int32Array {
-    if (steps > this.#codePoints.length) {
-      const larger = new Int32Array(steps + (steps >> 1));
-      larger.set(this.#codePoints);
-      this.#codePoints = larger;
-    }
-    return this.#codePoints;
+  #makeRoom(steps: number): void {
+    if (steps <= this.#firsts.length) return;
+    const words = (steps >> 4) + 1;
+    this.#firsts = holding(this.#firsts, new Uint16Array(32 * words));
+    this.#seconds &&= holding(this.#seconds, new Uint16Array(32 * words));
+    this.#holeBits = holding(this.#holeBits, new Int32Array(words));
   }
 }
 
 export function textOf(units: Uint16Array): string {
   return UTF16.decode(units);
+}
+
+function holding<T extends Uint16Array | Int32Array>(old: T, larger: T): T {
+  larger.set(old);
+  return larger;
 }

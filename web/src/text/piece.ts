@@ -24,7 +24,7 @@ export interface Piece extends TreeNode<Piece> {
   /** UTF-16 units for each character: 1 or 2. */
   readonly units: number;
   deletion: Deletion | undefined;
-  /** For `PieceIndex`: the piece that is numbered before this one in its block. */
+  /** For `PieceIndex`: the piece that is numbered before this one in its slot. */
   lower: Piece | undefined;
 }
 
