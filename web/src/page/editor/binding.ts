@@ -35,6 +35,7 @@ export class Binding {
   /** Shows others' changes. They stay out of the undo history, which is moved past them. */
   receive(received: readonly Change[], view: EditorView): void {
     const changes = composed(received, view.state.doc.length);
+    changes.apply = (doc) => applyByParagraph(changes, doc);
     const mapped = view.state.selection.main.map(changes);
     const anchor = this.#story.positionOf(this.#selection.anchor) ?? mapped.anchor;
     const head = this.#story.positionOf(this.#selection.head) ?? mapped.head;
@@ -75,6 +76,24 @@ export function composed(changes: readonly Change[], length: number): ChangeSet 
     insert: inserted,
   }));
   return ChangeSet.of(specs, length, "\n");
+}
+
+/**
+ * What `ChangeSet.apply` gives. That copies a paragraph for each change in it, which is slow if the
+ * paragraph is the whole story. This copies it once.
+ */
+export function applyByParagraph(changes: ChangeSet, doc: Text): Text {
+  const groups: { from: number; to: number; text: Text }[] = [];
+  changes.iterChanges((from, to, _from, _to, text) => {
+    const last = groups.at(-1);
+    if (last && from <= doc.lineAt(last.to).to) {
+      last.text = last.text.append(doc.slice(last.to, from)).append(text);
+      last.to = to;
+    } else {
+      groups.push({ from, to, text });
+    }
+  });
+  return groups.reduceRight((result, { from, to, text }) => result.replace(from, to, text), doc);
 }
 
 /** Why the story would not take this, found out before any part of it is applied. */

@@ -54,13 +54,13 @@ export function carets(story: Story): Extension {
 }
 
 function peopleOnScreen(story: Story, view: EditorView): Person[] {
-  const { from, to } = view.viewport;
   return story
     .company()
     .filter((person) => {
       const range = selectionOf(person, story);
       // Everyone starts at 0, so a caret there is only somebody reading.
-      return range !== undefined && range.to > 0 && range.from <= to && range.to >= from;
+      if (range === undefined || range.to === 0) return false;
+      return view.visibleRanges.some(({ from, to }) => range.from <= to && range.to >= from);
     })
     .sort((a, b) => b.movedAtMillis - a.movedAtMillis)
     .slice(0, MAX_DRAWN)

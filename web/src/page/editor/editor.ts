@@ -5,6 +5,8 @@ import { EditorView, highlightSpecialChars, keymap, placeholder } from "@codemir
 import type { Story } from "../../laptop";
 import { Binding } from "./binding";
 import styles from "./editor.css?inline";
+import { seams } from "./seams";
+import { steadiness } from "./steadiness";
 import { myHistory } from "./undo";
 
 /** Right-to-left prose needs its direction marks; the other invisible characters are shown. */
@@ -71,6 +73,8 @@ function prose(readOnly: boolean): Extension {
     placeholder(readOnly ? "Nothing has been written yet." : "Start writing…"),
     SPECIAL_CHARACTERS,
     myHistory,
+    steadiness,
+    seams,
     search({ top: true, scrollToMatch: (at) => EditorView.scrollIntoView(at, { y: "center" }) }),
     keymap.of([
       // The standard Enter indents, and trims the spaces around the caret.
