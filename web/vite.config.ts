@@ -32,9 +32,38 @@ function precompress(): Plugin {
   };
 }
 
+/** What CodeMirror does badly in a very long paragraph, and has no setting for. */
+const LONG_PARAGRAPH_PATCHES = {
+  // It draws this many characters above and below, and the browser lays them all out at each key.
+  "10000 /* LG.MarginWrap */": "2000",
+  // It forgets what it has hidden at any change there, and the text on screen then wraps anew.
+  "!changes.touchesRange(gap.from, gap.to)":
+    "!changes.touchesRange(gap.from) && !changes.touchesRange(gap.to)",
+  // It sizes what is hidden from a difference of two estimates, whose error can grow without end.
+  "(height / length) * line.length * fraction":
+    "this.heightOracle.heightForLine(line.length) * fraction",
+  // After each key it looks for special characters as far as the paragraph's end.
+  "this.regexp.exec(fromLine.text)":
+    "this.regexp.exec(fromLine.text.slice(0, end - fromLine.from))",
+};
+
+function patchCodeMirror(): Plugin {
+  return {
+    name: "patch-codemirror",
+    enforce: "pre",
+    transform(code, id) {
+      if (!id.endsWith("@codemirror/view/dist/index.js")) return undefined;
+      return Object.entries(LONG_PARAGRAPH_PATCHES).reduce((patched, [old, wanted]) => {
+        if (!patched.includes(old)) throw new Error(`CodeMirror no longer has ${old}`);
+        return patched.replace(old, wanted);
+      }, code);
+    },
+  };
+}
+
 export default defineConfig({
   root: "src",
-  plugins: [listShell(), precompress()],
+  plugins: [patchCodeMirror(), listShell(), precompress()],
   build: {
     outDir: "../target/classes/web",
     emptyOutDir: true,

@@ -91,6 +91,37 @@ test("my caret and my place on the page stay put while others type", async () =>
   await expect.poll(() => line.textContent()).toBe("Ward 150. Held. Recount.");
 });
 
+test("the text stays put in one very long paragraph too", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  const wards = Array.from({ length: 20_000 }, (_, ward) => `Ward ${ward} is in.`).join(" ");
+  await ana.paste(wards);
+  await expect.poll(() => ben.text()).toContain("Ward 0 is in.");
+  await ana.caretAfter("Ward 9000 is in.");
+  await ana.type(" Held.");
+  await ana.says("Saved");
+  const caretHeight = () =>
+    ana.editor.evaluate((editor) => {
+      const root = editor.getRootNode() as unknown as Pick<Document, "getSelection">;
+      return root.getSelection()?.getRangeAt(0).getBoundingClientRect().top ?? 0;
+    });
+  const before = await caretHeight();
+
+  const [far, near] = [" A long way up.".repeat(300), " Just off the screen.".repeat(20)];
+  await ben.caretAfter("Ward 10 is in.");
+  await ben.paste(far);
+  await ben.caretAfter("Ward 8920 is in.");
+  await ben.paste(near);
+  await expect.poll(() => ana.text()).toContain(near);
+
+  // The lines in between may wrap differently, by one at most.
+  await expect.poll(async () => Math.abs((await caretHeight()) - before)).toBeLessThan(34);
+  const expected = wards
+    .replace("Ward 10 is in.", `$&${far}`)
+    .replace("Ward 8920 is in.", `$&${near}`)
+    .replace("Ward 9000 is in.", "$& Held.");
+  expect((await ana.download()) === expected).toBe(true);
+});
+
 test("I see who is here, where they are and what they typed", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.type("Rates rise");

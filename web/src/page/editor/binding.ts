@@ -35,7 +35,6 @@ export class Binding {
   /** Shows others' changes. They stay out of the undo history, which is moved past them. */
   receive(received: readonly Change[], view: EditorView): void {
     const changes = composed(received, view.state.doc.length);
-    changes.apply = (doc) => applyByParagraph(changes, doc);
     const mapped = view.state.selection.main.map(changes);
     const anchor = this.#story.positionOf(this.#selection.anchor) ?? mapped.anchor;
     const head = this.#story.positionOf(this.#selection.head) ?? mapped.head;
@@ -63,12 +62,19 @@ export class Binding {
   }
 }
 
-/** One change set that does what these do in turn. Halving makes it O(n log n), not O(n²). */
+/** One change set that does what these do in turn. */
 export function composed(changes: readonly Change[], length: number): ChangeSet {
+  const all = composedByHalves(changes, length);
+  all.apply = (doc) => applyByParagraph(all, doc);
+  return all;
+}
+
+/** Halving makes it O(n log n), not O(n²). */
+function composedByHalves(changes: readonly Change[], length: number): ChangeSet {
   if (changes.length > 1) {
     const middle = changes.length >> 1;
-    const first = composed(changes.slice(0, middle), length);
-    return first.compose(composed(changes.slice(middle), first.newLength));
+    const first = composedByHalves(changes.slice(0, middle), length);
+    return first.compose(composedByHalves(changes.slice(middle), first.newLength));
   }
   const specs = changes.map(({ at, deleted, inserted }) => ({
     from: at,
@@ -82,7 +88,7 @@ export function composed(changes: readonly Change[], length: number): ChangeSet 
  * What `ChangeSet.apply` gives. That copies a paragraph for each change in it, which is slow if the
  * paragraph is the whole story. This copies it once.
  */
-export function applyByParagraph(changes: ChangeSet, doc: Text): Text {
+function applyByParagraph(changes: ChangeSet, doc: Text): Text {
   const groups: { from: number; to: number; text: Text }[] = [];
   changes.iterChanges((from, to, _from, _to, text) => {
     const last = groups.at(-1);

@@ -5,7 +5,6 @@ import { EditorView, highlightSpecialChars, keymap, placeholder } from "@codemir
 import type { Story } from "../../laptop";
 import { Binding } from "./binding";
 import styles from "./editor.css?inline";
-import { seams } from "./seams";
 import { steadiness } from "./steadiness";
 import { myHistory } from "./undo";
 
@@ -13,6 +12,8 @@ import { myHistory } from "./undo";
 export const SPECIAL_CHARACTERS = highlightSpecialChars({
   specialChars: /[^\P{Cc}\t\n]|[\u2028\u2029\u202d\u202e\ufeff]/gu,
 });
+
+const SCROLL_MARGINS = { top: 48, bottom: 96 };
 
 export interface EditorOptions {
   readOnly: boolean;
@@ -62,7 +63,7 @@ function prose(readOnly: boolean): Extension {
     }),
     EditorView.lineWrapping,
     EditorView.perLineTextDirection.of(true),
-    EditorView.scrollMargins.of(() => ({ top: 48, bottom: 96 })),
+    EditorView.scrollMargins.of(() => SCROLL_MARGINS),
     EditorView.contentAttributes.of({
       "aria-label": "Story text",
       tabindex: "0",
@@ -73,8 +74,7 @@ function prose(readOnly: boolean): Extension {
     placeholder(readOnly ? "Nothing has been written yet." : "Start writing…"),
     SPECIAL_CHARACTERS,
     myHistory,
-    steadiness,
-    seams,
+    steadiness(SCROLL_MARGINS.top),
     search({ top: true, scrollToMatch: (at) => EditorView.scrollIntoView(at, { y: "center" }) }),
     keymap.of([
       // The standard Enter indents, and trims the spaces around the caret.

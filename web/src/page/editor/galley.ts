@@ -4,6 +4,7 @@ import { EditorView, keymap } from "@codemirror/view";
 import { element } from "../element";
 import { SPECIAL_CHARACTERS } from "./editor";
 import styles from "./galley.css?inline";
+import { steadiness } from "./steadiness";
 
 /** Text to read and select but not to change. Like the editor, it draws only what is in view. */
 export class Galley {
@@ -32,6 +33,7 @@ export class Galley {
           EditorView.perLineTextDirection.of(true),
           EditorView.contentAttributes.of(attributes),
           SPECIAL_CHARACTERS,
+          steadiness(0),
           keymap.of(standardKeymap),
           extensions,
         ],

@@ -10,6 +10,9 @@ public final class Prose {
   /// The word of this rank is about one in sixty.
   private static final int ENDS_PARAGRAPH = 6;
 
+  /// `-Dquillhouse.oneParagraph=true` gives the editor its hardest case.
+  private static final String BREAK = Boolean.getBoolean("quillhouse.oneParagraph") ? " " : "\n";
+
   private static final String CONSONANTS = "bcddfghhllmmnnnprrrssstttvw";
   private static final String VOWELS = "aaeeeiioouy";
 
@@ -29,7 +32,7 @@ public final class Prose {
         String letters = length % 2 == 0 ? CONSONANTS : VOWELS;
         word.append(letters.charAt(random.nextInt(letters.length())));
       }
-      words[rank] = word + (rank == ENDS_PARAGRAPH ? "\n" : " ");
+      words[rank] = word + (rank == ENDS_PARAGRAPH ? BREAK : " ");
     }
   }
 
