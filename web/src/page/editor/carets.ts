@@ -6,7 +6,7 @@ import {
   RectangleMarker,
   ViewPlugin,
 } from "@codemirror/view";
-import type { Person, Story } from "../../laptop";
+import type { Anchor, Person, Piece, Stamp, Story } from "../../laptop";
 import { element } from "../element";
 import { inColourOf } from "../hues";
 import { throttle } from "../throttle";
@@ -21,7 +21,7 @@ const refreshed = StateEffect.define<null>();
 /**
  * Others' carets and selections, in a layer over the text. The text's own elements are never
  * touched, so input methods, the spelling checker and screen readers do not notice them.
- * Finding who is on screen costs O(log n) a person, at most ten times a second.
+ * Finding who is on screen costs O(1) a caret and O(log n) a selection, ten times a second at most.
  */
 export function carets(story: Story): Extension {
   let onScreen: Person[] = [];
@@ -54,8 +54,10 @@ export function carets(story: Story): Extension {
 }
 
 function peopleOnScreen(story: Story, view: EditorView): Person[] {
+  const isDrawn = drawnCharacters(story, view);
   return story
     .company()
+    .filter(({ anchor, head }) => isDrawn(head) || !isSameCharacter(anchor, head))
     .filter((person) => {
       const range = selectionOf(person, story);
       // Everyone starts at 0, so a caret there is only somebody reading.
@@ -65,6 +67,26 @@ function peopleOnScreen(story: Story, view: EditorView): Person[] {
     .sort((a, b) => b.movedAtMillis - a.movedAtMillis)
     .slice(0, MAX_DRAWN)
     .sort((a, b) => (a.key < b.key ? -1 : 1));
+}
+
+/** Tells by identity, since finding the positions of a thousand carets would take a frame. */
+function drawnCharacters(story: Story, view: EditorView): (anchor: Anchor) => boolean {
+  const pieces = view.visibleRanges.flatMap(({ from, to }) => story.pieces(from, to));
+  const byAuthor = new Map<Stamp["author"], Piece[]>();
+  for (const piece of pieces) {
+    const own = byAuthor.get(piece.typed.author) ?? [];
+    own.push(piece);
+    byAuthor.set(piece.typed.author, own);
+  }
+  return ({ left }) =>
+    left !== undefined &&
+    (byAuthor.get(left.author) ?? []).some(
+      (piece) => piece.typed.step <= left.number && left.number <= piece.typedLast.step,
+    );
+}
+
+function isSameCharacter({ left: one }: Anchor, { left: other }: Anchor): boolean {
+  return one?.author === other?.author && one?.number === other?.number;
 }
 
 function selectionOf(person: Person, story: Story) {

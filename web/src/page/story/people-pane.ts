@@ -8,6 +8,8 @@ import type { Pane } from "./side-panel";
 
 const MAX_FACES = 4;
 const MAX_ROWS = 200;
+/** With more people than this, the list can be searched. */
+const FEW = 12;
 
 /** Who is in the story: a few faces in the masthead, and a list that leads to each caret. */
 export class PeoplePane implements Pane {
@@ -15,7 +17,13 @@ export class PeoplePane implements Pane {
   readonly opener = element("button", { type: "button", class: "tool faces" });
   readonly #list = element("ul", { class: "people" });
   readonly #remark = element("p", { class: "remark" });
-  readonly element = element("div", {}, this.#list, this.#remark);
+  readonly #search = element("input", {
+    type: "search",
+    class: "find-person",
+    "aria-label": "Find a colleague",
+    placeholder: "Find a colleague",
+  });
+  readonly element = element("div", {}, this.#search, this.#list, this.#remark);
   readonly #me: string;
   readonly #story: Story;
   readonly #view: EditorView;
@@ -26,6 +34,7 @@ export class PeoplePane implements Pane {
     this.#me = me;
     this.#story = story;
     this.#view = view;
+    this.#search.addEventListener("input", () => this.refresh());
     story.onCompany(throttle(500, () => this.refresh()));
     this.refresh();
   }
@@ -50,14 +59,15 @@ export class PeoplePane implements Pane {
     this.opener.setAttribute("aria-label", `${this.opener.title} ${more && `(${more})`}`.trim());
   }
 
-  #drawRows(users: string[]): void {
-    const drawn = JSON.stringify(users);
-    if (drawn === this.#rows) return;
-    this.#rows = drawn;
-    fill(this.#list, ...users.slice(0, MAX_ROWS).map((user) => this.#row(user)));
-    const alone = "Nobody else is here. Send a colleague this page’s address to write together.";
-    const unlisted = users.length > MAX_ROWS && `And ${count(users.length - MAX_ROWS, "other")}.`;
-    say(this.#remark, users.length === 1 ? alone : unlisted || "Choose a name to see their caret.");
+  #drawRows(everybody: string[]): void {
+    const wanted = this.#search.value.trim().toLowerCase();
+    const users = everybody.filter((user) => user.toLowerCase().includes(wanted));
+    const listed = users.slice(0, MAX_ROWS);
+    this.#search.hidden = everybody.length <= FEW && wanted === "";
+    say(this.#remark, remarkOn(everybody.length, users.length));
+    if (JSON.stringify(listed) === this.#rows) return;
+    this.#rows = JSON.stringify(listed);
+    fill(this.#list, ...listed.map((user) => this.#row(user)));
   }
 
   #row(user: string): HTMLElement {
@@ -78,4 +88,13 @@ export class PeoplePane implements Pane {
     if (position === undefined) return;
     this.#view.dispatch({ effects: EditorView.scrollIntoView(position, { y: "center" }) });
   }
+}
+
+function remarkOn(present: number, found: number): string {
+  if (present === 1) {
+    return "Nobody else is here. Send a colleague this page’s address to write together.";
+  }
+  if (found === 0) return "Nobody of that name is here.";
+  if (found > MAX_ROWS) return `And ${count(found - MAX_ROWS, "other")}.`;
+  return "Choose a name to see their caret.";
 }
