@@ -25,11 +25,11 @@ export const URGENCIES = new Map([
   ["9", "9 · Deferred"],
 ]);
 
-const WITH_ZONE = new Intl.DateTimeFormat(undefined, { dateStyle: "full", timeStyle: "long" });
+const WITH_ZONE = { dateStyle: "full", timeStyle: "long" } as const;
 
 /** A field's value as a person would read it. */
 export function inWords(name: FieldName, value: string): string {
   if (name === "urgency") return URGENCIES.get(value) ?? value;
   const isTime = name === "embargo" && !Number.isNaN(Date.parse(value));
-  return isTime ? WITH_ZONE.format(new Date(value)) : value;
+  return isTime ? new Date(value).toLocaleString([], WITH_ZONE) : value;
 }

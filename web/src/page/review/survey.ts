@@ -116,14 +116,14 @@ export class Survey {
   /** Replaces the places that touch a range with what the finder finds there now. */
   look(doc: Text, rangeFrom: number, rangeTo: number): void {
     const first = this.indexFrom(rangeFrom);
-    const old = this.between(rangeFrom, rangeTo);
-    const floor = this.place(first - 1)?.to ?? -1;
-    const ceiling = this.place(first + old.length)?.from ?? doc.length + 1;
+    const old = this.#placesFrom(first, rangeTo);
     const from = Math.max(0, Math.min(rangeFrom, old[0]?.from ?? rangeFrom));
     const to = Math.min(doc.length, Math.max(rangeTo, old.at(-1)?.to ?? rangeTo));
     const found = gather(this.#finder(doc, from, to)).map((place) => ({
-      start: this.#story.anchorAt(Math.max(place.from, floor)),
-      end: this.#story.anchorAt(Math.min(place.to, ceiling)),
+      start: this.#story.anchorAt(Math.max(place.from, this.place(first - 1)?.to ?? 0)),
+      end: this.#story.anchorAt(
+        Math.min(place.to, this.place(first + old.length)?.from ?? doc.length),
+      ),
       findings: place.findings,
     }));
     this.#places.splice(first, old.length, ...found);
@@ -148,16 +148,20 @@ export class Survey {
   }
 
   between(from: number, to: number): Place[] {
-    const places: Place[] = [];
-    for (let index = this.indexFrom(from); ; index++) {
-      const place = this.place(index);
-      if (!place || place.from > to) return places;
-      places.push(place);
-    }
+    return this.#placesFrom(this.indexFrom(from), to);
   }
 
   *findings(): Iterable<Finding> {
     for (const place of this.#places) yield* place.findings;
+  }
+
+  #placesFrom(first: number, to: number): Place[] {
+    const places: Place[] = [];
+    for (let index = first; ; index++) {
+      const place = this.place(index);
+      if (!place || place.from > to) return places;
+      places.push(place);
+    }
   }
 
   #at(anchor: Anchor): number {
