@@ -117,6 +117,11 @@ export class Story {
     return this.#copy.ledger.unstored;
   }
 
+  /** Whether the cluster has every step that was taken here, whatever storage has. */
+  get isAcknowledged(): boolean {
+    return [...this.#copy.ledger.unacknowledged()].length === 0;
+  }
+
   /** Why the node is not taking the unsaved edits. */
   get refusal(): Refusal | undefined {
     return this.unsaved > 0 ? this.#copy.link?.offers.refusal : undefined;

@@ -1,3 +1,5 @@
+import { recall, remember } from "./preferences";
+
 /** What a story's id may be, as an input's `pattern`. */
 export const STORY_ID = "[A-Za-z0-9][A-Za-z0-9._\\-]{0,127}";
 
@@ -13,5 +15,12 @@ export function storyIdIn(path: string): string | undefined {
 export function newStoryId(): string {
   const letters = "0123456789abcdefghjkmnpqrstvwxyz";
   const drawn = [...crypto.getRandomValues(new Uint8Array(10))].map((byte) => letters[byte % 32]);
-  return `${new Date().toISOString().slice(0, 10)}-${drawn.join("")}`;
+  const id = `${new Date().toISOString().slice(0, 10)}-${drawn.join("")}`;
+  remember("begun", id);
+  return id;
+}
+
+/** Whether this is the id that this browser drew last. */
+export function wasBegunHere(id: string): boolean {
+  return recall("begun") === id;
 }

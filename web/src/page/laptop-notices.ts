@@ -1,5 +1,6 @@
 import type { Laptop } from "../laptop";
 import type { Notice, Notices } from "./notices";
+import { sentence } from "./phrases";
 import { askToSignInAgain } from "./sign-in";
 
 /** Takes up a new token. Another user has other storage, and another role other controls. */
@@ -29,7 +30,7 @@ export function reportLaptopTrouble(
         : {
             alarm: true,
             title: "This browser cannot store your edits.",
-            detail: `Keep this tab open, or download a copy. (${storageFailure})`,
+            detail: `${sentence(storageFailure)} Keep this tab open, or download a copy.`,
             actions: rescue,
           },
     );
@@ -40,7 +41,7 @@ export function reportLaptopTrouble(
         : {
             alarm: true,
             title: "You are signed out.",
-            detail: `You can keep writing: your edits wait on this laptop. (${rejection})`,
+            detail: `${sentence(rejection)} You can keep writing: your edits wait on this laptop.`,
             actions: { "Sign in again": signIn, ...rescue },
           },
     );

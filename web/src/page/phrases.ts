@@ -1,10 +1,6 @@
-const NUMBERS = new Intl.NumberFormat("en");
-const LISTS = new Intl.ListFormat("en-GB");
-const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
-const CALENDAR = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
-
+/** "1,204". By hand, because the first use of `Intl` would hold up the opening of every story. */
 export function figure(value: number): string {
-  return NUMBERS.format(value);
+  return String(value).replace(/(?<!\..*)\B(?=(\d{3})+\b)/g, ",");
 }
 
 /** "1 edit", "1,204 edits". */
@@ -14,7 +10,7 @@ export function count(value: number, noun: string): string {
 
 /** "this, that and the other". */
 export function listed(things: readonly string[]): string {
-  return LISTS.format(things);
+  return new Intl.ListFormat("en-GB").format(things);
 }
 
 /** "ana and ben", or "ana, ben and 12 others". */
@@ -24,10 +20,16 @@ export function names(users: readonly string[]): string {
   );
 }
 
+/** A machine's reason, such as "its storage is full", as a sentence. */
+export function sentence(reason: string): string {
+  return `${reason.charAt(0).toUpperCase()}${reason.slice(1).replace(/\.$/, "")}.`;
+}
+
 /** The time, with the date unless it is today. */
 export function moment(millis: number): string {
   const date = new Date(millis);
   // The time comes from another laptop, which may claim anything.
   if (Number.isNaN(date.getTime())) return "";
-  return (date.toDateString() === new Date().toDateString() ? CLOCK : CALENDAR).format(date);
+  const isToday = date.toDateString() === new Date().toDateString();
+  return date.toLocaleString([], { dateStyle: isToday ? undefined : "medium", timeStyle: "short" });
 }

@@ -114,6 +114,40 @@ test("when storage is full the page says so, and the work can be downloaded", as
   expect(await ana.download()).toBe(notes);
 });
 
+test("with no storage at all the page says so, and edits still reach the desk", async () => {
+  const machine = await Machine.start();
+  await machine.context.addInitScript(() => {
+    IDBFactory.prototype.open = () => {
+      throw new DOMException("the disk has failed", "UnknownError");
+    };
+  });
+  const ana = await machine.open(tokenOf("ana"));
+  await ana.page.getByRole("alert").getByText("The disk has failed.").waitFor();
+
+  await ana.type("Polls close");
+
+  await expect.poll(() => savedText()).toBe("Polls close");
+  await ana.says("At the desk, but not on this laptop");
+});
+
+test("a story that cannot be fetched is not passed off as an empty one", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.readyForOffline();
+  ana.line.cut();
+  const address = `${cluster.node(0).url}/stories/${story}.other`;
+  await ben.page.goto(`${address}#token=${tokenOf("ben")}`);
+  await ben.editor.waitFor();
+  await ben.type("Written already");
+
+  await ana.page.goto(address);
+  const warning = ana.page.getByText("not on this laptop yet");
+  await warning.waitFor();
+
+  ana.line.mend();
+  await ana.shows("Written already");
+  await warning.waitFor({ state: "detached" });
+});
+
 test("a long catch-up shows its progress, and typing goes on meanwhile", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.type("Results:");

@@ -5,6 +5,7 @@ import { type SaveFacts, saveState } from "../../src/page/story/save-state";
 const ALL_WELL: SaveFacts = {
   unsaved: 0,
   unstored: 0,
+  allAcknowledged: false,
   connected: true,
   signedOut: false,
   storageFailed: false,
@@ -16,6 +17,7 @@ const ALL_WELL: SaveFacts = {
 const anyFacts = fc.record({
   unsaved: fc.nat(2),
   unstored: fc.nat(2),
+  allAcknowledged: fc.boolean(),
   connected: fc.boolean(),
   signedOut: fc.boolean(),
   storageFailed: fc.boolean(),
@@ -46,6 +48,11 @@ test.each<[Partial<SaveFacts>, string]>([
   [{ unsaved: 1, overdue: true }, "Still saving, 1 edit on this laptop"],
   [{ unsaved: 1, refusal: { retryable: true, reason: "busy" } }, "Saving is delayed: busy"],
   [{ unsaved: 1, refusal: { retryable: false, reason: "read only" } }, "Not saved: read only"],
+  [{ unsaved: 2, storageFailed: true }, "Not saved, 2 edits in this tab only"],
+  [
+    { unsaved: 2, storageFailed: true, allAcknowledged: true },
+    "At the desk, but not on this laptop",
+  ],
 ])("with %j it says “%s”", (facts, words) => {
   expect(saveState({ ...ALL_WELL, ...facts }).words).toBe(words);
 });

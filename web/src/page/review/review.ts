@@ -217,6 +217,7 @@ export class Review implements Pane {
       effects: EditorView.scrollIntoView(place.from, { y: "center" }),
     });
     this.refresh();
+    stepper.element.scrollIntoView({ block: "nearest" });
   }
 
   #takeClashAtCaret(view: EditorView): void {
@@ -280,9 +281,9 @@ export class Review implements Pane {
     }
     const review = () => {
       this.#notices.set("return", undefined);
-      this.#panel.show(this);
-      (this.clashes.size > 0 ? this.#clashStepper : this.#missedStepper).step(0);
-      this.#panel.element.focus();
+      if (this.fieldClashes === 0)
+        (this.clashes.size > 0 ? this.#clashStepper : this.#missedStepper).step(0);
+      this.visit(undefined);
     };
     this.#notices.set("return", {
       alarm: false,

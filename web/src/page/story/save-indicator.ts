@@ -52,6 +52,7 @@ export class SaveIndicator {
     const state = saveState({
       unsaved: this.#story.unsaved,
       unstored: this.#story.unstored,
+      allAcknowledged: this.#story.isAcknowledged,
       connected: node !== undefined || now - this.#startedAt < FIRST_DIAL_MILLIS,
       signedOut: rejection !== undefined,
       storageFailed: storageFailure !== undefined,

@@ -4,6 +4,8 @@ export interface SaveFacts {
   unsaved: number;
   /** How many of the unsaved edits are not yet in the browser's storage. */
   unstored: number;
+  /** Whether the cluster has all of the unsaved edits, so that only this laptop's storage lacks them. */
+  allAcknowledged: boolean;
   connected: boolean;
   signedOut: boolean;
   storageFailed: boolean;
@@ -24,6 +26,9 @@ export function saveState(facts: SaveFacts): SaveState {
   if (facts.signedOut) return { kind: "failed", words: `Signed out${waiting}` };
   if (waiting && facts.refusal?.retryable === false) {
     return { kind: "failed", words: `Not saved: ${facts.refusal.reason}` };
+  }
+  if (waiting && facts.storageFailed && facts.allAcknowledged) {
+    return { kind: "failed", words: "At the desk, but not on this laptop" };
   }
   if (waiting && facts.storageFailed) return { kind: "failed", words: `Not saved${waiting}` };
   if (!facts.connected) {

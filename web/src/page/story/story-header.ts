@@ -13,6 +13,8 @@ export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
       control instanceof HTMLSelectElement ? "disabled" : "readonly",
       readOnly,
     );
+    if (readOnly && "placeholder" in control)
+      control.placeholder = control.placeholder.replace(/^Add .*/, "None");
     control.addEventListener("input", () => {
       story.setField(name, form.stored(control.value.toWellFormed()));
       control.dataset.value = control.value;

@@ -1,4 +1,5 @@
 import type { Laptop, Story } from "../../laptop";
+import { wasBegunHere } from "../addresses";
 import { authorship } from "../editor/authorship";
 import { carets } from "../editor/carets";
 import { mountEditor } from "../editor/editor";
@@ -8,6 +9,7 @@ import { iconButton } from "../icons";
 import { reportLaptopTrouble } from "../laptop-notices";
 import { masthead } from "../masthead";
 import { Notices } from "../notices";
+import { sentence } from "../phrases";
 import { Review } from "../review/review";
 import { WirePane } from "../wire/wire-pane";
 import { download } from "./download";
@@ -46,6 +48,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   guardUnsavedWork(laptop, story, notices);
 
   await firstCopy(story);
+  warnUntilFetched(story, notices);
   fill(sheet, header);
   const view = mountEditor(sheet, story, {
     readOnly,
@@ -80,6 +83,19 @@ function firstCopy(story: Story): Promise<void> {
   });
 }
 
+/** A story that has yet to arrive looks just like one that nobody has written. */
+function warnUntilFetched(story: Story, notices: Notices): void {
+  if (!story.isBlank || story.live || wasBegunHere(story.id)) return;
+  const dismiss = () => notices.set("unfetched", undefined);
+  notices.set("unfetched", {
+    alarm: false,
+    title: "This story is not on this laptop yet.",
+    detail: "You can write in it. What others have written will come when you are connected.",
+    actions: { Dismiss: dismiss },
+  });
+  story.onStatus(() => story.live && dismiss());
+}
+
 function keepNamed(story: Story, heading: HTMLElement): void {
   const name = () => {
     say(heading, story.field("headline") || story.field("slug") || story.id);
@@ -101,7 +117,7 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
         ? {
             alarm: true,
             title: "The desk refused your edits.",
-            detail: `They stay on this laptop. (${refusal.reason})`,
+            detail: `${sentence(refusal.reason)} They stay on this laptop.`,
             actions: { ...rescue, "Set them aside…": () => askToSetAside(story, refusal.reason) },
           }
         : undefined,
