@@ -55,6 +55,8 @@ with 32 cores. That is 1.68 billion steps and 448 simulated hours (fingerprint 4
 Of these seeds 20,576 wiped a disk, 13,269 rolled one back, 7,971 lost a node for good, 42,373 deleted a shard after a move, 17,953 had a dispute, 5,229 a slow reader and 1,674 sent a page.
 Each kind of trouble came up in at least 9,259. Old reads were excused for part of 5,094 runs, and 149 runs ended early as outside the promises.
 
+After those fixes, and with the excuses narrowed, seeds 2,000,000 to 2,019,999 all passed at commit 972ffa0 (fingerprint d4c6c9e83f0f713e). An old read was excused in 3, and a forged id in dispute in 33.
+
 Three earlier attempts were stopped, to change the code or the simulator. They passed 10,000, 15,000 and 55,000 seeds, with four, no and three failures.
 
 ## Forgeries
