@@ -25,6 +25,7 @@ final class AuthorLog {
   private static final Kind[] KINDS = Kind.values();
   private static final int KIND_BITS = 3;
   private static final int OBJECTS_BYTES = 256;
+  private static final int WORTH_RESERVING = 8;
 
   private static final int START = 0;
   private static final int TARGET_AUTHOR_AND_KIND = 1;
@@ -87,6 +88,30 @@ final class AuthorLog {
     count += length;
   }
 
+  void extendWithAscii(ByteReader text, int length) {
+    characters.put(count, text, length);
+    count += length;
+  }
+
+  /// Makes room for `factor` times the present contents, in one step and not in many.
+  void reserve(double factor) {
+    if (spanCount >= WORTH_RESERVING && factor * spanCount * STRIDE > spans.length) {
+      spans = Arrays.copyOf(spans, (int) (factor * spanCount) * STRIDE);
+      int used = Math.min(count, characters.capacity());
+      characters.resize((int) Math.min(Id.MAX_STEPS, factor * used));
+    }
+  }
+
+  /// Gives back room that was reserved and not used, if it is more than growing would have left.
+  void trim() {
+    if (spans.length > (spanCount + spanCount / 4 + 2) * STRIDE) {
+      spans = Arrays.copyOf(spans, (spanCount + spanCount / 16) * STRIDE);
+    }
+    if (characters.capacity() > count + count / 4 + 4) {
+      characters.resize(count + count / 16);
+    }
+  }
+
   void extendWithHoles(int length) {
     if (holes == null) {
       holes = new BitSet();
@@ -101,6 +126,10 @@ final class AuthorLog {
     int span = spanCount - 1;
     spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] =
         (targetAuthor(span) << KIND_BITS) | Kind.DELETE_BACKWARD.ordinal();
+  }
+
+  boolean isCharacter(int step) {
+    return 0 <= step && step < count && (step >= afterLastHole || holes == null || !holes.get(step));
   }
 
   boolean areCharacters(int from, int to) {

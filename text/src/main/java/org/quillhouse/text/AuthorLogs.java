@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// The logs of one story's authors: by author, by index, and in the order of a [Version].
@@ -36,6 +37,10 @@ final class AuthorLogs {
 
   AuthorLog get(int index) {
     return byIndex[index];
+  }
+
+  void forEach(Consumer<AuthorLog> action) {
+    Arrays.stream(byIndex, 0, size).forEach(action);
   }
 
   @Nullable AuthorLog find(Author author) {

@@ -2,7 +2,6 @@ package org.quillhouse.text;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -76,12 +75,25 @@ public final class Batch {
   /// @throws MalformedException if the bytes are bad, or the edits weigh more than `maxWeight`
   public static List<Edit> decode(byte[] bytes, AuthorTable table, int maxWeight) {
     var edits = new ArrayList<Edit>(1);
-    decode(bytes, table, maxWeight, edits::add);
+    decode(
+        bytes,
+        table,
+        maxWeight,
+        in -> {
+          Edit edit = in.edit();
+          edits.add(edit);
+          return edit.weight();
+        });
     return edits;
   }
 
+  interface Taker {
+    /// Takes the edit that `in` has advanced to, and returns its weight.
+    int take(EditReader in);
+  }
+
   /// Hands over each edit as it is read, so `each` may have had some when an error is found.
-  static void decode(byte[] bytes, AuthorTable table, int maxWeight, Consumer<Edit> each) {
+  static void decode(byte[] bytes, AuthorTable table, int maxWeight, Taker each) {
     var in = new ByteReader(bytes);
     int form = in.readByte();
     if (form != ROWS && form != PACKED) {
@@ -119,15 +131,14 @@ public final class Batch {
     return 4 * plainBytes + 60 * edits;
   }
 
-  private static void read(EditReader reader, int count, int maxWeight, Consumer<Edit> each) {
+  private static void read(EditReader reader, int count, int maxWeight, Taker each) {
     long weight = 0;
     for (int done = 0; done < count; done++) {
-      Edit edit = reader.read();
-      weight += edit.weight();
+      reader.advance();
+      weight += each.take(reader);
       if (weight > maxWeight) {
         throw tooHeavy(maxWeight);
       }
-      each.accept(edit);
     }
   }
 

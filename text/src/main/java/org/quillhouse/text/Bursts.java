@@ -49,30 +49,40 @@ final class Bursts {
 
   /// Opens a burst at `log`'s next step, and returns its name.
   int open(AuthorLog log, Stamp stamp) {
+    var saw = new int[2 * stamp.saw().size()];
+    for (int i = 0; i < stamp.saw().size(); i++) {
+      saw[2 * i] = logs.of(stamp.saw().get(i).author()).index;
+      saw[2 * i + 1] = stamp.saw().get(i).number();
+    }
+    return open(log, stamp.epochSeconds(), saw, stamp.saw().size());
+  }
+
+  /// @param saw starts with `sawCount` pairs of a log's index and a step
+  int open(AuthorLog log, long epochSeconds, int[] saw, int sawCount) {
     makeRoom();
     int burst = stamps.size();
     if (burst == 0) {
-      firstSeconds = stamp.epochSeconds();
+      firstSeconds = epochSeconds;
     }
-    stamps.writeSigned(stamp.epochSeconds() - firstSeconds);
-    stamps.writeByte(stamp.saw().size());
+    stamps.writeSigned(epochSeconds - firstSeconds);
+    stamps.writeByte(sawCount);
     int lamport = latest[log.index * STRIDE + LAMPORT];
-    for (int i = 0; i < stamp.saw().size(); i++) {
-      Id seen = stamp.saw().get(i);
-      AuthorLog other = logs.of(seen.author());
+    for (int i = 0; i < sawCount; i++) {
+      AuthorLog other = logs.get(saw[2 * i]);
+      int seen = saw[2 * i + 1];
       stamps.writeVarint(other.index);
-      stamps.writeVarint(seen.number());
-      if (latest[other.index * STRIDE + START] <= seen.number()) {
+      stamps.writeVarint(seen);
+      if (latest[other.index * STRIDE + START] <= seen) {
         lamport = Math.max(lamport, latest[other.index * STRIDE + LAMPORT]);
         leaveFrontier(other.index);
       } else {
-        lamport = Math.max(lamport, lamport(other.burst(other.spanOf(seen.number()))));
+        lamport = Math.max(lamport, lamport(other.burst(other.spanOf(seen))));
       }
     }
     stamps.writeVarint(lamport + 1L);
     latest[log.index * STRIDE + START] = log.count();
     latest[log.index * STRIDE + LAMPORT] = lamport + 1;
-    latestSeconds[log.index] = stamp.epochSeconds();
+    latestSeconds[log.index] = epochSeconds;
     leaveFrontier(log.index);
     joinFrontier(log.index);
     return burst;

@@ -126,6 +126,21 @@ public final class ByteReader {
     return utf8At(skip(length), length);
   }
 
+  boolean isAsciiFor(int length) {
+    if (length > remaining()) {
+      return false;
+    }
+    int bitsSeen = 0;
+    for (int i = at; i < at + length; i++) {
+      bitsSeen |= bytes[i];
+    }
+    return bitsSeen >= 0;
+  }
+
+  void readInto(byte[] target, int offset, int length) {
+    System.arraycopy(bytes, skip(length), target, offset, length);
+  }
+
   /// Takes the next `length` bytes as a reader of their own.
   ByteReader readSection(int length) {
     int from = skip(length);

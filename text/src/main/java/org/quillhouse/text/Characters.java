@@ -17,9 +17,7 @@ final class Characters {
 
   /// Stores the `length` characters of `text` from `step` on.
   void put(int step, String text, int length) {
-    if ((step + length) * width > bytes.length) {
-      bytes = Arrays.copyOf(bytes, (step + length + step / 4 + 4) * width);
-    }
+    makeRoom(step, length);
     if (isLatin1() && putLatin1(step, text, length)) {
       return;
     }
@@ -31,6 +29,26 @@ final class Characters {
       set(at, character);
       i += Character.charCount(character);
     }
+  }
+
+  /// Stores the next `length` bytes of `ascii` from `step` on.
+  void put(int step, ByteReader ascii, int length) {
+    makeRoom(step, length);
+    if (isLatin1()) {
+      ascii.readInto(bytes, step, length);
+    } else {
+      for (int at = step; at < step + length; at++) {
+        set(at, ascii.readByte());
+      }
+    }
+  }
+
+  int capacity() {
+    return bytes.length / width;
+  }
+
+  void resize(int steps) {
+    bytes = Arrays.copyOf(bytes, steps * width);
   }
 
   int get(int step) {
@@ -82,6 +100,12 @@ final class Characters {
       }
     }
     return units;
+  }
+
+  private void makeRoom(int step, int length) {
+    if ((step + length) * width > bytes.length) {
+      resize(step + length + step / 4 + 4);
+    }
   }
 
   /// Stores the low bytes in a loop with no branch, and says whether that was all there was.

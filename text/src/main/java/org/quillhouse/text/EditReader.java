@@ -3,92 +3,158 @@ package org.quillhouse.text;
 import static org.quillhouse.text.Checks.checkArgument;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/// Reads the edits of one batch, as the mirror of [EditWriter]. What the edits' own constructors
+/// Reads the edits of one batch, as the mirror of [EditWriter].
+///
+/// It is a cursor. `advance` reads an edit as numbers, with authors by their place in the table, and
+/// `edit` makes objects of those for a caller who needs them. What the edits' own constructors
 /// refuse comes out as `IllegalArgumentException`, which [Batch] translates.
 final class EditReader {
+  private static final int[] NOTHING_SEEN = {};
+
   private final Columns<ByteReader> in;
   private final AuthorTable table;
   private final NextSteps next = new NextSteps();
-  private int author = -1;
   private int lastStamper = -1;
-  private long lastSeconds;
+
+  // The present edit.
+  int author = -1;
+  int number;
+  int kind;
+  boolean stamped;
+  long epochSeconds;
+
+  /// Pairs of an author and a step, as many as `sawCount`.
+  int[] saw = NOTHING_SEEN;
+
+  int sawCount;
+
+  /// An insert's parent, or the highest step that a delete aims at.
+  int targetAuthor;
+
+  int targetStep;
+
+  /// The bytes of an insert's text, or the length of a delete.
+  int size;
 
   EditReader(Columns<ByteReader> in, AuthorTable table) {
     this.in = in;
     this.table = table;
   }
 
-  Edit read() {
+  AuthorTable table() {
+    return table;
+  }
+
+  /// Moves to the next edit. The caller then takes either its `edit`, or its `asciiText`.
+  void advance() {
     int head = in.heads().readByte();
     if ((head & Head.SAME_AUTHOR) == 0) {
       author = readAuthor(in.authors());
     }
     checkArgument(author >= 0, "the first edit has no author");
+    number = (head & Head.NEXT_NUMBER) != 0 ? next.get(author) : in.numbers().readInt();
+    stamped = (head & Head.STAMPED) != 0;
+    if (stamped) {
+      readStamp();
+    }
+    kind = head & Head.KIND;
+    if (kind == Head.FIELD || kind == Head.SIGN_OFF) {
+      return;
+    }
+    if (kind == Head.CONTINUE) {
+      targetAuthor = author;
+      targetStep = number - 1;
+    } else if (kind != Head.AT_ROOT) {
+      readTarget(head);
+    }
+    size = (head & Head.SIZE_ONE) != 0 ? 1 : in.sizes().readInt();
+  }
+
+  Edit edit() {
     Author by = table.get(author);
-    int number = (head & Head.NEXT_NUMBER) != 0 ? next.get(author) : in.numbers().readInt();
-    Stamp stamp = (head & Head.STAMPED) != 0 ? readStamp() : null;
-    int kind = head & Head.KIND;
+    Stamp stamp = stamp();
     Edit edit =
         switch (kind) {
           case Head.FIELD ->
               new Edit.Field(by, number, stamp, in.text().readString(), in.text().readString());
           case Head.SIGN_OFF -> new Edit.SignOff(by, number, stamp, in.text().readString());
           case Head.DELETE_FORWARD, Head.DELETE_BACKWARD -> {
-            Id last = readTarget(head, number);
-            int to = last.number() + 1;
-            var target = new IdRange(last.author(), to - readSize(head), to);
+            int to = targetStep + 1;
+            var target = new IdRange(table.get(targetAuthor), to - size, to);
             yield new Edit.Delete(by, number, stamp, target, kind == Head.DELETE_BACKWARD);
           }
           default -> {
-            Id parent =
-                kind == Head.AT_ROOT
-                    ? null
-                    : kind == Head.CONTINUE ? new Id(by, number - 1) : readTarget(head, number);
+            Id parent = kind == Head.AT_ROOT ? null : new Id(table.get(targetAuthor), targetStep);
             Side side = kind == Head.LEFT_OF ? Side.LEFT : Side.RIGHT;
-            String text = in.text().readUtf8(readSize(head));
-            yield new Edit.Insert(by, number, stamp, parent, side, text);
+            yield new Edit.Insert(by, number, stamp, parent, side, in.text().readUtf8(size));
           }
         };
     next.set(author, edit.end());
     return edit;
   }
 
-  private Stamp readStamp() {
-    lastSeconds += in.times().readSigned();
-    int shape = in.sawAuthors().readByte();
-    var saw = new Id[shape / 2];
-    for (int i = 0; i < saw.length; i++) {
-      int owner = i == 0 && shape % 2 == 1 ? lastStamper : readAuthor(in.sawAuthors());
-      checkArgument(owner >= 0, "the first stamp follows another");
-      saw[i] = readStep(in.sawSteps(), owner);
-    }
-    lastStamper = author;
-    return new Stamp(lastSeconds, List.of(saw));
+  /// Whether an insert's text is all there, and takes a byte for each character.
+  boolean hasAsciiText() {
+    return in.text().isAsciiFor(size);
   }
 
-  private Id readTarget(int head, int number) {
-    return (head & Head.OWN_TARGET) != 0
-        ? new Id(table.get(author), number - 1 - in.targetSteps().readInt())
-        : readStep(in.targetSteps(), readAuthor(in.targetAuthors()));
+  /// The reader whose next `size` bytes are that text. The caller must take them.
+  ByteReader asciiText() {
+    next.set(author, number + size);
+    return in.text();
+  }
+
+  private @Nullable Stamp stamp() {
+    if (!stamped) {
+      return null;
+    }
+    var seen = new Id[sawCount];
+    for (int i = 0; i < sawCount; i++) {
+      seen[i] = new Id(table.get(saw[2 * i]), saw[2 * i + 1]);
+    }
+    return new Stamp(epochSeconds, List.of(seen));
+  }
+
+  private void readStamp() {
+    epochSeconds += in.times().readSigned();
+    int shape = in.sawAuthors().readByte();
+    sawCount = shape / 2;
+    if (saw.length < 2 * sawCount) {
+      saw = new int[2 * sawCount];
+    }
+    for (int i = 0; i < sawCount; i++) {
+      int owner = i == 0 && shape % 2 == 1 ? lastStamper : readAuthor(in.sawAuthors());
+      checkArgument(owner >= 0, "the first stamp follows another");
+      saw[2 * i] = owner;
+      saw[2 * i + 1] = readStep(in.sawSteps(), owner);
+    }
+    lastStamper = author;
+  }
+
+  private void readTarget(int head) {
+    if ((head & Head.OWN_TARGET) != 0) {
+      targetAuthor = author;
+      targetStep = number - 1 - in.targetSteps().readInt();
+    } else {
+      targetAuthor = readAuthor(in.targetAuthors());
+      targetStep = readStep(in.targetSteps(), targetAuthor);
+    }
   }
 
   private int readAuthor(ByteReader column) {
-    int number = column.readInt();
-    checkArgument(number <= table.size(), "an author is not in the table");
-    if (number == table.size()) {
+    int place = column.readInt();
+    checkArgument(place <= table.size(), "an author is not in the table");
+    if (place == table.size()) {
       table.add(in.newAuthors().readAuthor());
     }
-    return number;
+    return place;
   }
 
-  private Id readStep(ByteReader column, int owner) {
+  private int readStep(ByteReader column, int owner) {
     int ownersNext = next.get(owner);
     int value = column.readInt();
-    return new Id(table.get(owner), value < ownersNext ? ownersNext - 1 - value : value);
-  }
-
-  private int readSize(int head) {
-    return (head & Head.SIZE_ONE) != 0 ? 1 : in.sizes().readInt();
+    return value < ownersNext ? ownersNext - 1 - value : value;
   }
 }

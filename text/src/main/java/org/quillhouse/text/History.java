@@ -24,6 +24,7 @@ public final class History implements Known {
   private ObjIntConsumer<AuthorLog> onGrowth = (_, _) -> {};
   private int arrivals;
   private long weight;
+  private long reservedWeight;
 
   public History() {}
 
@@ -34,6 +35,28 @@ public final class History implements Known {
       append(applied.edit());
     }
     return admission;
+  }
+
+  /// Applies a standalone batch, at half the cost of decoding it and applying each edit.
+  ///
+  /// @throws MalformedException if it is bad or an edit does not apply; those before have applied
+  public void applyPage(byte[] batch, int maxWeight) {
+    Batch.decode(batch, new AuthorTable(), maxWeight, new PageReader(this));
+  }
+
+  /// A hint that about `comingWeight` more is on its way, in the same proportions as what is here.
+  /// Growing each log a quarter at a time would leave four times the story as garbage. It believes
+  /// at most four times what it has, and 0 gives back what was not needed.
+  public void expect(long comingWeight) {
+    if (comingWeight == 0 && reservedWeight > 0) {
+      reservedWeight = 0;
+      logs.forEach(AuthorLog::trim);
+    } else if (comingWeight > weight / 4 && weight > reservedWeight) {
+      reservedWeight = weight + Math.min(comingWeight, 3 * weight);
+      // Some authors will do more than their share.
+      double factor = 1.1 * reservedWeight / weight;
+      logs.forEach(log -> log.reserve(factor));
+    }
   }
 
   public Version version() {
@@ -231,10 +254,14 @@ public final class History implements Known {
     return author == likely.author ? likely : logs.of(author);
   }
 
-  /// The base weight is counted once for a span, when it opens.
   private void grown(AuthorLog log, Edit edit) {
-    weight += edit.weight() - Edit.BASE_WEIGHT;
-    onGrowth.accept(log, edit.number());
+    grown(log, edit.number(), edit.weight() - Edit.BASE_WEIGHT);
+  }
+
+  /// @param by leaves out the base weight, which is counted once for a span, when it opens
+  void grown(AuthorLog log, int countBefore, int by) {
+    weight += by;
+    onGrowth.accept(log, countBefore);
   }
 
   private static boolean joinsLastSpan(AuthorLog log, AuthorLog owner, Edit.Delete delete) {
@@ -265,6 +292,10 @@ public final class History implements Known {
   private void open(AuthorLog log, Edit edit, Kind kind, int targetAuthor, int targetStep) {
     Stamp stamp = edit.stamp();
     int burst = stamp == null ? log.lastBurst() : bursts.open(log, stamp);
+    open(log, kind, targetAuthor, targetStep, burst);
+  }
+
+  void open(AuthorLog log, Kind kind, int targetAuthor, int targetStep, int burst) {
     log.open(kind, targetAuthor, targetStep, arrivals++, burst);
     weight += Edit.BASE_WEIGHT;
   }

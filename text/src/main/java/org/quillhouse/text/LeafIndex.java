@@ -16,32 +16,50 @@ final class LeafIndex {
   /// each one's block costs two more cache misses.
   private int[] firstLeaves = {};
 
-  /// Pieces that are gathered by author, so that adding them touches one author's blocks at a time.
-  static final class Entries {
-    private final long[][] byAuthor;
-    private final int[] counts;
+  /// Files the pieces of a whole tree, in any order. Each is first `mark`ed and then `put`, so every
+  /// block is made once, and an entry's place in it is a count of bits.
+  final class Filling {
+    private static final int WORDS = (1 << Piece.BLOCK_BITS) / Long.SIZE;
 
-    Entries(int authors) {
-      byAuthor = new long[authors][];
-      counts = new int[authors];
-      Arrays.fill(byAuthor, new long[0]);
+    /// By author, a bit for each step that starts a piece.
+    private final long[][] starts;
+
+    Filling(AuthorLogs logs) {
+      starts = new long[logs.size()][];
+      Arrays.setAll(
+          starts, i -> new long[Math.ceilDiv(logs.get(i).count(), WORDS * Long.SIZE) * WORDS]);
     }
 
-    void add(long key, int leaf) {
-      int author = Piece.author(key);
-      if (counts[author] == byAuthor[author].length) {
-        byAuthor[author] = Arrays.copyOf(byAuthor[author], 2 * counts[author] + 1);
-      }
-      byAuthor[author][counts[author]++] = ((long) Piece.step(key) << 32) | leaf;
+    void mark(long key) {
+      starts[Piece.author(key)][Piece.step(key) / Long.SIZE] |= 1L << key;
     }
-  }
 
-  void addAll(Entries entries) {
-    for (int author = 0; author < entries.counts.length; author++) {
-      long[] pieces = entries.byAuthor[author];
-      for (int i = 0; i < entries.counts[author]; i++) {
-        add(Piece.key(author, (int) (pieces[i] >>> 32)), (int) pieces[i]);
+    void makeBlocks() {
+      blocks = new int[starts.length][][];
+      firstLeaves = new int[starts.length];
+      for (int author = 0; author < starts.length; author++) {
+        blocks[author] = new int[starts[author].length / WORDS][];
+        for (int number = 0; number < blocks[author].length; number++) {
+          int count = marked(starts[author], number * WORDS, (number + 1) * WORDS);
+          blocks[author][number] = new int[count + 3];
+          blocks[author][number][0] = count;
+        }
       }
+    }
+
+    void put(long key, int leaf) {
+      long[] bits = starts[Piece.author(key)];
+      int word = Piece.step(key) / Long.SIZE;
+      int before = marked(bits, word - word % WORDS, word) + Long.bitCount(bits[word] & ~(-1L << key));
+      set(block(key), before + 1, key, leaf);
+    }
+
+    private static int marked(long[] bits, int fromWord, int toWord) {
+      int count = 0;
+      for (int word = fromWord; word < toWord; word++) {
+        count += Long.bitCount(bits[word]);
+      }
+      return count;
     }
   }
 
@@ -100,7 +118,11 @@ final class LeafIndex {
   }
 
   private static int entryFor(int[] block, long key) {
-    int at = block[0];
+    // Pieces are spread about evenly, so this guess saves reading the block from its end.
+    int at = 1 + ((block[0] * Piece.offset(key)) >>> Piece.BLOCK_BITS);
+    while (at < block[0] && Piece.offset(block[at + 1]) <= Piece.offset(key)) {
+      at++;
+    }
     while (Piece.offset(block[at]) > Piece.offset(key)) {
       at--;
     }

@@ -305,14 +305,16 @@ final class PieceTree {
     leaf.set(leaf.size++, piece, rightDepth, leftDepth);
   }
 
-  /// Builds the index and the branches over the appended leaves, whose pieces have so many authors.
-  void finishAppending(int authors) {
-    var entries = new LeafIndex.Entries(authors);
+  /// Builds the index and the branches over the appended leaves, whose pieces are those of `logs`.
+  void finishAppending(AuthorLogs logs) {
+    LeafIndex.Filling filling = index.new Filling(logs);
     for (int place = next(0); place != NOWHERE; place = next(place)) {
-      entries.add(Piece.first(piece(place)), leaf(place).number);
+      filling.mark(Piece.first(piece(place)));
     }
-    index.addAll(entries);
-
+    filling.makeBlocks();
+    for (int place = next(0); place != NOWHERE; place = next(place)) {
+      filling.put(Piece.first(piece(place)), leaf(place).number);
+    }
     Node[] level = Arrays.copyOf(leaves, leafCount, Node[].class);
     while (level.length > 1) {
       var above = new Branch[Math.ceilDiv(level.length, APPENDED_BRANCH_SLOTS)];

@@ -30,7 +30,7 @@ public final class Replica {
   public static Replica load(List<byte[]> batches) {
     var replica = new Replica();
     for (byte[] batch : batches) {
-      Batch.decode(batch, new AuthorTable(), Integer.MAX_VALUE, replica::load);
+      replica.history.applyPage(batch, Integer.MAX_VALUE);
     }
     return replica;
   }

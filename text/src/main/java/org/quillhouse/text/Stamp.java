@@ -14,12 +14,20 @@ public record Stamp(long epochSeconds, List<Id> saw) {
   private static final long MAX_SECONDS = 1L << 40;
 
   public Stamp {
-    checkArgument(0 <= epochSeconds && epochSeconds < MAX_SECONDS, "a time is out of range");
+    checkArgument(isInRange(epochSeconds), "a time is out of range");
     checkArgument(saw.size() <= MAX_SAW, "a stamp names more than 16 bursts");
     saw = List.copyOf(saw);
   }
 
+  static boolean isInRange(long epochSeconds) {
+    return 0 <= epochSeconds && epochSeconds < MAX_SECONDS;
+  }
+
+  static int weigh(int sawCount) {
+    return 4 + 4 * sawCount;
+  }
+
   int weight() {
-    return 4 + 4 * saw.size();
+    return weigh(saw.size());
   }
 }

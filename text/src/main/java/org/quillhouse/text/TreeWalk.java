@@ -127,7 +127,7 @@ final class TreeWalk {
           stack[top + 5],
           stack[top + 6]);
     }
-    tree.finishAppending(logs.size());
+    tree.finishAppending(logs);
     return tree;
   }
 

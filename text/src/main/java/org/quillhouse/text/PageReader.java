@@ -1,0 +1,94 @@
+package org.quillhouse.text;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.AuthorLog.Kind;
+
+/// Applies one standalone batch to a [History], for a caller who has no use for its edits.
+///
+/// Nine edits in ten of a typed story are plain: a known author's next ASCII text, after a character
+/// that is here. Those go from the bytes into the logs with no object made, which halves the cost of
+/// opening a story. This class only ever says yes. Any edit that it has a doubt about is built and
+/// goes to [Prerequisites], which stays the one judge of what is missing or wrong.
+final class PageReader implements Batch.Taker {
+  private final History history;
+
+  /// By place in the batch's table, for those authors who have been looked up and found.
+  private @Nullable AuthorLog[] logs = {};
+
+  private final int[] saw = new int[2 * Stamp.MAX_SAW];
+
+  PageReader(History history) {
+    this.history = history;
+  }
+
+  @Override
+  public int take(EditReader in) {
+    int weight = takeIfPlain(in);
+    if (weight > 0) {
+      return weight;
+    }
+    Edit edit = in.edit();
+    return switch (history.apply(edit)) {
+      case Admission.Applied _, Admission.Duplicate _ -> edit.weight();
+      case Admission.Missing(Id id) -> throw new MalformedException(id + " is missing");
+      case Admission.Invalid(String reason) -> throw new MalformedException(reason);
+    };
+  }
+
+  /// Returns the edit's weight, or 0 having changed nothing.
+  private int takeIfPlain(EditReader in) {
+    if (in.kind != Head.CONTINUE && in.kind != Head.RIGHT_OF && in.kind != Head.LEFT_OF) {
+      return 0;
+    }
+    AuthorLog log = logOf(in, in.author);
+    AuthorLog owner = logOf(in, in.targetAuthor);
+    if (log == null
+        || owner == null
+        || in.number != log.count()
+        || in.size == 0
+        || in.size > Id.MAX_STEPS - in.number
+        || !owner.isCharacter(in.targetStep)
+        || (in.stamped && !hasPlainStamp(in))
+        || !in.hasAsciiText()) {
+      return 0;
+    }
+    int stampWeight = in.stamped ? Stamp.weigh(in.sawCount) : 0;
+    Kind kind = in.kind == Head.LEFT_OF ? Kind.INSERT_LEFT : Kind.INSERT_RIGHT;
+    if (in.stamped) {
+      int burst = history.bursts.open(log, in.epochSeconds, saw, in.sawCount);
+      history.open(log, kind, owner.index, in.targetStep, burst);
+    } else if (kind == Kind.INSERT_LEFT || owner != log || in.targetStep != in.number - 1) {
+      history.open(log, kind, owner.index, in.targetStep, log.lastBurst());
+    }
+    log.extendWithAscii(in.asciiText(), in.size);
+    history.grown(log, in.number, stampWeight + in.size);
+    return Edit.BASE_WEIGHT + stampWeight + in.size;
+  }
+
+  /// If it has, `saw` is left naming what the stamp does, by the indexes of the logs.
+  private boolean hasPlainStamp(EditReader in) {
+    if (!Stamp.isInRange(in.epochSeconds) || in.sawCount > Stamp.MAX_SAW) {
+      return false;
+    }
+    for (int i = 0; i < 2 * in.sawCount; i += 2) {
+      AuthorLog other = logOf(in, in.saw[i]);
+      if (other == null || in.saw[i] == in.author || in.saw[i + 1] >= other.count()) {
+        return false;
+      }
+      saw[i] = other.index;
+      saw[i + 1] = in.saw[i + 1];
+    }
+    return true;
+  }
+
+  private @Nullable AuthorLog logOf(EditReader in, int place) {
+    if (place >= logs.length) {
+      logs = Arrays.copyOf(logs, 2 * place + 2);
+    }
+    if (logs[place] == null) {
+      logs[place] = history.logs.find(in.table().get(place));
+    }
+    return logs[place];
+  }
+}
