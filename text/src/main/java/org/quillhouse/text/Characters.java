@@ -67,15 +67,22 @@ final class Characters {
     if (to - from == 1) {
       return Character.toString(get(from));
     }
-    var text = new StringBuilder(to - from);
-    appendTo(text, from, to);
-    return text.toString();
+    var units = new char[utf16Length(from, to)];
+    copyUtf16(from, to, units, 0);
+    return new String(units);
   }
 
-  void appendTo(StringBuilder text, int from, int to) {
+  /// Returns the offset after the last unit.
+  int copyUtf16(int from, int to, char[] target, int offset) {
+    int at = offset;
     for (int step = from; step < to; step++) {
-      text.appendCodePoint(get(step));
+      switch (width) {
+        case 1 -> target[at++] = (char) (bytes[step] & 0xFF);
+        case 2 -> target[at++] = (char) ((bytes[2 * step] & 0xFF) | (bytes[2 * step + 1] << 8));
+        default -> at += Character.toChars(get(step), target, at);
+      }
     }
+    return at;
   }
 
   int sizeBytes() {

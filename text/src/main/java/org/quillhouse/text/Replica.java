@@ -1,6 +1,5 @@
 package org.quillhouse.text;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.quillhouse.text.Checks.checkArgument;
 import static org.quillhouse.text.Checks.checkState;
 import static org.quillhouse.text.PieceTree.NOWHERE;
@@ -139,7 +138,7 @@ public final class Replica {
   public String text(int from, int to) {
     checkRange(from, to);
     var text = new TextBuilder(to - from);
-    forEachVisible(from, to, text);
+    forEachVisible(from, to, (log, start, end) -> text.append(log.characters, start, end));
     return text.toString();
   }
 
@@ -290,33 +289,6 @@ public final class Replica {
       }
       place = pieces.nextVisible(place);
       key = Piece.first(pieces.piece(place));
-    }
-  }
-
-  /// Copies bytes for as long as the text is Latin-1, which is several times faster than appending.
-  private static final class TextBuilder implements StepsVisitor {
-    private final byte[] latin1;
-    private final StringBuilder rest = new StringBuilder(0);
-    private int latin1Length;
-
-    TextBuilder(int length) {
-      latin1 = new byte[length];
-    }
-
-    @Override
-    public void visit(AuthorLog log, int from, int to) {
-      if (rest.isEmpty() && log.characters.isLatin1()) {
-        log.characters.copyLatin1(from, latin1, latin1Length, to - from);
-        latin1Length += to - from;
-      } else {
-        log.characters.appendTo(rest, from, to);
-      }
-    }
-
-    @Override
-    public String toString() {
-      var start = new String(latin1, 0, latin1Length, ISO_8859_1);
-      return rest.isEmpty() ? start : start + rest;
     }
   }
 
