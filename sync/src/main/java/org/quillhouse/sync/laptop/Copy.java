@@ -83,6 +83,10 @@ final class Copy {
     watcher = newWatcher;
   }
 
+  boolean isWatched() {
+    return watcher != null;
+  }
+
   void here(byte[] newWhereabouts) {
     whereabouts = newWhereabouts;
     if (link != null) {
@@ -144,20 +148,13 @@ final class Copy {
     }
   }
 
-  void onChunk(byte[] batch) {
-    apply(stored.takePage(batch, Wire.MAX_BATCH_WEIGHT));
-    if (stored.isWhole()) {
-      // Somebody may be reading. A first download is far cheaper to put in order once, at its end.
-      replica.putInOrder();
-    }
-  }
-
   void onEdits(byte[] batch, AuthorTable table) {
     apply(stored.takeStreamed(batch, table, Wire.MAX_BATCH_WEIGHT));
   }
 
   void onLive(long downloadedBytes) {
     stored.recordCaughtUp(downloadedBytes);
+    replica.history().expect(0);
     replica.putInOrder();
     if (watcher != null) {
       watcher.onLive();
@@ -184,7 +181,7 @@ final class Copy {
     settle();
   }
 
-  private void apply(List<Edit> edits) {
+  void apply(List<Edit> edits) {
     Watcher listener = watcher;
     for (Edit edit : edits) {
       Admission admission = listener == null ? replica.apply(edit) : replica.apply(edit, listener);

@@ -48,6 +48,7 @@ final class Link {
   private final Copy copy;
   private final History history;
   private final int number;
+  private final Download download;
   private final AuthorTable offerTable = new AuthorTable();
   private final ArrayDeque<Offer> inFlight = new ArrayDeque<>();
 
@@ -65,7 +66,6 @@ final class Link {
   private List<String> homes = List.of();
   private int inFlightWeight;
   private int inFlightBytes;
-  private long downloadedBytes;
   private long progressAtMillis;
   private long catchUpAtMillis;
   private long elsewhereUntilMillis = Long.MIN_VALUE;
@@ -81,6 +81,7 @@ final class Link {
     clock = premises.clock();
     history = copy.stored().replica().history();
     number = session.add(this);
+    download = new Download(clock, session, number, copy);
     progressAtMillis = clock.nowMillis();
     catchUpAtMillis = progressAtMillis;
     history.authorsOf(premises.settings().user()).forEach(a -> believed.put(a, history.count(a)));
@@ -119,6 +120,7 @@ final class Link {
 
   void end(boolean tellNode) {
     ended = true;
+    download.abandon();
     session.remove(number);
     if (tellNode) {
       session.send(new Request.Close(number));
@@ -167,10 +169,7 @@ final class Link {
       }
       case Reply.Saved(_, var acks) -> onSaved(acks);
       case Reply.Chunk chunk -> {
-        // Asked for first, so that the next one travels while this one is applied.
-        session.askToCatchUp(new Request.More(number));
-        copy.onChunk(chunk.batch());
-        downloadedBytes += chunk.batch().length;
+        download.onChunk(chunk);
         catchUpAtMillis = clock.nowMillis();
       }
       case Reply.Live(_, var authors) -> onLive(authors);
@@ -242,6 +241,7 @@ final class Link {
   }
 
   private void onLive(List<Author> authors) {
+    download.finish();
     try {
       editsTable = new AuthorTable(authors);
     } catch (IllegalArgumentException e) {
@@ -255,7 +255,7 @@ final class Link {
       offerAgain();
     }
     session.uplink().onProgress();
-    copy.onLive(downloadedBytes);
+    copy.onLive(download.bytes());
   }
 
   private void onRefused(boolean retryable, String reason) {

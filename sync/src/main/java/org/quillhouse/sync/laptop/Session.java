@@ -191,15 +191,13 @@ final class Session implements Receiver {
   @Override
   public void onMessage(byte[] message) {
     heardAtMillis = clock.nowMillis();
+    guard(() -> onReply(Replies.decode(message)));
+  }
+
+  /// Runs work on the node's input, and ends the session if that proves malformed.
+  void guard(Runnable work) {
     try {
-      switch (Replies.decode(message)) {
-        case Reply.OnLink reply -> onLinkReply(reply);
-        case Reply.Pong(long id) -> onPong(id);
-        case Reply.Welcome welcome -> onWelcome(welcome);
-        case Reply.Members(var members) -> uplink.onMembers(this, members);
-        case Reply.Rejected rejected -> uplink.onRejected(this, rejected);
-        case Reply.ToNode _ -> throw new MalformedException("a reply that is meant for nodes");
-      }
+      work.run();
     } catch (MalformedException _) {
       close();
       uplink.onClosed(this);
@@ -215,6 +213,17 @@ final class Session implements Receiver {
   @Override
   public void onClosed() {
     uplink.onClosed(this);
+  }
+
+  private void onReply(Reply message) {
+      switch (message) {
+        case Reply.OnLink reply -> onLinkReply(reply);
+        case Reply.Pong(long id) -> onPong(id);
+        case Reply.Welcome welcome -> onWelcome(welcome);
+        case Reply.Members(var members) -> uplink.onMembers(this, members);
+        case Reply.Rejected rejected -> uplink.onRejected(this, rejected);
+        case Reply.ToNode _ -> throw new MalformedException("a reply that is meant for nodes");
+      }
   }
 
   private void onLinkReply(Reply.OnLink reply) {

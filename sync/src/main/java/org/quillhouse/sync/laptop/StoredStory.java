@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Admission;
 import org.quillhouse.text.AuthorTable;
 import org.quillhouse.text.Batch;
@@ -41,7 +42,10 @@ final class StoredStory {
   /// From 1 to 3, so that a thousand watchers of one story do not all compact it at once.
   private final double slack;
 
+  // What the present file holds of these is not written again.
   private @Nullable AuthorTable recordedTable;
+  private byte @Nullable [] recordedPage;
+
   private long packedBytes;
   private boolean whole;
   private boolean compacting;
@@ -92,12 +96,18 @@ final class StoredStory {
     record(new Entry.Saved(ledger.saved()), SOON_MILLIS);
   }
 
-  /// Decodes and records a chunk, which the caller then applies.
-  List<Edit> takePage(byte[] batch, int maxWeight) {
-    List<Edit> edits = Batch.decode(batch, maxWeight);
-    notePage(batch);
-    record(new Entry.Page(batch), SOON_MILLIS);
-    return edits;
+  /// Records a chunk, of which the caller then applies some or all. It may be called for each part.
+  void recordPage(byte[] batch) {
+    if (recordedPage != batch) {
+      recordedPage = batch;
+      notePage(batch);
+      record(new Entry.Page(batch), SOON_MILLIS);
+    }
+  }
+
+  void applyPage(byte[] batch) {
+    recordPage(batch);
+    replica.history().applyPage(batch, Wire.MAX_BATCH_WEIGHT);
   }
 
   /// Decodes and records live edits, which the caller then applies.
@@ -161,6 +171,7 @@ final class StoredStory {
     }
     draft.append(frame.toBytes(), false);
     recordedTable = null;
+    recordedPage = null;
     packedBytes = draft.usedBytes();
     logbook.replaceWith(
         draft,
@@ -211,8 +222,7 @@ final class StoredStory {
         }
       }
       case Entry.Page(byte[] batch) -> {
-        edits = Batch.decode(batch, Integer.MAX_VALUE);
-        notePage(batch);
+        return replayPage(batch);
       }
       case Entry.Whole _ -> whole = true;
       case Entry.Table(var authors) -> recordedTable = new AuthorTable(authors);
@@ -240,6 +250,17 @@ final class StoredStory {
       weight += edit.weight();
     }
     return weight;
+  }
+
+  private long replayPage(byte[] batch) {
+    long before = replica.history().weight();
+    notePage(batch);
+    try {
+      replica.history().applyPage(batch, Wire.MAX_BATCH_WEIGHT);
+    } catch (MalformedException _) {
+      // As when it came: it counts up to the first edit that does not apply.
+    }
+    return replica.history().weight() - before;
   }
 
   static boolean fits(Admission admission) {

@@ -1,0 +1,100 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+
+/// The chunks by which one [Link] catches up.
+///
+/// With nobody watching, a chunk goes straight into the history, and the text is put in order once,
+/// at the end. A [Watcher] must be told where each edit went, which costs ten times as much. So then
+/// a chunk is applied in slices, between which the thread serves the user and other laptops.
+final class Download {
+  private static final int SLICE_EDITS = 1024;
+  private static final int MAX_WAITING_CHUNKS = 3;
+
+  private final Clock clock;
+  private final Session session;
+  private final int link;
+  private final Copy copy;
+  private final ArrayDeque<byte[]> waiting = new ArrayDeque<>(0);
+
+  /// What is left of the first waiting chunk, once that has been begun.
+  private List<Edit> rest = List.of();
+
+  private long bytes;
+
+  Download(Clock clock, Session session, int link, Copy copy) {
+    this.clock = clock;
+    this.session = session;
+    this.link = link;
+    this.copy = copy;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  void onChunk(Reply.Chunk chunk) {
+    bytes += chunk.batch().length;
+    if (waiting.isEmpty() && !copy.isWatched()) {
+      askForMore();
+      copy.stored().applyPage(chunk.batch());
+      copy.stored().replica().history().expect(chunk.remainingWeight());
+      return;
+    }
+    waiting.add(chunk.batch());
+    if (waiting.size() == 1) {
+      goOn();
+    } else if (waiting.size() > MAX_WAITING_CHUNKS) {
+      finish();
+    }
+  }
+
+  /// Applies all that has come.
+  void finish() {
+    while (!waiting.isEmpty()) {
+      applySlice();
+    }
+  }
+
+  /// The next link will ask for whatever has not been applied.
+  void abandon() {
+    waiting.clear();
+    rest = List.of();
+  }
+
+  private void goOn() {
+    if (!waiting.isEmpty()) {
+      applySlice();
+    }
+    if (!waiting.isEmpty()) {
+      clock.schedule(1, () -> session.guard(this::goOn));
+    }
+  }
+
+  private void applySlice() {
+    byte[] batch = waiting.element();
+    if (rest.isEmpty()) {
+      askForMore();
+      rest = Batch.decode(batch, Wire.MAX_BATCH_WEIGHT);
+    }
+    List<Edit> slice = rest.subList(0, Math.min(rest.size(), SLICE_EDITS));
+    rest = slice.size() == rest.size() ? List.of() : rest.subList(slice.size(), rest.size());
+    if (rest.isEmpty()) {
+      waiting.remove();
+    }
+    copy.stored().recordPage(batch);
+    copy.apply(slice);
+  }
+
+  /// Before a chunk is applied, so that the next one travels meanwhile.
+  private void askForMore() {
+    session.askToCatchUp(new Request.More(link));
+  }
+}
