@@ -110,11 +110,12 @@ export class Offers {
 
   /** Returns whether an offer has been acknowledged. */
   onSaved(acks: readonly { nonce: string; count: number }[]): boolean {
+    const now = this.#premises.clock.nowMillis();
     for (const { nonce, count } of acks) {
       const author = Author.of(this.#premises.user, nonce);
+      if (this.#isSliceOfBacklog(author, count)) this.#progressAtMillis = now + Wire.SLICE_MILLIS;
       this.#acknowledged.set(author, Math.max(count, this.#acknowledged.get(author) ?? 0));
     }
-    const now = this.#premises.clock.nowMillis();
     const waiting = this.#inFlight.findIndex(({ ends }) => !covers(this.#acknowledged, ends));
     const done = this.#inFlight.splice(0, waiting < 0 ? Infinity : waiting);
     for (const { weight, bytes, sentAtMillis } of done) {
@@ -122,7 +123,7 @@ export class Offers {
         this.#session.sample(now - sentAtMillis);
       this.#inFlightWeight -= weight;
       this.unacknowledgedBytes -= bytes;
-      this.#progressAtMillis = now;
+      this.#progressAtMillis = waiting < 0 ? now : Math.max(this.#progressAtMillis, now);
       this.#refusals = 0;
       this.refusal = undefined;
     }
@@ -156,6 +157,12 @@ export class Offers {
     this.#isHalted = true;
     this.#offering.cancel();
     this.#retrying.cancel();
+  }
+
+  /** A node may take a large offer a little at a time, to spare those who are typing. */
+  #isSliceOfBacklog(author: Author, count: number): boolean {
+    const isNews = this.#offered.has(author) && count > (this.#acknowledged.get(author) ?? 0);
+    return isNews && this.#inFlightWeight >= BULK_WEIGHT;
   }
 
   #nextStep(author: Author): number {

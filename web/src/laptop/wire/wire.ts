@@ -6,6 +6,8 @@ export const Wire = {
   OFFER_WEIGHT: 16 << 10,
   /** How much a laptop may have offered on one link and not yet seen acknowledged. */
   WINDOW_WEIGHT: 256 << 10,
+  /** A node that takes an offer in slices is not late with the next until this much has passed. */
+  SLICE_MILLIS: 300,
   /** No batch may decode to more than this. */
   MAX_BATCH_WEIGHT: 1 << 20,
   MAX_LINKS_PER_LAPTOP: 1024,

@@ -12,8 +12,8 @@ import org.quillhouse.text.Edit;
 /// The chunks by which one [Link] catches up.
 ///
 /// With nobody watching, a chunk goes straight into the history, and the text is put in order once,
-/// at the end. A [Watcher] must be told where each edit went, which costs ten times as much. So then
-/// a chunk is applied in slices, between which the thread serves the user and other laptops.
+/// at the end. A [Watcher] must be told where each edit went, which costs ten times as much. So
+/// then a chunk is applied in slices, between which the thread serves the user and other laptops.
 final class Download {
   private static final int SLICE_EDITS = 1024;
   private static final int MAX_WAITING_CHUNKS = 3;

@@ -216,14 +216,17 @@ final class Link {
   }
 
   private void onSaved(List<Reply.Ack> acks) {
+    long now = clock.nowMillis();
     for (Reply.Ack ack : acks) {
       var author = new Author(premises.settings().user(), ack.nonce());
+      if (isSliceOfBacklog(author, ack.count())) {
+        progressAtMillis = now + Wire.SLICE_MILLIS;
+      }
       acknowledged.merge(author, ack.count(), Math::max);
       // The node may have got these from an earlier connection.
       offered.computeIfPresent(author, (_, sent) -> Math.max(sent, ack.count()));
       copy.stored().ledger().onAcknowledged(author, ack.count());
     }
-    long now = clock.nowMillis();
     while (!inFlight.isEmpty() && isAcknowledged(inFlight.getFirst())) {
       Offer offer = inFlight.removeFirst();
       if (isLive() && inFlightWeight < BULK_WEIGHT) {
@@ -231,7 +234,7 @@ final class Link {
       }
       inFlightWeight -= offer.weight();
       inFlightBytes -= offer.bytes();
-      progressAtMillis = now;
+      progressAtMillis = inFlight.isEmpty() ? now : Math.max(progressAtMillis, now);
       refusals = 0;
       elsewhereUntilMillis = Long.MIN_VALUE;
     }
@@ -275,6 +278,13 @@ final class Link {
     inFlight.clear();
     inFlightWeight = 0;
     inFlightBytes = 0;
+  }
+
+  /// A node may take a large offer a little at a time, to spare those who are typing.
+  private boolean isSliceOfBacklog(Author author, int count) {
+    return inFlightWeight >= BULK_WEIGHT
+        && offered.containsKey(author)
+        && count > acknowledged(author);
   }
 
   private boolean isAcknowledged(Offer offer) {

@@ -216,14 +216,14 @@ final class Session implements Receiver {
   }
 
   private void onReply(Reply message) {
-      switch (message) {
-        case Reply.OnLink reply -> onLinkReply(reply);
-        case Reply.Pong(long id) -> onPong(id);
-        case Reply.Welcome welcome -> onWelcome(welcome);
-        case Reply.Members(var members) -> uplink.onMembers(this, members);
-        case Reply.Rejected rejected -> uplink.onRejected(this, rejected);
-        case Reply.ToNode _ -> throw new MalformedException("a reply that is meant for nodes");
-      }
+    switch (message) {
+      case Reply.OnLink reply -> onLinkReply(reply);
+      case Reply.Pong(long id) -> onPong(id);
+      case Reply.Welcome welcome -> onWelcome(welcome);
+      case Reply.Members(var members) -> uplink.onMembers(this, members);
+      case Reply.Rejected rejected -> uplink.onRejected(this, rejected);
+      case Reply.ToNode _ -> throw new MalformedException("a reply that is meant for nodes");
+    }
   }
 
   private void onLinkReply(Reply.OnLink reply) {

@@ -35,6 +35,7 @@ final class Link {
   private @Nullable Story story;
   private Gate.@Nullable Ticket ticket;
   private @Nullable CatchUp catchUp;
+  private @Nullable Backlog backlog;
   private int credit = CHUNKS_IN_FLIGHT;
   private boolean hurried;
   private boolean retrying;
@@ -152,6 +153,7 @@ final class Link {
 
   void refuse(boolean retryable, String reason) {
     node.meters.count(Meter.REFUSALS_TOTAL);
+    dropBacklog();
     send(new Reply.Refused(id, retryable, reason));
   }
 
@@ -181,6 +183,7 @@ final class Link {
     session.remove(this);
     session.holdBudget.giveBack(earlyBytes);
     held.clear();
+    dropBacklog();
     catchUp = null;
     if (story == null) {
       return;
@@ -221,8 +224,28 @@ final class Link {
     if (offerAuthors.size() > Intake.MAX_AUTHORS_PER_USER) {
       throw new MalformedException("too many authors on one link");
     }
-    if (session.mayOffer(this, edits)) {
+    if (!session.mayOffer(this, edits)) {
+      return;
+    }
+    if (backlog == null && isLaptop() && edits.size() >= Backlog.LEAST_EDITS) {
+      backlog =
+          new Backlog(
+              node.clock,
+              node.random,
+              story.traffic,
+              session.holdBudget,
+              slice -> story.intake.offer(this, slice));
+    }
+    if (backlog == null) {
       story.intake.offer(this, edits);
+    } else {
+      backlog.offer(edits);
+    }
+  }
+
+  private void dropBacklog() {
+    if (backlog != null) {
+      backlog.clear();
     }
   }
 

@@ -44,6 +44,7 @@ final class Story implements Copy.Listener {
   final Voice voice;
   final Upstreams upstreams;
   final Audience audience;
+  final Traffic traffic = new Traffic();
   private final Node node;
   private final @Nullable StoryLog log;
   private final Alarm sealing;
@@ -161,6 +162,7 @@ final class Story implements Copy.Listener {
   public void onSaved(Edit edit, Track.@Nullable Unsaved was) {
     progressed.add(edit.author());
     audience.publish(edit);
+    traffic.onSaved(edit.author(), node.clock.nowMillis());
     node.meters.count(Meter.EDITS_SAVED_TOTAL);
     if (was != null && was.fromLaptop()) {
       node.supervisor.onSaved(node.clock.nowMillis() - was.arrivedMillis());

@@ -20,6 +20,9 @@ public final class Wire {
   /// How much a laptop may have offered on one link and not yet seen acknowledged.
   public static final int WINDOW_WEIGHT = 256 << 10;
 
+  /// A node that takes an offer in slices is not late with the next until this much has passed.
+  public static final int SLICE_MILLIS = 300;
+
   /// No batch may decode to more than this.
   public static final int MAX_BATCH_WEIGHT = 1 << 20;
 
