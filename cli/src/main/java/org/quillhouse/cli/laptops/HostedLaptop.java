@@ -26,6 +26,7 @@ final class HostedLaptop implements LaptopListener {
   private final Fleet fleet;
   private final Output output;
   private final Map<String, Story> stories = new HashMap<>();
+  private final Map<String, Digest> digests = new HashMap<>();
   private volatile @Nullable Laptop laptop;
 
   HostedLaptop(String name, Path folder, Fleet fleet, Output output) {
@@ -59,7 +60,7 @@ final class HostedLaptop implements LaptopListener {
       case "field" -> completedFuture(StoryOrders.field(story(order), order));
       case "caret" -> completedFuture(StoryOrders.caret(story(order), order));
       case "text" -> completedFuture(StoryOrders.text(story(order), order));
-      case "digest" -> completedFuture(StoryOrders.digest(story(order), order));
+      case "digest" -> completedFuture(digest(story(order), order));
       case "close" -> replyAfter(order, () -> close(story(order)));
       case "offline" -> replyAfter(order, running()::offline);
       case "online" -> replyAfter(order, running()::online);
@@ -121,7 +122,18 @@ final class HostedLaptop implements LaptopListener {
         });
   }
 
+  private ObjectNode digest(Story story, Order order) {
+    Digest digest = Digest.of(story, digests.get(story.id()));
+    digests.put(story.id(), digest);
+    return order
+        .reply()
+        .put("length", story.length())
+        .put("sha256", digest.sha256())
+        .put("unsaved", story.unsaved());
+  }
+
   private void close(Story story) {
+    digests.remove(story.id());
     stories.remove(story.id());
     story.close();
   }
@@ -131,6 +143,7 @@ final class HostedLaptop implements LaptopListener {
         .stop()
         .thenApply(_ -> {
           stories.clear();
+          digests.clear();
           laptop = null;
           return order.reply();
         });

@@ -1,10 +1,5 @@
 package org.quillhouse.cli.laptops;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import org.quillhouse.laptop.Story;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -55,14 +50,6 @@ final class StoryOrders {
     return order.reply().put("text", story.text(from, to)).put("length", story.length());
   }
 
-  static ObjectNode digest(Story story, Order order) {
-    return order
-        .reply()
-        .put("length", story.length())
-        .put("sha256", sha256(story.text()))
-        .put("unsaved", story.unsaved());
-  }
-
   private static ObjectNode remove(Story story, Order order, int from, int to) {
     String deleted = story.text(from, to);
     return order
@@ -110,14 +97,5 @@ final class StoryOrders {
       }
     }
     throw new IllegalArgumentException("the text of \"after\" is not in the story");
-  }
-
-  private static String sha256(String text) {
-    try {
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
-      return HexFormat.of().formatHex(hash);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }
