@@ -129,7 +129,9 @@ final class AuthorLog {
   }
 
   boolean isCharacter(int step) {
-    return 0 <= step && step < count && (step >= afterLastHole || holes == null || !holes.get(step));
+    return 0 <= step
+        && step < count
+        && (step >= afterLastHole || holes == null || !holes.get(step));
   }
 
   boolean areCharacters(int from, int to) {

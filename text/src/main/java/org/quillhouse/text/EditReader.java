@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Reads the edits of one batch, as the mirror of [EditWriter].
 ///
-/// It is a cursor. `advance` reads an edit as numbers, with authors by their place in the table, and
-/// `edit` makes objects of those for a caller who needs them. What the edits' own constructors
+/// It is a cursor. `advance` reads an edit as numbers, with authors by their place in the table,
+/// and `edit` makes objects of those for a caller who needs them. What the edits' own constructors
 /// refuse comes out as `IllegalArgumentException`, which [Batch] translates.
 final class EditReader {
   private static final int[] NOTHING_SEEN = {};

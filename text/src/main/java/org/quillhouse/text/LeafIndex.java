@@ -16,8 +16,8 @@ final class LeafIndex {
   /// each one's block costs two more cache misses.
   private int[] firstLeaves = {};
 
-  /// Files the pieces of a whole tree, in any order. Each is first `mark`ed and then `put`, so every
-  /// block is made once, and an entry's place in it is a count of bits.
+  /// Files the pieces of a whole tree, in any order. Each is first `mark`ed and then `put`, so
+  /// every block is made once, and an entry's place in it is a count of bits.
   final class Filling {
     private static final int WORDS = (1 << Piece.BLOCK_BITS) / Long.SIZE;
 
@@ -50,7 +50,8 @@ final class LeafIndex {
     void put(long key, int leaf) {
       long[] bits = starts[Piece.author(key)];
       int word = Piece.step(key) / Long.SIZE;
-      int before = marked(bits, word - word % WORDS, word) + Long.bitCount(bits[word] & ~(-1L << key));
+      int before =
+          marked(bits, word - word % WORDS, word) + Long.bitCount(bits[word] & ~(-1L << key));
       set(block(key), before + 1, key, leaf);
     }
 

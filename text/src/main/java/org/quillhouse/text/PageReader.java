@@ -6,10 +6,10 @@ import org.quillhouse.text.AuthorLog.Kind;
 
 /// Applies one standalone batch to a [History], for a caller who has no use for its edits.
 ///
-/// Nine edits in ten of a typed story are plain: a known author's next ASCII text, after a character
-/// that is here. Those go from the bytes into the logs with no object made, which halves the cost of
-/// opening a story. This class only ever says yes. Any edit that it has a doubt about is built and
-/// goes to [Prerequisites], which stays the one judge of what is missing or wrong.
+/// Nine edits in ten of a typed story are plain: a known author's next ASCII text, after a
+/// character that is here. Those go from the bytes into the logs with no object made, which halves
+/// the cost of opening a story. This class only ever says yes. Any edit that it has a doubt about
+/// is built and goes to [Prerequisites], which stays the one judge of what is missing or wrong.
 final class PageReader implements Batch.Taker {
   private final History history;
 

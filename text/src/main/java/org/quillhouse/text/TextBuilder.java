@@ -6,8 +6,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /// Joins stretches of [Characters] into a string whose length in code points is known. It copies
-/// bytes for as long as all is Latin-1, and UTF-16 units from then on. Either is several times faster
-/// than a `StringBuilder`, to which most stretches are too short to matter.
+/// bytes for as long as all is Latin-1, and UTF-16 units from then on. Either is several times
+/// faster than a `StringBuilder`, to which most stretches are too short to matter.
 final class TextBuilder {
   private final byte[] latin1;
   private char @Nullable [] units;

@@ -26,6 +26,7 @@ class DecoderFuzzTest {
   @FuzzTest
   void anyBytesAreRefusedOrGiveAStoryThatHoldsTogether(byte[] bytes) {
     checkVersion(bytes);
+    PageReaderTest.checkAgainstEditByEdit(List.of(), bytes);
     List<Edit> edits;
     try {
       edits = Batch.decode(bytes, MAX_WEIGHT);
