@@ -50,6 +50,22 @@ class LaptopFailsOverTest {
   }
 
   @Test
+  void aNodeThatSavesABacklogASliceAtATimeIsNotLeftUntilItStops() {
+    story.insert(0, "x".repeat(1_000));
+    stage.pass(1);
+    long nonce = first.offered.getFirst().author().nonce();
+
+    for (int saved = 100; saved < 1_000; saved += 100) {
+      first.say(new Reply.Saved(1, List.of(new Reply.Ack(nonce, saved))));
+      stage.pass(300);
+    }
+    assertThat(stage.calls).hasSize(1);
+
+    stage.pass(150);
+    assertThat(stage.calls).hasSize(2);
+  }
+
+  @Test
   void aFalseAlarmLeavesItWhereItWas() {
     story.insert(0, "Hello");
     stage.pass(160);

@@ -156,6 +156,36 @@ class LaptopKeepsEditsTest {
   }
 
   @Test
+  void aWatchedDownloadLetsTheUserTypeAndIsAllKeptThoughTheFileIsCompactedMeanwhile() {
+    LaptopMachine laptop = stage.start(true);
+    OpenStory story = stage.open(laptop, "budget");
+    story.watch((_, _, _) -> {});
+    laptop.online();
+    Call node = stage.calls.getFirst();
+    node.welcome();
+    var bens = new Replica();
+    var edits = new ArrayList<Edit>();
+    while (edits.size() < 30_000) {
+      edits.add(bens.insert(BEN, 0, "b", 0));
+    }
+
+    // Enough to start a compaction, which ends before the chunk does.
+    for (int key = 0; key < 100; key++) {
+      story.insert(0, "a");
+    }
+    node.say(new Reply.Chunk(1, 0, false, Batch.pack(edits)));
+    assertThat(story.replica().length()).isBetween(101, 5_000);
+    stage.pass(100);
+    story.insert(100 + 30_000 - 1, "!");
+    String text = story.replica().text();
+    stage.pass(1);
+    stage.cutPower();
+
+    assertThat(stage.renames).isPositive();
+    assertThat(stage.open(stage.start(true), "budget").replica().text()).isEqualTo(text);
+  }
+
+  @Test
   void aBrokenDownloadIsNoCopyAndGoesOnWhereItStopped() {
     var bens = new Replica();
     byte[] chunk = Batch.pack(List.of(bens.insert(BEN, 0, "The first half", 0)));
