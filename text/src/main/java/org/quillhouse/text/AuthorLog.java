@@ -96,7 +96,7 @@ final class AuthorLog {
   /// Makes room for `factor` times the present contents, in one step and not in many.
   void reserve(double factor) {
     if (spanCount >= WORTH_RESERVING && factor * spanCount * STRIDE > spans.length) {
-      spans = Arrays.copyOf(spans, (int) (factor * spanCount) * STRIDE);
+      spans = Arrays.copyOf(spans, STRIDE * (int) (factor * spanCount));
       int used = Math.min(count, characters.capacity());
       characters.resize((int) Math.min(Id.MAX_STEPS, factor * used));
     }

@@ -44,6 +44,25 @@ public final class History implements Known {
     Batch.decode(batch, new AuthorTable(), maxWeight, new PageReader(this));
   }
 
+  /// Applies an edit that must be ready.
+  void load(Edit edit) {
+    switch (apply(edit)) {
+      case Admission.Applied _, Admission.Duplicate _ -> {}
+      case Admission.Missing(Id id) -> throw new MalformedException(id + " is missing");
+      case Admission.Invalid(String reason) -> throw new MalformedException(reason);
+    }
+  }
+
+  void applyPages(List<byte[]> batches) {
+    double allBytes = batches.stream().mapToLong(batch -> batch.length).sum();
+    long doneBytes = 0;
+    for (byte[] batch : batches) {
+      applyPage(batch, Integer.MAX_VALUE);
+      doneBytes += batch.length;
+      expect((long) (weight * (allBytes / doneBytes - 1)));
+    }
+  }
+
   /// A hint that about `comingWeight` more is on its way, in the same proportions as what is here.
   /// Growing each log a quarter at a time would leave four times the story as garbage. It believes
   /// at most four times what it has, and 0 gives back what was not needed.

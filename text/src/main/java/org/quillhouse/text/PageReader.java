@@ -29,11 +29,8 @@ final class PageReader implements Batch.Taker {
       return weight;
     }
     Edit edit = in.edit();
-    return switch (history.apply(edit)) {
-      case Admission.Applied _, Admission.Duplicate _ -> edit.weight();
-      case Admission.Missing(Id id) -> throw new MalformedException(id + " is missing");
-      case Admission.Invalid(String reason) -> throw new MalformedException(reason);
-    };
+    history.load(edit);
+    return edit.weight();
   }
 
   /// Returns the edit's weight, or 0 having changed nothing.

@@ -28,9 +28,7 @@ public final class Replica {
   /// @throws MalformedException if one is bad or refers to something that none before it holds
   public static Replica load(List<byte[]> batches) {
     var replica = new Replica();
-    for (byte[] batch : batches) {
-      replica.history.applyPage(batch, Integer.MAX_VALUE);
-    }
+    replica.history.applyPages(batches);
     return replica;
   }
 
@@ -38,11 +36,7 @@ public final class Replica {
   ///
   /// @throws MalformedException if it is not
   public void load(Edit edit) {
-    switch (apply(edit)) {
-      case Admission.Applied _, Admission.Duplicate _ -> {}
-      case Admission.Missing(Id id) -> throw new MalformedException(id + " is missing");
-      case Admission.Invalid(String reason) -> throw new MalformedException(reason);
-    }
+    history.load(edit);
   }
 
   /// Every edit, as one packed batch.

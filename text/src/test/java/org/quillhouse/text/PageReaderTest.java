@@ -63,10 +63,7 @@ class PageReaderTest {
   private static Batch.Taker oneByOne(History history) {
     return in -> {
       Edit edit = in.edit();
-      Admission admission = history.apply(edit);
-      if (admission instanceof Admission.Missing || admission instanceof Admission.Invalid) {
-        throw new MalformedException(admission.toString());
-      }
+      history.load(edit);
       return edit.weight();
     };
   }
