@@ -22,6 +22,6 @@ public record Settings(
   }
 
   public Settings(String user, String token, List<String> servers, boolean only, boolean offline) {
-    this(user, token, servers, only, offline, 1 << 20);
+    this(user, token, servers, only, offline, 2 << 20);
   }
 }
