@@ -39,14 +39,18 @@ final class Disputes {
     this.story = story;
     this.copy = story.copy;
     if (story.shard.isFit()) {
-      copy.openVotes().forEach(vote -> voted.put(vote.author(), vote.count()));
+      rememberVotes();
     }
   }
 
   /// The home in `seat` will not take what this node offered it for a step of `author`.
   void onContradicted(int seat, Author author, int number) {
     int saved = copy.saved().count(author);
-    if (number < saved || number >= copy.count(author)) {
+    if (number < saved) {
+      press(author);
+      return;
+    }
+    if (number >= copy.count(author)) {
       return;
     }
     copy.bar(author);
@@ -59,6 +63,19 @@ final class Disputes {
     }
     story.voice.onDispute();
     story.settle();
+  }
+
+  /// Objections to steps that have since been saved no longer count, so the homes are asked afresh.
+  void press(Author author) {
+    Track track = copy.find(author);
+    if (track != null && track.saved() < track.applied()) {
+      story.upstreams.relay(List.of(track.next().edit().slice(track.saved(), track.saved() + 1)));
+    }
+  }
+
+  /// All that is here may have had this node's vote, so it must not abstain from it later.
+  void rememberVotes() {
+    copy.unsettled().forEach(track -> voted.put(track.author, track.applied()));
   }
 
   /// A home's objections go with its link, as its votes do. Whoever comes back may not keep to

@@ -68,7 +68,7 @@ final class Intake {
   /// The copy has applied or saved more of `author`.
   void wake(Author author) {
     if (!story.disputes.partings(author).isEmpty()) {
-      pressDispute(author);
+      story.disputes.press(author);
     }
     if (holding.isEmpty()) {
       return;
@@ -96,14 +96,6 @@ final class Intake {
     story.upstreams.relay(
         copy.unsaved(entry -> from <= entry.arrivedMillis() && entry.arrivedMillis() < to));
     return !copy.unsaved(entry -> entry.arrivedMillis() >= to).isEmpty();
-  }
-
-  /// Objections to steps that have since been saved no longer count, so the homes are asked afresh.
-  private void pressDispute(Author author) {
-    Track track = copy.find(author);
-    if (track != null && track.saved() < track.applied()) {
-      story.upstreams.relay(List.of(track.next().edit().slice(track.saved(), track.saved() + 1)));
-    }
   }
 
   /// A newcomer takes over a seat, and with it the votes cast from that seat. So it takes the

@@ -163,6 +163,10 @@ final class Story implements Copy.Listener {
     progressed.add(edit.author());
     audience.publish(edit);
     traffic.onSaved(edit.author(), node.clock.nowMillis());
+    if (log != null && copy.barred().contains(edit.author())) {
+      // A log does not say what is saved, and no new home could vote for this again.
+      log.snapshot();
+    }
     node.meters.count(Meter.EDITS_SAVED_TOTAL);
     if (was != null && was.fromLaptop()) {
       node.supervisor.onSaved(node.clock.nowMillis() - was.arrivedMillis());

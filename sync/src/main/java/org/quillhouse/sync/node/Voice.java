@@ -41,6 +41,9 @@ final class Voice {
 
   /// Whatever was true before the placement or the node's standing changed must be shown again.
   void reconsider() {
+    if (vouches) {
+      story.disputes.rememberVotes();
+    }
     caughtUp = false;
     vouches = shard.vouches();
     speakUp();
