@@ -36,6 +36,7 @@ if together they come to more than one seed in 500, plus five.
 | --- | --- | --- |
 | An old read | A rolled-back home has not been found out, and each missing step is on one disk alone, of a node that it could not hear. | Every other step of that read, and all else |
 | A second lost disk | A home was silent when it was replaced, had never been fit, and another home's disk is lost before its successor is fit. | The run ends |
+| A second vote on a forgery | A rolled-back home has not been found out, has taken other content for a forged step that it and another node had, and has restarted or gone without hearing a node. | The run ends |
 | A stranded laptop | No list of members that reached it, and that it had time to store, names a living node. | It is given one, and held to every promise |
 
 The first was once any read of any story, from a rollback and half a second of any silence until the disk was made good. That covered part of 5% of all runs.
@@ -96,6 +97,7 @@ Each is a patch in `trials/planted`. The seed is the first from 0 that fails, at
 | `hold-without-bound` | 61 | 45 MB are held |
 | `laptop-reuses-author` | 20 | an id is used twice |
 | `laptop-skips-fsync` | 41 | a laptop has lost an edit that it reported saved |
+| `vote-again` | 2, at e4cfaf6 | an id is given out with two contents |
 | `repair-only-at-start` | 150 | copies differ after five seconds |
 
 Two of them passed 2,000 seeds at first, and each showed a blind spot. Laptops' disks were as fast as nodes', so an acknowledgement never overtook the laptop's own fsync. And laptops
