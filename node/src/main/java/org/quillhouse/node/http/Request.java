@@ -14,11 +14,14 @@ import tools.jackson.core.JacksonException;
 ///
 /// @param names what stood for each `{name}` of the pattern
 /// @param pass who is asking, or null outside `/api`
+/// @param checkTokenAgain throws if the token has become void. A node that was away hears of a
+///   revocation only as it reaches a story's homes, so a privileged act runs this after that.
 public record Request(
     Map<String, String> names,
     Map<String, List<String>> query,
     byte[] body,
-    Doorman.@Nullable Pass pass) {
+    Doorman.@Nullable Pass pass,
+    Runnable checkTokenAgain) {
 
   public String name(String placeholder) {
     return Objects.requireNonNull(names.get(placeholder), placeholder);

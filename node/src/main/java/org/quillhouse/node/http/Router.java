@@ -79,11 +79,19 @@ public final class Router {
     }
     Request request;
     try {
-      request = new Request(namesIn(route, path), uri.parameters(), body, pass);
+      request =
+          new Request(
+              namesIn(route, path), uri.parameters(), body, pass, () -> admit(authorization));
     } catch (IllegalArgumentException _) {
       throw Problem.badRequest("The URL has a broken escape.");
     }
-    Response response = route.handler().answer(request);
+    Response response;
+    try {
+      response = route.handler().answer(request);
+    } catch (Problem problem) {
+      // "No such story" is news too.
+      response = problem.response();
+    }
     if (pass != null && method.equals("GET")) {
       // A node that was away hears of a revocation only as it reaches the homes that a read needs.
       admit(authorization);

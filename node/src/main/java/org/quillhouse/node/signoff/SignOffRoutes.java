@@ -60,6 +60,7 @@ public final class SignOffRoutes {
     Words words = approval.wordsToProve();
     Proof proof = words == null ? null : proofOf(story, words);
     SignOffs signOffs = feed.signOffsOf(story);
+    request.checkTokenAgain().run();
     String user = Objects.requireNonNull(request.pass()).user();
     Statement statement = approval.check(story, user, signOffs, proof);
     if (signOffs.find(statement.id()).isEmpty()) {

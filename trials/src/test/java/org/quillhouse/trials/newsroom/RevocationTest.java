@@ -6,12 +6,15 @@ import static org.quillhouse.trials.newsroom.Eventually.eventually;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
 
 @Timeout(300)
 class RevocationTest {
@@ -53,6 +56,33 @@ class RevocationTest {
       cluster.kill(running);
       cluster.start(away);
       assertThat(firstAnswer(cluster, away, story, old)).as("a node on its own").isEqualTo(401);
+    }
+  }
+
+  /// The node takes the requests before it can have heard, and learns as it reaches the others.
+  @Test
+  void aNodeThatWasAwayNeitherAnswersNorSignsForARevokedEditor() throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start();
+        var desk = new WireDesk(cluster, scratch.resolve("eve"))) {
+      Node away = cluster.node("n3");
+      List<Node> others = cluster.nodes().subList(0, 2);
+      JsonNode release = WireDesk.release(desk.write("verdict", "Guilty.", Map.of()));
+      cluster.kill(away);
+      Launcher.run("revoke", "eve", "--dir", cluster.dir().toString()).orThrow();
+      cluster.pause(others);
+      cluster.start(away);
+      cluster.awaitReady(away);
+
+      var read = cluster.send(cluster.request(away, "/api/stories/none/text"), desk.editorToken);
+      var signing =
+          CompletableFuture.supplyAsync(
+              () -> desk.post(away, desk.editorToken, "verdict", release),
+              Thread::startVirtualThread);
+      Thread.sleep(300);
+      cluster.resume(others);
+
+      assertThat(List.of(read.join().status(), signing.join().status())).isSubsetOf(0, 401, 503);
+      assertThat(desk.signOffs(away, "verdict")).isEmpty();
     }
   }
 
