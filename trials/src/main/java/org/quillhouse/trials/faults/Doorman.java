@@ -12,6 +12,7 @@ import org.quillhouse.trials.faults.check.Entry;
 import org.quillhouse.trials.faults.check.Entry.Call;
 import org.quillhouse.trials.faults.check.Purpose;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Revokes one user after another, and goes on trying their tokens for the rest of the run. One
 /// thread revokes, and any may try.
@@ -49,8 +50,9 @@ final class Doorman {
             });
         voided.add(pass);
         socket.ifPresent(connected -> admin.turns().take(() -> open(connected, node, pass)));
-        // On record as another user's, whom nobody has revoked.
-        tryToken(new Pass(user + " anew", admin.cluster().token(user, "reader")));
+        admin
+            .as(admin.cluster().token(user, "reader"))
+            .ask(Purpose.TRY_TOKEN, user, anyStory().put("issuedLater", true));
       }
     } finally {
       socket.ifPresent(BareSocket::close);
@@ -74,7 +76,7 @@ final class Doorman {
     return admin.record(Purpose.TRY_TOKEN, node.name(), pass.user(), request, sentMicros, answer);
   }
 
-  private JsonNode anyStory() {
+  private ObjectNode anyStory() {
     return Caller.object().put("story", stories.drawOrdinary(random).id());
   }
 

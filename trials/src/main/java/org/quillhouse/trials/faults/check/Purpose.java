@@ -26,8 +26,8 @@ public enum Purpose {
   /// The subject is the user.
   REVOKE,
 
-  /// A read of the request's `story`, with a token that has been or will be revoked. The subject is
-  /// the user.
+  /// A read of the request's `story`, with a token that has been or will be revoked, unless it was
+  /// `issuedLater`. The subject is the user.
   TRY_TOKEN;
 
   public boolean posts() {

@@ -2,6 +2,7 @@ package org.quillhouse.trials.faults.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,10 @@ final class RevocationCheck {
   private final Findings findings;
   private final List<Call> tries = new ArrayList<>();
   private final Map<String, Long> askedMicros = new HashMap<>();
+
+  /// Users for whom a request got no answer. It may take effect at any time, and void later tokens.
+  private final Set<String> inDoubt = new HashSet<>();
+
   private final Map<String, Entry.Revoked> revoked = new HashMap<>();
 
   RevocationCheck(Findings findings) {
@@ -23,6 +28,9 @@ final class RevocationCheck {
 
   void asked(Call call) {
     askedMicros.putIfAbsent(call.subject(), call.sentMicros());
+    if (call.status() == 0) {
+      inDoubt.add(call.subject());
+    }
     if (call.status() != 200 && !call.wasPutOff()) {
       findings.broken(Promise.SHUT_OUT, "a revocation was turned down: " + call);
     }
@@ -33,7 +41,11 @@ final class RevocationCheck {
   }
 
   void tried(Call call) {
-    if (!call.wasPutOff()) {
+    if (call.request().has("issuedLater")) {
+      if (call.status() == 401 && !inDoubt.contains(call.subject())) {
+        findings.broken(Promise.SHUT_OUT, "a token issued afterwards was turned down: " + call);
+      }
+    } else if (!call.wasPutOff()) {
       tries.add(call);
     }
   }

@@ -91,6 +91,15 @@ class ErrandsCheckerTest {
     assertThat(verdict(tried(tried(island, 401), 200))).containsExactly(SHUT_OUT);
   }
 
+  @Test
+  void aLaterTokenIsGoodUnlessARevocationMayStillBeOnItsWay() {
+    String later = "{'issuedLater':true}";
+    assertThat(verdict(abc().revoked(Map.of()).calls(Purpose.TRY_TOKEN, later, 401, "")))
+        .containsExactly(SHUT_OUT);
+    HandRecord repeated = abc().calls(Purpose.REVOKE, "{}", 0, "").revoked(Map.of());
+    assertThat(verdict(repeated.calls(Purpose.TRY_TOKEN, later, 401, ""))).isEmpty();
+  }
+
   private static HandRecord abc() {
     return new HandRecord().start("ana").start("ben").types("ana", "[abc]").saved("ana");
   }
