@@ -4,16 +4,20 @@ import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.wire.Replies;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
 import org.quillhouse.sync.wire.Requests;
 import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Author;
 import org.quillhouse.text.Version;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
@@ -24,6 +28,7 @@ final class BareSocket implements AutoCloseable {
   static final int LINK = 1;
 
   private static final int PATIENCE_SECONDS = 3;
+  private static final int SAVE_SECONDS = 30;
 
   private final WebSocket socket;
   private final Ear ear;
@@ -31,6 +36,8 @@ final class BareSocket implements AutoCloseable {
   private static final class Ear implements WebSocket.Listener {
     final CompletableFuture<Boolean> welcomed = new CompletableFuture<>();
     final CompletableFuture<Boolean> served = new CompletableFuture<>();
+    final Map<Long, Integer> savedByNonce = new ConcurrentHashMap<>();
+    volatile boolean toldToResend;
     private final ByteArrayOutputStream message = new ByteArrayOutputStream();
 
     @Override
@@ -50,6 +57,10 @@ final class BareSocket implements AutoCloseable {
         } else if (reply instanceof Reply.Rejected) {
           welcomed.complete(false);
           served.complete(false);
+        } else if (reply instanceof Reply.Saved saved) {
+          saved.acks().forEach(ack -> savedByNonce.put(ack.nonce(), ack.count()));
+        } else if (reply instanceof Reply.Refused || reply instanceof Reply.Reopen) {
+          toldToResend = true;
         }
       }
       from.request(1);
@@ -83,6 +94,21 @@ final class BareSocket implements AutoCloseable {
   boolean open(String story) {
     send(new Request.Open(LINK, story, Version.EMPTY));
     return Boolean.TRUE.equals(soon(ear.served));
+  }
+
+  /// Whether the node says in time that this many steps are saved, or gives cause to send them
+  /// again.
+  boolean hearsOf(Author author, int steps) {
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(SAVE_SECONDS);
+    while (ear.savedByNonce.getOrDefault(author.nonce(), 0) < steps
+        && !ear.toldToResend
+        && !socket.isInputClosed()) {
+      if (System.nanoTime() - endNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(1_000_000);
+    }
+    return true;
   }
 
   void send(Request request) {

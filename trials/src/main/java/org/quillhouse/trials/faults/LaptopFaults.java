@@ -27,6 +27,7 @@ final class LaptopFaults {
       case LAPTOPS_RESTORED -> restore();
       case LAPTOPS_OFFLINE -> takeOffline();
       case CROWDED_GAP -> new CrowdedGap(scene).run();
+      case BACK_TO_FRONT -> new BackToFront(scene).run();
       case FORGERY -> new Forger(scene).run();
       default -> throw new IllegalArgumentException(fault + " takes more than laptops");
     }

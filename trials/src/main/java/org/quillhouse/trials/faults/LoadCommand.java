@@ -64,7 +64,7 @@ final class LoadCommand implements Callable<Integer> {
       converter = FaultsCommand.FaultName.class,
       description =
           "Done in turn, one to a round: laptops-killed, laptops-restored, laptops-offline,"
-              + " crowded-gap, forgery.")
+              + " crowded-gap, back-to-front, forgery.")
   private List<Fault> faults = List.of();
 
   @Option(names = "--resume", description = "Goes on with the record and the laptops in --dir.")

@@ -59,7 +59,7 @@ final class Saboteur {
         scene.letRun(0.5);
       }
       case LAPTOPS_POWER_CUT -> new LaptopFaults(scene).cutPower();
-      case LAPTOPS_KILLED, LAPTOPS_RESTORED, LAPTOPS_OFFLINE, CROWDED_GAP, FORGERY ->
+      case LAPTOPS_KILLED, LAPTOPS_RESTORED, LAPTOPS_OFFLINE, CROWDED_GAP, BACK_TO_FRONT, FORGERY ->
           new LaptopFaults(scene).inflict(fault);
       case FAILED_DISK -> new DiskFaults(scene, machines).fail(victim);
       case WIPED_DISK -> new DiskFaults(scene, machines).wipe(victim);

@@ -59,7 +59,7 @@ public sealed interface Entry {
   /// A revocation was confirmed, by all but these nodes, which are given with their racks.
   record Revoked(String user, long atMicros, Map<String, String> unconfirmed) implements Entry {}
 
-  /// One id is about to be offered with each of these contents.
+  /// One id is about to be offered by hand, with each of these contents.
   record Forged(String story, long atMicros, List<String> contents) implements Entry {}
 
   /// What `inspect` found on each home that has a copy, with every node and laptop stopped.
