@@ -213,12 +213,13 @@ final class Indexer {
   private void put(StoryIndex index, Clipping story, Change change) throws IOException {
     Card card = story.card(story.changedAtMillis(change.atMillis()));
     index.put(story, card, change.digest());
-    long restMillis = STORY_REST_MILLIS + story.buildBytes() / BYTES_A_MILLI_OF_REST;
+    long restMillis = story.buildBytes() / BYTES_A_MILLI_OF_REST;
     changes.onRead(
         change.story(),
         card.changedAtMillis() == change.atMillis()
-            ? new Reading(change.digest(), now(), restMillis, card, story.writers())
-            : new Reading(change.digest(), now(), 0, null, Set.of()));
+            ? new Reading(
+                change.digest(), now(), STORY_REST_MILLIS + restMillis, card, story.writers())
+            : new Reading(change.digest(), now(), restMillis, null, Set.of()));
   }
 
   /// Goes on with the shards that are in doubt, and says whether any may be left.
@@ -285,8 +286,7 @@ final class Indexer {
   /// Shows searches what has been read, and forgets the changes that the index now tells of.
   private void publish(StoryIndex index) throws IOException {
     long now = now();
-    // Each refresh writes a segment, which costs more than many stories do.
-    if (now - refreshedAtMillis >= (isAttended() ? REFRESH_MILLIS : COMMIT_MILLIS)) {
+    if (now - refreshedAtMillis >= REFRESH_MILLIS) {
       // Those of the refresh before, so that no search falls between the index and the changes.
       long shownAtMillis = refreshedAtMillis;
       refreshedAtMillis = now;
