@@ -296,7 +296,7 @@ export class StoredStory {
         id: this.#story,
         slug: history.field("slug")?.value ?? "",
         headline: history.field("headline")?.value ?? "",
-        opening: openingOf(this.#replica),
+        opening: this.#isArriving ? (cover?.opening ?? "") : openingOf(this.#replica),
         changedAtMillis: cover && next === number ? cover.changedAtMillis : clock.epochMillis(),
         unsaved: unsavedIn(tallies),
         edition: cover?.edition ?? random(),
@@ -329,6 +329,10 @@ export class StoredStory {
       const onDone = () => this.#writeWithin(0);
       this.#compaction = new Compaction(this.#cursor, history, this.#premises.clock, onDone);
     }
+  }
+
+  get #isArriving(): boolean {
+    return !this.#replica.isOrdered && this.#replica.history.weight > BATCH_WEIGHT;
   }
 
   #findsSetAside(cover: Cover | undefined): boolean {

@@ -40,6 +40,11 @@ export class History {
     return this.#weight;
   }
 
+  /** In the order of their arrival. */
+  get spans(): readonly Span[] {
+    return this.#spans;
+  }
+
   version(): Map<Author, number> {
     return new Map(this.logs.all.map((log) => [log.author, log.count]));
   }

@@ -120,7 +120,7 @@ export class PieceTree {
   ): void {
     let before = piece;
     for (let start = from, end: number; start < log.count; start = end) {
-      end = pieceEnd(log, start);
+      end = pieceEnd(log, start, log.count);
       const depth = rightDepth + start - from;
       const added = newPiece(log, start, end, log.lastBurst, depth, leftDepth, undefined);
       for (let branch = before.parent; branch; branch = branch.parent) {
@@ -136,6 +136,44 @@ export class PieceTree {
         before = added;
       }
     }
+  }
+
+  /** Puts some characters of one burst last. Until `finishAppending`, nothing else may be called. */
+  append(
+    log: AuthorLog,
+    burst: number,
+    from: number,
+    to: number,
+    rightDepth: number,
+    leftDepth: number,
+  ): void {
+    for (let start = from, end: number; start < to; start = end) {
+      end = pieceEnd(log, start, to);
+      const depth = rightDepth + start - from;
+      const piece = newPiece(log, start, end, burst, depth, leftDepth, undefined);
+      piece.previous = this.#last;
+      this.#last.next = piece;
+      this.#last = piece;
+      this.#index.add(piece);
+    }
+  }
+
+  /** Builds the branches over the pieces, half full, a level at a time. */
+  finishAppending(): void {
+    let level: AnyNode = this.root;
+    do {
+      let previous: Branch | undefined;
+      for (let first: AnyNode | undefined = level; first; first = previous.last.next) {
+        let last: AnyNode = first;
+        for (let slot = 1; slot < BRANCH_SLOTS / 2 && last.next; slot++) last = last.next;
+        const branch = branchOver(first, last);
+        branch.previous = previous;
+        if (previous) previous.next = branch;
+        previous = branch;
+      }
+      this.#top = level.parent as Branch;
+      level = this.#top;
+    } while (level.next);
   }
 
   /** Turns `piece` into markers, if it is not already, and notes who did. */
@@ -250,9 +288,9 @@ function checkBranch(branch: Branch): void {
   checkState(kept === summary(), "a branch's summary is wrong");
 }
 
-/** How far the characters from `start` on can be one piece. */
-function pieceEnd({ characters, count }: AuthorLog, start: number): number {
-  const limit = Math.min(count, blockEnd(start));
+/** How far the characters from `start` up to `stop` can be one piece. */
+function pieceEnd({ characters }: AuthorLog, start: number, stop: number): number {
+  const limit = Math.min(stop, blockEnd(start));
   const units = characters.unitsAt(start);
   let end = start + 1;
   while (end < limit && characters.unitsAt(end) === units) end++;

@@ -47,9 +47,9 @@ type Step = Pick<Deed, "author" | "step" | "burst">;
  */
 export class Replica {
   readonly history = new History();
-  readonly #order = new TextOrder(this.history.logs);
   readonly #blindSpots = new BlindSpots(this.history.bursts);
   readonly #reach: number;
+  #ordered: TextOrder | undefined;
 
   /**
    * @param reach an edit's stamp also names whoever changed the text within this distance of it,
@@ -57,6 +57,11 @@ export class Replica {
    */
   constructor(reach = 0) {
     this.#reach = reach;
+  }
+
+  /** Whether the text can be read without first being put in order, which is O(story). */
+  get isOrdered(): boolean {
+    return this.#ordered !== undefined;
   }
 
   get length(): number {
@@ -201,10 +206,18 @@ export class Replica {
     return { name, value, set: deed(log, number, log.burstOf(number), this.history.bursts) };
   }
 
+  get #order(): TextOrder {
+    this.#ordered ??= new TextOrder(this.history.logs, this.history.spans);
+    return this.#ordered;
+  }
+
+  /** A story that arrives unwatched is not put in order until somebody looks, and then all at once. */
   #append<T extends Edit>(edit: T, changes?: Change[]): T {
+    if (this.history.spans.length === 0) this.#ordered = undefined;
+    const order = changes ? this.#order : this.#ordered;
     const log = this.history.append(edit);
-    if (edit.kind === "insert") this.#order.insert(log, edit, changes);
-    else if (edit.kind === "delete") this.#order.delete(log, edit, changes);
+    if (edit.kind === "insert") order?.insert(log, edit, changes);
+    else if (edit.kind === "delete") order?.delete(log, edit, changes);
     return edit;
   }
 

@@ -1,11 +1,12 @@
 import { type Author, compareAuthors } from "./author";
-import type { AuthorLog } from "./author-log";
+import { type AuthorLog, isDelete, lowestDeleted, type Span } from "./author-log";
 import type { AuthorLogs } from "./author-logs";
 import { checkArgument } from "./checks";
 import type { Delete, Insert, Side } from "./edit";
 import { type Id, id, MAX_STEPS } from "./id";
 import { type Piece, rightDepthAt } from "./piece";
 import { PieceTree } from "./piece-tree";
+import { TreeWalk } from "./tree-walk";
 
 /** Fewer siblings than this are found again by stepping from one to the next. */
 const LONG_TIE = 4;
@@ -48,8 +49,15 @@ export class TextOrder {
   /** The piece that each sibling starts, by `nameOf` the tie. */
   readonly #longTies = new Map<number, Piece[]>();
 
-  constructor(logs: AuthorLogs) {
+  /** Orders what `logs` already hold, whose spans are `spans` in the order of their arrival. */
+  constructor(logs: AuthorLogs, spans: readonly Span[]) {
     this.#logs = logs;
+    TreeWalk.fill(this.tree, logs.all, spans);
+    for (const span of spans) {
+      if (!isDelete(span)) continue;
+      const lowest = lowestDeleted(span, span.start, span.end);
+      this.#mark(span, lowest, lowest + span.end - span.start);
+    }
   }
 
   /** The visible character that ends at `position`, or the root. */
@@ -123,13 +131,15 @@ export class TextOrder {
 
   /** Makes markers for the edit that `log` has just been given. */
   delete(log: AuthorLog, { number, target }: Delete, changes?: Change[]): void {
+    this.#mark(log.spanOf(number), target.from, target.to, changes);
+  }
+
+  #mark({ log, start, burst, target }: Span, from: number, to: number, changes?: Change[]): void {
     const { tree } = this;
-    const owner = this.#logs.of(target.author);
-    const { start, burst } = log.spanOf(number);
     let change: Change | undefined;
-    for (let step = target.from; step < target.to; ) {
-      const piece = tree.startAt(tree.find(owner, step), step);
-      tree.cut(piece, target.to);
+    for (let step = from; step < to; ) {
+      const piece = tree.startAt(tree.find(target as AuthorLog, step), step);
+      tree.cut(piece, to);
       step = piece.to;
       if (changes) {
         const at = tree.positionOf(piece);
