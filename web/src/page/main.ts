@@ -1,10 +1,13 @@
 import { Laptop } from "../laptop";
 import { storyIdIn } from "./addresses";
+import { showCluster } from "./cluster/cluster-page";
 import { button, element } from "./element";
+import { showHome } from "./home/home-page";
 import { renewOrSwitchUser } from "./laptop-notices";
 import { masthead } from "./masthead";
 import { passThroughSignIn, SIGN_IN_PATH } from "./provider";
 import { askToSignIn } from "./sign-in";
+import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
 import { currentToken, keepToken, onNewToken } from "./token";
 
@@ -13,23 +16,14 @@ async function start(): Promise<void> {
   applyChosenTheme();
   if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
   const token = currentToken() ?? (await askToSignIn());
-  if (location.pathname === "/cluster")
-    return (await import("./cluster/cluster-page")).showCluster(token);
+  if (location.pathname === "/cluster") return showCluster(token);
   const laptop = await Laptop.start({ token, servers: [location.origin] });
   onNewToken((renewed) => renewOrSwitchUser(laptop, renewed));
   addEventListener("online", () => laptop.retryNow());
 
   const id = storyIdIn(location.pathname);
-  if (id === undefined) {
-    (await import("./home/home-page")).showHome(laptop);
-  } else {
-    // The editor's code is fetched and compiled while the story is on its way.
-    const [story, { showStory }] = await Promise.all([
-      laptop.open(id),
-      import("./story/story-page"),
-    ]);
-    await showStory(laptop, story);
-  }
+  if (id === undefined) showHome(laptop);
+  else await showStory(laptop, await laptop.open(id));
 
   // Both are missing on plain HTTP to another machine, where the page needs a network to load.
   await navigator.serviceWorker?.register("/service-worker.js").catch(console.warn);
