@@ -47,3 +47,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | One id was saved with two contents after a home had lost its disk or its seat. | Its successor voted again, for whichever content it met first. It now abstains ([lost-votes.md](lost-votes.md), which also has four bugs in the first version of that). | The simulator, seeds 182086, 186470, 205999 and 225950 |
 | A node that had been away took a revoked editor's sign-off, and told a revoked user which stories do not exist. | It hears of a revocation only as it reaches a story's homes, and looked at the token again only after a read that found something. | The fault run (SHUT_OUT) saw the 404; a test written for that showed the sign-off |
 | With the desk open, a big story that arrived by repair or from a long spell offline was indexed again and again without a rest. | Only a story with a recent keystroke was given one. | Reading, after new stories were slow to be listed beside a big one |
+| In one very long paragraph the caret drifted off the screen while others typed. | CodeMirror holds only the start of the topmost paragraph still. | Timing that case again, and looking |
+| For ten minutes a first open could take seven times as long. | The editor's code was loaded beside the download, so the first chunk was taken for a stored copy. It is loaded first again. | Timing another change |

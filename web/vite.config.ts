@@ -74,8 +74,6 @@ export default defineConfig({
     rolldownOptions: {
       input: { page: "src/index.html", "service-worker": "src/service-worker.ts" },
       output: {
-        // Chromium then compiles it all on another thread, and not bit by bit on the page's.
-        postBanner: "//# allFunctionsCalledOnLoad",
         entryFileNames: ({ name }) =>
           name === "service-worker" ? "[name].js" : "assets/[name]-[hash].js",
       },

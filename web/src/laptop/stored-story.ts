@@ -331,6 +331,7 @@ export class StoredStory {
     }
   }
 
+  /** Reading the opening of a long story that is still coming would have it ordered the slow way. */
   get #isArriving(): boolean {
     return !this.#replica.isOrdered && this.#replica.history.weight > BATCH_WEIGHT;
   }

@@ -43,7 +43,8 @@ type Step = Pick<Deed, "author" | "step" | "burst">;
  *
  * Replicas with the same edits have the same text, whatever order those came in. Positions count
  * UTF-16 units, as an editor's do; the Java replica's count code points. A bad argument gets a
- * `RangeError` and changes nothing. An edit or a look-up costs O(log n) and its own length.
+ * `RangeError` and changes nothing. An edit or a look-up costs O(log n) and its own length, but
+ * for the first look at a story that came with nobody looking, which puts it all in order.
  */
 export class Replica {
   readonly history = new History();

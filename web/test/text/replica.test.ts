@@ -118,6 +118,35 @@ test("the text does not depend on how edits are cut, repeated or ordered", () =>
   );
 });
 
+test("a story that is ordered all at once is the same as one ordered edit by edit", () => {
+  fc.assert(
+    fc.property(moves, fc.nat(), (script, anywhere) => {
+      const { made } = play(script);
+      const [atOnce, byEdit] = [new Replica(), new Replica()];
+      const characters = (replica: Replica) => {
+        replica.checkInvariants();
+        return replica.stretches(0, replica.length).flatMap(({ text, typed, deleted }) => {
+          const deleters = deleted.map(({ author }) => author.key).sort();
+          return [...text].map((_, i) =>
+            [typed.author.key, typed.step + i, typed.burst, deleters].join(),
+          );
+        });
+      };
+      const firstLook = anywhere % (made.length + 1);
+
+      // What follows the first look is placed by the depths that the one pass worked out.
+      for (const part of [made.slice(0, firstLook), made.slice(firstLook)]) {
+        for (const edit of part) {
+          atOnce.apply(edit);
+          byEdit.apply(edit, []);
+        }
+        expect(characters(atOnce)).toEqual(characters(byEdit));
+      }
+    }),
+    RUNS,
+  );
+});
+
 test("each stretch says who typed it and who deleted it", () => {
   fc.assert(
     fc.property(moves, (script) => {
