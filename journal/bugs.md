@@ -49,3 +49,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | With the desk open, a big story that arrived by repair or from a long spell offline was indexed again and again without a rest. | Only a story with a recent keystroke was given one. | Reading, after new stories were slow to be listed beside a big one |
 | In one very long paragraph the caret drifted off the screen while others typed. | CodeMirror holds only the start of the topmost paragraph still. | Timing that case again, and looking |
 | For ten minutes a first open could take seven times as long. | The editor's code was loaded beside the download, so the first chunk was taken for a stored copy. It is loaded first again. | Timing another change |
+| A member of ZooKeeper with an empty or old disk voted at once, and with one that lagged could forget what the third had. | ZooKeeper trusts its disks. See [who may vote](engine.md#who-may-vote). | Reading; `BadDisksTest` |
+| A node whose disk had failed stayed in Helix until its session expired. | It stopped without leaving. | Reading; `BadDisksTest` |

@@ -52,10 +52,37 @@ With no state to replay, joining is cheap, so a session is never resumed. After 
 ZooKeeper each take what is newer from the other. A first start, a wiped ZooKeeper and a rolled-back one are then the same code,
 which runs every day. For that, everything must merge: placements by their number, and the `Roster` by only ever growing.
 
-ZooKeeper is therefore not trusted with anything that cannot be had again, and that is why one of its members may vote with an empty
-disk, or be emptied when it is damaged. The same goes for replacing a member. ZooKeeper's `reconfig` needs a majority, which is
+ZooKeeper is therefore not trusted with anything that cannot be had again, and a damaged member may be emptied.
+The same goes for replacing a member. ZooKeeper's `reconfig` needs a majority, which is
 just what is missing when it matters; so the roster names the members, and they restart when it changes. For a moment the old and
 the new list could each have a majority. The worst that does is to give a placement's number out twice, which R13 allows for.
+
+### Who may vote
+
+At first a member voted with whatever disk it had. But an empty or old member and one that merely lags are a majority: they elect one of
+themselves, forget what the third has, and give out placement numbers twice. R13 survives that, and it should not have to.
+
+| Option | Why not |
+| --- | --- |
+| Join as an observer, and become a voter later | The others count it as a voter unless their lists change too, which takes `reconfig` and a majority. |
+| ZooKeeper's own `db.autocreate=false` | It keeps an empty member out, but not an old one, and someone must still decide when all are empty. |
+| Always wait for all three | One dead keeper and one restart would stop all moves. |
+| **Ask first** (`Electorate`) | Chosen. None of the others was built. |
+
+A member that starts asks the other keepers how far their disks go, and stays out until whoever it could help to elect has everything:
+
+- **All three answer.** The newest may vote, and one that is behind, but never two, so the newest wins. A follower copies its leader before it counts
+  for a write. If all three are empty, that is all there is, and they begin again.
+- **Two answer**, for three seconds. They go on only if neither is empty, and no node that can be reached was ever told of a later transaction. Each node keeps that
+  number on disk. `init` marks the first members as new and not lost, so any two can found a cluster.
+
+The price is that with one keeper dead and another wiped, moves wait until the dead one is back or retired. The limit is that of R11: an old disk goes
+unnoticed if a second member is dead, the third lags, and no node that remembers can be reached.
+
+### A failed disk
+
+The node deletes its presence through another keeper, waiting three seconds at most, and stops. Its own session and its own member may be stuck on that disk.
+The wait before it is replaced still applies: a disk that has filled would otherwise pour its shards into its rack-mates', which are as full.
 
 ## What it costs
 
@@ -76,7 +103,7 @@ Thirty real nodes on one 32-core machine whose load average, from other work, wa
    Hence `NotKrb5LoginModule`, for clients alone.
 2. **That login broke TLS.** It looks the server's address up in DNS, the name is remembered, and the certificate for `127.0.0.1` was
    then checked against `localhost`. Setting `zookeeper.server.principal` skips the look-up.
-3. **A member that outlived a wipe of the other two never rejoins**, since its epoch is higher than their leader's. It is emptied after
+3. **A member whose epoch is higher than its leader's never rejoins**, as after an unnoticed rollback of the other two. It is emptied after
    20 seconds of being shut out while its own node finds ZooKeeper working.
 4. **After a night's shutdown Helix's wait has run out for everybody** (read in its source, not seen), so it would give the first node back its whole rack. A node
    stands in for others only when it has itself been in the cluster for the wait.
