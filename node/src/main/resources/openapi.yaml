@@ -384,7 +384,7 @@ components:
         url: { type: string }
         up: { type: boolean }
         homeOf: { type: integer, description: Shards that it should have. }
-        fitFor: { type: integer, description: Those that it has finished copying. }
+        fitFor: { type: integer, description: Those that it has copied and caught up on. }
         laptops: { type: integer }
         storiesLoaded: { type: integer }
         cannotReach: { $ref: "#/components/schemas/Strings" }

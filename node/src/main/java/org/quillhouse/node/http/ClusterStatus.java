@@ -12,7 +12,7 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 
 /// What all the nodes say, put together. A shard has a *copy* on each home that answers and says
-/// that it is fit, going by the highest placement that any node knows.
+/// that it vouches, and so has caught up, under the highest placement that any node knows.
 public record ClusterStatus(
     List<NodeLine> nodes, List<RackLine> racks, int shards, List<ShortShard> shortShards) {
   public record NodeLine(
@@ -40,7 +40,7 @@ public record ClusterStatus(
     var shortShards = new ArrayList<ShortShard>();
     for (NodeView.Shard shard : newest.values()) {
       List<String> missing =
-          shard.homes().stream().filter(home -> !isFit(views, home, shard.shard())).toList();
+          shard.homes().stream().filter(home -> !hasCopy(views, home, shard)).toList();
       if (!missing.isEmpty()) {
         shortShards.add(new ShortShard(shard.shard(), Placement.HOMES - missing.size(), missing));
       }
@@ -117,7 +117,7 @@ public record ClusterStatus(
         member.url(),
         view != null,
         own.size(),
-        own.stream().filter(shard -> isFit(views, member.name(), shard.shard())).count(),
+        own.stream().filter(shard -> hasCopy(views, member.name(), shard)).count(),
         view == null ? 0 : view.laptops(),
         view == null ? 0 : view.storiesLoaded(),
         // That nobody reaches a node that is down is no news.
@@ -138,9 +138,12 @@ public record ClusterStatus(
         .toList();
   }
 
-  private static boolean isFit(Map<String, NodeView> views, String node, int shard) {
+  private static boolean hasCopy(Map<String, NodeView> views, String node, NodeView.Shard newest) {
     NodeView view = views.get(node);
-    return view != null && view.shards().stream().anyMatch(s -> s.shard() == shard && s.fit());
+    return view != null
+        && view.shards().stream()
+            .anyMatch(
+                s -> s.shard() == newest.shard() && s.number() == newest.number() && s.vouches());
   }
 
   private static int widest(List<String> cells, String heading) {

@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.cluster.PortBlock;
 
 final class TlsTest {
   @TempDir Path dir;
@@ -36,8 +38,9 @@ final class TlsTest {
       String text = "Name withheld. ".repeat(20_000);
       desk.appendAndSave("ana", "source", text);
       assertThat(desk.agreedText("source", List.of("ana", "ben"))).isEqualTo(text);
-      assertThat(Launcher.run("status", "--dir", cluster.dir().toString()).orThrow())
-          .contains("All 256 shards have three copies");
+      eventually(() ->
+          assertThat(Launcher.run("status", "--dir", cluster.dir().toString()).orThrow())
+              .contains("All 256 shards have three copies"));
 
       URI n1 = URI.create(cluster.node("n1").url());
       try (var untrusting = HttpClient.newHttpClient()) {
@@ -88,6 +91,30 @@ final class TlsTest {
         eventually(
             () -> assertThat(outside.localText(n3, "source").body()).isEqualTo("Confirmed."));
       }
+    }
+  }
+
+  @Test
+  void aNodeThatIsAddedGetsACertificateAndCopiesItsShare() throws Exception {
+    try (var cluster = hostsOfEachKind().start();
+        var ports = PortBlock.claim();
+        var desk = new Desk(cluster, dir.resolve("laptops"))) {
+      desk.seat("ana", cluster.node("n1"), "source");
+      desk.appendAndSave("ana", "source", "Confirmed");
+      String[] add = {
+        "cluster", "add", "--dir=" + cluster.dir(), "--node=n4,r1,127.0.0.4:" + ports.first()
+      };
+      Launcher.run(Stream.concat(Stream.of(add), Stream.of("--no-wait")).toArray(String[]::new))
+          .orThrow();
+      cluster.reload();
+      Node n4 = cluster.node("n4");
+      cluster.start(n4);
+
+      assertThat(Launcher.run(add).stderr()).containsPattern("n4 has copied (\\d{2,}) of its \\1 ");
+      assertThat(n4.url()).startsWith("https:");
+      desk.seat("ben", n4, "source");
+      desk.appendAndSave("ben", "source", " twice.");
+      assertThat(Desk.savedText(cluster, n4, "source")).isEqualTo("Confirmed twice.");
     }
   }
 
