@@ -123,7 +123,12 @@ public class ClusterDirectory implements AutoCloseable {
 
   /// The story's homes, as the first node that answers knows them.
   public final List<Node> homes(String story) {
-    for (Node node : nodes) {
+    return homes(story, nodes);
+  }
+
+  /// As the first of `asked` that answers knows them.
+  public final List<Node> homes(String story, List<Node> asked) {
+    for (Node node : asked) {
       Answer answer = get(node, "/api/stories/" + story + "/homes").join();
       if (answer.status() == 200) {
         JsonNode homes = JsonMapper.shared().readTree(answer.body()).path("homes");

@@ -34,7 +34,9 @@ enum Fault {
   THREE_WAY_CUT(Kind.PACKETS),
   LONG_RACK_CUT(Kind.PACKETS),
   DESK_CUT(Kind.PACKETS),
-  MIXED(Kind.PACKETS);
+  MIXED(Kind.PACKETS),
+  KEEPER_CUTS(Kind.PACKETS),
+  KEEPER_CUT_OFF(Kind.MOVES);
 
   private enum Kind {
     PROCESSES,
@@ -57,7 +59,7 @@ enum Fault {
   }
 
   boolean dropsPackets() {
-    return kind == Kind.PACKETS;
+    return kind == Kind.PACKETS || this == KEEPER_CUT_OFF;
   }
 
   boolean cutsPower() {

@@ -1,9 +1,13 @@
 package org.quillhouse.trials.faults;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -58,6 +62,26 @@ final class Machines {
     return racks.stream()
         .map(rack -> all().stream().filter(other -> other.rack().equals(rack)).toList())
         .toList();
+  }
+
+  boolean runsZooKeeper(Node node) {
+    return Files.isDirectory(node.data().resolve("zookeeper"));
+  }
+
+  /// The node whose log said last that it runs Helix's controller.
+  Node controller() {
+    return Collections.max(all(), Comparator.comparing(this::lastTakingOfOffice));
+  }
+
+  /// The line, which begins with the time.
+  private String lastTakingOfOffice(Node node) {
+    try (var lines = Files.lines(cluster.log(node))) {
+      return lines
+          .filter(line -> line.contains("runs the cluster's controller"))
+          .reduce("", (_, later) -> later);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void start(List<Node> nodes) {

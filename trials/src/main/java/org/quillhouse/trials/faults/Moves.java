@@ -39,6 +39,20 @@ final class Moves {
     scene.letRun(1);
   }
 
+  /// The node that runs Helix's controller, and a member of ZooKeeper, is silently cut off from the
+  /// others until they have replaced it. It goes on running, and is then let back.
+  void cutOffTheController() {
+    Node victim = machines.controller();
+    List<String> probes = storiesHomedOn(victim);
+    machines.cut(List.of(victim), machines.allBut(List.of(victim)));
+    recorder.sleep(REPLACE_AFTER_SECONDS);
+    awaitHomes(probes, victim, false);
+    scene.letRun(1);
+    machines.heal();
+    awaitHomes(probes, victim, true);
+    scene.letRun(1);
+  }
+
   /// The operator retires a node, and adds a new one at its address.
   void swap(Node victim) {
     List<String> probes = storiesHomedOn(victim);
@@ -78,8 +92,9 @@ final class Moves {
   private void awaitHomes(List<String> stories, Node node, boolean among) {
     recorder.add(new Entry.Checked(Promise.HEALS, stories.size()));
     long deadlineMicros = recorder.after(MOVE_TIMEOUT_SECONDS);
+    List<Node> others = machines.allBut(List.of(node));
     for (String story : stories) {
-      List<Node> homes = machines.cluster().homes(story);
+      List<Node> homes = machines.cluster().homes(story, others);
       while (homes.contains(node) != among) {
         if (recorder.nowMicros() > deadlineMicros) {
           String problem = among ? " did not get its shards back" : " was not replaced";
@@ -87,7 +102,7 @@ final class Moves {
           return;
         }
         recorder.sleep(0.5);
-        homes = machines.cluster().homes(story);
+        homes = machines.cluster().homes(story, others);
       }
       if (homes.stream().map(Node::rack).distinct().count() != 3) {
         recorder.incident(Promise.HEALS, story + " is not in three racks: " + homes);

@@ -92,6 +92,8 @@ final class Saboteur {
               LONG_CUT_SECONDS);
       case DESK_CUT -> cutForAWhile(() -> machines.cutFromDesk(machines.all()), scene.seconds());
       case MIXED -> mix();
+      case KEEPER_CUTS -> new KeeperCuts(scene, machines).run();
+      case KEEPER_CUT_OFF -> new Moves(scene, machines).cutOffTheController();
     }
   }
 

@@ -1,0 +1,75 @@
+package org.quillhouse.trials.faults;
+
+import java.util.List;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.check.Entry;
+import org.quillhouse.trials.faults.check.Promise;
+
+/// Silent cuts between the members of ZooKeeper. Each is done to all three in turn, so that it hits
+/// the leader and the controller too. Whoever can reach two members that can reach each other must
+/// be in Helix, and stay there.
+final class KeeperCuts {
+  /// Longer than a session, so that whatever a cut will break has broken.
+  private static final int STEADY_SECONDS = 12;
+
+  private static final int REJOIN_SECONDS = 60;
+
+  private final Machines machines;
+  private final Recorder recorder;
+  private final List<Node> keepers;
+
+  KeeperCuts(Scene scene, Machines machines) {
+    this.machines = machines;
+    recorder = scene.recorder();
+    keepers = machines.all().stream().filter(machines::runsZooKeeper).toList();
+  }
+
+  void run() {
+    awaitJoined(machines.all());
+    for (Node keeper : keepers) {
+      List<Node> one = List.of(keeper);
+      List<Node> rest = machines.allBut(one);
+      during(() -> machines.cut(one, rest), rest);
+      during(() -> machines.mute(rest, one), rest);
+      // Its clients still reach it, and must find out that it is of no use.
+      during(() -> machines.cut(one, keepers.stream().filter(rest::contains).toList()), rest);
+    }
+    during(() -> keepers.forEach(it -> machines.cut(List.of(it), othersOf(it))), List.of());
+  }
+
+  private List<Node> othersOf(Node keeper) {
+    return keepers.stream().filter(other -> !other.equals(keeper)).toList();
+  }
+
+  private void during(Runnable cut, List<Node> majority) {
+    cut.run();
+    awaitJoined(majority);
+    machines.heal();
+    awaitJoined(machines.all());
+  }
+
+  private void awaitJoined(List<Node> nodes) {
+    recorder.add(new Entry.Checked(Promise.HEALS, nodes.size()));
+    long startMicros = recorder.nowMicros();
+    long deadlineMicros = recorder.after(REJOIN_SECONDS);
+    long steadySinceMicros = startMicros;
+    while (recorder.nowMicros() - steadySinceMicros < STEADY_SECONDS * 1_000_000L) {
+      List<String> out = nodes.stream().filter(it -> !isJoined(it)).map(Node::name).toList();
+      if (!out.isEmpty()) {
+        steadySinceMicros = recorder.nowMicros();
+        if (steadySinceMicros > deadlineMicros) {
+          recorder.incident(Promise.HEALS, out + " stayed out of Helix");
+          return;
+        }
+      }
+      recorder.sleep(0.5);
+    }
+    recorder.note(
+        "%d nodes were in Helix for good after %.1f s"
+            .formatted(nodes.size(), (steadySinceMicros - startMicros) / 1e6));
+  }
+
+  private boolean isJoined(Node node) {
+    return machines.cluster().metric(node, "quillhouse_joined") == 1;
+  }
+}
