@@ -62,6 +62,7 @@ public final class Server {
   private final Node node;
   private final StartUp startUp;
   private final StoryRoutes stories;
+  private final Router router;
   private final PublicPort publicPort;
 
   private Server(NodeConfig config) {
@@ -81,6 +82,10 @@ public final class Server {
     peers = new PeerNetwork(core, config, tls, dismissals);
     Tokens tokens = pendingTokens.join();
     metrics = pendingMetrics.join();
+    metrics.add(
+        "handshakes_waiting",
+        "TLS handshakes waiting for a thread",
+        () -> tls == null ? 0 : tls.handshakesWaiting());
 
     var others = new NodeClient(config);
     membership = new Membership(config, core, others, this::onRetired);
@@ -111,7 +116,7 @@ public final class Server {
     routes.addAll(desk.routes());
     routes.add(metrics.route());
     routes.add(new OpenApi(routes).route());
-    var router = new Router(routes, tokens);
+    router = new Router(routes, tokens);
     publicPort =
         new PublicPort(
             core, new PublicPort.Plan(tls, router::serve, node::acceptLaptop, dismissals));
@@ -151,6 +156,10 @@ public final class Server {
     metrics.addFromCore("peer_unsent_bytes", "Waiting to go to other nodes", peers::queuedBytes);
     metrics.add("core_tasks", "Other threads' tasks waiting for the core", core::tasksWaiting);
     metrics.add("connections", "Connections to the public port", publicPort::connections);
+    metrics.add("strangers", "Of those, the ones that are not a laptop's", publicPort::strangers);
+    metrics.add("unproven_callers", "Callers yet to prove that they are nodes", peers::unproven);
+    metrics.add("requests", "HTTP requests being answered", router::requests);
+    metrics.add("index_changes", "Changed stories that the search index tracks", desk::changes);
     metrics.add(
         "unfinished_bytes", "Requests and frames half received", publicPort::unfinishedBytes);
     metrics.add(
@@ -161,6 +170,10 @@ public final class Server {
         "joined",
         "1 while this node is in Helix, which takes a working ZooKeeper",
         () -> membership.isJoined() ? 1 : 0);
+    metrics.add(
+        "zookeeper_connections",
+        "To this node's member, if it has one",
+        membership::zooKeeperConnections);
     metrics.add(dismissals);
   }
 

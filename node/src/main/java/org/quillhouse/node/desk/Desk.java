@@ -14,10 +14,12 @@ public final class Desk {
   private static final String FOLDER = "index";
 
   private final Indexer indexer;
+  private final Changes changes;
   private final DeskRoutes routes;
 
   public Desk(NodeConfig config, WatchedDisk watched, CoreLoop core, Node node, NodeClient others) {
     Path folder = config.data().resolve(FOLDER);
+    changes = watched.changes;
     indexer = new Indexer(folder, watched.disk, watched.changes, node.memory());
     var catalogue = new Catalogue(core, node, watched.changes, indexer);
     routes = new DeskRoutes(config.self(), core, node, catalogue, others);
@@ -25,6 +27,11 @@ public final class Desk {
 
   public List<Route> routes() {
     return routes.routes();
+  }
+
+  /// Stories that have changed lately. Any thread may ask.
+  public int changes() {
+    return changes.all().size();
   }
 
   public void start() {

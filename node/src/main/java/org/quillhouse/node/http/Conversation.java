@@ -25,8 +25,8 @@ import org.quillhouse.node.net.Dismissal;
 import org.quillhouse.node.net.Visit;
 import org.quillhouse.sync.wire.Wire;
 
-/// The requests of one connection, answered one at a time and in order, each on a virtual thread.
-/// So the limit on connections also bounds the work under way. Called on the connection's lane.
+/// The requests of one connection, answered one at a time and in order. Called on the connection's
+/// lane.
 final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final int MAX_PIPELINED = 32;
 
@@ -113,10 +113,9 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void begin(ChannelHandlerContext context, Turn turn) {
-    Thread.startVirtualThread(() -> {
-      Response response = turn.answer().get();
-      context.executor().execute(() -> send(context, response, turn.keepAlive()));
-    });
+    router.begin(
+        turn.answer(),
+        response -> context.executor().execute(() -> send(context, response, turn.keepAlive())));
   }
 
   private void send(ChannelHandlerContext context, Response wanted, boolean keepAlive) {

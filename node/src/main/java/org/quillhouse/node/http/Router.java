@@ -7,6 +7,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.CoreBusyException;
@@ -18,13 +21,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Finds a request's [Route], and checks it first for a token (401), then for a role (403), then
-/// for valid names (400). Immutable.
+/// for valid names (400). Any thread may call it.
 public final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
   private static final String BEARER = "Bearer ";
 
+  /// More than there can be connections for, since a request outlives a caller who is pushed out.
+  private static final int MAX_REQUESTS = 8192;
+
   private final List<Route> routes;
   private final Doorman doorman;
+  private final Semaphore places = new Semaphore(MAX_REQUESTS);
 
   /// Makes a router. `doorman` is called on many threads.
   public Router(List<Route> routes, Doorman doorman) {
@@ -44,6 +51,26 @@ public final class Router {
     } catch (Problem _) {
       return false;
     }
+  }
+
+  /// Requests that are being answered.
+  public int requests() {
+    return MAX_REQUESTS - places.availablePermits();
+  }
+
+  /// Works out `answer` on a virtual thread, or says "not now" if too many are under way.
+  void begin(Supplier<Response> answer, Consumer<Response> then) {
+    if (!places.tryAcquire()) {
+      then.accept(Problem.notNow("This node has too many requests under way.").response());
+      return;
+    }
+    Thread.startVirtualThread(() -> {
+      try {
+        then.accept(answer.get());
+      } finally {
+        places.release();
+      }
+    });
   }
 
   /// May block for as long as the route does.

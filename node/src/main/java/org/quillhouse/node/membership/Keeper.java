@@ -19,7 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Keeps a member of ZooKeeper running in this node for as long as the roster says so, and restarts
-/// it when the list of keepers changes. Runs on a thread of its own; any thread may [#recollect].
+/// it when the list of keepers changes. Runs on a thread of its own; any thread may ask how it
+/// stands.
 ///
 /// No start is trusted: each waits until the [Electorate] admits it. A member whose files are
 /// damaged, or which the others will not have, is emptied.
@@ -42,6 +43,7 @@ final class Keeper implements Runnable {
   private final BooleanSupplier hasSession;
   private final MemberFolder folder;
   private volatile Supplier<Recollection> recollection;
+  private volatile int connections;
   private String lastComplaint = "";
 
   /// @param hasSession whether this node, as a client, finds ZooKeeper working
@@ -64,6 +66,11 @@ final class Keeper implements Runnable {
     return recollection.get();
   }
 
+  /// To this node's member, as of a second ago.
+  int connections() {
+    return connections;
+  }
+
   @Override
   public void run() {
     try {
@@ -77,6 +84,7 @@ final class Keeper implements Runnable {
           complain(e);
         }
         recollection = recalling(Part.NONE, Recollection.LOST);
+        connections = 0;
         Thread.sleep(1_000);
       }
     } catch (InterruptedException _) {
@@ -149,6 +157,7 @@ final class Keeper implements Runnable {
           complain(failure);
           return member.isDamaged() ? Ending.EMPTY_IT : Ending.START_AGAIN;
         }
+        connections = member.connections();
         aloneSeconds = member.isServing() ? 0 : aloneSeconds + 1;
         if (aloneSeconds % REDIAL_SECONDS == REDIAL_SECONDS - 1) {
           member.redial();

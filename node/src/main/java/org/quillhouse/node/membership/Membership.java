@@ -119,6 +119,10 @@ public final class Membership implements Register {
     return joined;
   }
 
+  public int zooKeeperConnections() {
+    return keeper.connections();
+  }
+
   /// Takes this node out of Helix for good (R4), so that the wait for its replacement begins now.
   /// If ZooKeeper does not answer in a few seconds, the session is left to expire.
   public void leave() throws InterruptedException {

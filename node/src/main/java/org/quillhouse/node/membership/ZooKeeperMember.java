@@ -67,6 +67,12 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
     return server != null && server.isRunning();
   }
 
+  /// Its clients, and whoever else has dialled their port, while it serves.
+  int connections() {
+    ZooKeeperServer server = quorumPeer == null ? null : quorumPeer.getActiveServer();
+    return server == null ? 0 : server.getNumAliveConnections();
+  }
+
   /// Drops the election's connections, which are then dialled anew. After a silent cut, TCP's own
   /// back-off would keep them useless for tens of seconds.
   void redial() {

@@ -31,6 +31,10 @@ import org.quillhouse.sync.Shards;
 final class ZooKeeperSettings {
   private static final int TICK_MILLIS = 500;
 
+  /// A node has two or three connections. Strangers must not use up the process's files, and one
+  /// address may have half.
+  private static final int MAX_CLIENTS = 512;
+
   private ZooKeeperSettings() {}
 
   static Address clientAddress(Member member) {
@@ -59,6 +63,7 @@ final class ZooKeeperSettings {
     set("zookeeper.nio.numWorkerThreads", 1);
     set("zookeeper.commitProcessor.numWorkerThreads", 1);
     set("zookeeper.fastleader.maxNotificationInterval", 1_000);
+    set("zookeeper.maxCnxns", MAX_CLIENTS);
     set("zookeeper.admin.enableServer", false);
     set("zookeeper.4lw.commands.whitelist", "");
 
@@ -75,7 +80,7 @@ final class ZooKeeperSettings {
     settings.put("tickTime", "" + TICK_MILLIS);
     settings.put("initLimit", "30");
     settings.put("syncLimit", "10");
-    settings.put("maxClientCnxns", "0");
+    settings.put("maxClientCnxns", "" + MAX_CLIENTS / 2);
     settings.put("quorum.auth.enableSasl", "true");
     settings.put("quorum.auth.learnerRequireSasl", "true");
     settings.put("quorum.auth.serverRequireSasl", "true");

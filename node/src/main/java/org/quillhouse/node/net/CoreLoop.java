@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,6 +28,9 @@ import org.quillhouse.sync.Connection;
 /// Whatever escapes the core is a broken invariant. It goes to `onBroken`, which must not return.
 public final class CoreLoop implements Clock, Executor {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
+
+  /// A question that has timed out still waits its turn, so a stuck core must stop taking them.
+  static final int MAX_TASKS_WAITING = 16_384;
 
   private final Loop loop = new Loop();
   private final Consumer<Throwable> onBroken;
@@ -79,6 +83,9 @@ public final class CoreLoop implements Clock, Executor {
   /// Like [#ask], for a question that the core answers later.
   public <T> T await(Consumer<Consumer<T>> question)
       throws InterruptedException, CoreBusyException {
+    if (tasksWaiting.get() >= MAX_TASKS_WAITING) {
+      throw new CoreBusyException(new RejectedExecutionException());
+    }
     var answer = new CompletableFuture<T>();
     execute(() -> question.accept(answer::complete));
     try {

@@ -5,9 +5,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,25 +25,24 @@ final class Lane {
   private final EventLoop loop;
   private final CoreLoop core;
   private final PublicPort.Plan plan;
-  private final Limits limits;
+  private final PortLimits limits;
   private final Handover toCore;
   private final Handover fromCore;
-  private final SequencedSet<Visit> strangers = new LinkedHashSet<>();
+  private final Strangers<Visit> strangers;
   private final Set<Visit> laptops = new HashSet<>();
   private final AtomicInteger connections = new AtomicInteger();
   private final AtomicLong unfinishedBytes = new AtomicLong();
   private final AtomicLong unsentBytes = new AtomicLong();
 
-  /// One lane's share of what the node allows itself.
-  record Limits(int strangers, int laptops, long unfinishedBytes, long unsentBytes) {}
-
-  Lane(CoreLoop core, PublicPort.Plan plan, Limits limits) {
+  /// @param limits this lane's share
+  Lane(CoreLoop core, PublicPort.Plan plan, PortLimits limits) {
     EventLoop loop =
         new SingleThreadIoEventLoop(null, new DefaultThreadFactory("lane"), Transport.handlers());
     this.loop = loop;
     this.core = core;
     this.plan = plan;
     this.limits = limits;
+    this.strangers = new Strangers<>(limits.strangers(), visit -> visit.dismiss(Dismissal.CROWDED));
     this.toCore = new Handover(core, handover -> loop.execute(handover::flush));
     // Half a batch would leave gaps in other laptops' streams, so here too a failure stops the
     // node.
@@ -70,6 +67,10 @@ final class Lane {
     return connections.get();
   }
 
+  int strangers() {
+    return strangers.size();
+  }
+
   long unfinishedBytes() {
     return unfinishedBytes.get();
   }
@@ -81,7 +82,7 @@ final class Lane {
   void startKeepingTime() {
     loop.scheduleWithFixedDelay(
         () -> {
-          List.copyOf(strangers).forEach(Visit::checkTime);
+          strangers.all().forEach(Visit::checkTime);
           List.copyOf(laptops).forEach(Visit::checkTime);
         },
         1,
@@ -101,10 +102,10 @@ final class Lane {
     plan.dismissals().add(reason);
   }
 
-  /// Makes a stranger the last that would be pushed out.
-  void renew(Visit visit) {
-    if (strangers.remove(visit)) {
-      strangers.add(visit);
+  /// Makes it a stranger, if it has been turned away, and the last that would be pushed out.
+  void renew(Visit visit, Channel socket) {
+    if (strangers.remove(visit) || laptops.remove(visit)) {
+      strangers.add(visit, socket);
     }
   }
 
@@ -135,12 +136,8 @@ final class Lane {
   }
 
   private void welcome(Channel socket) {
-    // The oldest makes way, or anyone who held enough sockets open would lock the desk out.
-    if (strangers.size() >= limits.strangers()) {
-      strangers.removeFirst().dismiss(Dismissal.CROWDED);
-    }
-    var visit = new Visit(this, socket);
-    strangers.add(visit);
+    var visit = new Visit(this, socket, limits);
+    strangers.add(visit, socket);
     Transport.tune(socket, MAX_READ_BYTES, READS_IN_A_ROW);
     if (plan.tls() != null) {
       socket.pipeline().addLast(plan.tls().forVisitor());

@@ -8,8 +8,7 @@ import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /// only once it has proved itself. Called on the core's thread, except for [#listen].
 public final class PeerNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
-  private static final int MAX_UNPROVEN = 256;
+  static final int MAX_UNPROVEN = 256;
   private static final int INTRODUCTION_MILLIS = 10_000;
   private static final int QUIET_MILLIS = 10_000;
 
@@ -43,7 +42,8 @@ public final class PeerNetwork implements Network {
   private final byte[] key;
   private final HostNames hostNames;
   private final Bulletins bulletins = new Bulletins();
-  private final SequencedSet<PeerConnection> unproven = new LinkedHashSet<>();
+  private final Strangers<PeerConnection> unproven =
+      new Strangers<>(MAX_UNPROVEN, peer -> peer.dismiss(Dismissal.CROWDED));
   private final Set<PeerConnection> open = new HashSet<>();
   private long nextWarningMillis;
   private boolean sweeping;
@@ -78,6 +78,11 @@ public final class PeerNetwork implements Network {
   /// What waits to go to other nodes.
   public long queuedBytes() {
     return open.stream().mapToLong(PeerConnection::queuedBytes).sum();
+  }
+
+  /// Callers that have not yet proved to be nodes. Any thread may ask.
+  public int unproven() {
+    return unproven.size();
   }
 
   @Override
@@ -130,11 +135,8 @@ public final class PeerNetwork implements Network {
   }
 
   private void onAccepted(Channel socket, Function<Connection, Receiver> accept) {
-    if (unproven.size() >= MAX_UNPROVEN) {
-      unproven.removeFirst().dismiss(Dismissal.CROWDED);
-    }
     var peer = new PeerConnection(core, socket, bulletins, dismissals);
-    unproven.add(peer);
+    unproven.add(peer, socket);
     if (tls != null) {
       socket.pipeline().addLast(tls.fromNode());
     }
@@ -153,21 +155,21 @@ public final class PeerNetwork implements Network {
         who);
     if (!sweeping) {
       sweeping = true;
-      sweep(Set.copyOf(unproven));
+      sweep(unproven.all());
     }
   }
 
   // One timer serves all callers, so a flood of them leaves nothing behind.
-  private void sweep(Set<PeerConnection> waiting) {
+  private void sweep(List<PeerConnection> waiting) {
     core.schedule(
         INTRODUCTION_MILLIS / 2,
         () -> {
           waiting.stream()
               .filter(peer -> !peer.isEstablished())
               .forEach(peer -> peer.dismiss(Dismissal.TOO_SLOW));
-          sweeping = !unproven.isEmpty();
+          sweeping = unproven.size() > 0;
           if (sweeping) {
-            sweep(Set.copyOf(unproven));
+            sweep(unproven.all());
           }
         });
   }
@@ -203,7 +205,9 @@ public final class PeerNetwork implements Network {
 
   // A reset or a refusal is everyday, and the core reports whom it cannot reach.
   private void onError(String who, Throwable cause) {
-    if (cause instanceof DecoderException) {
+    if (Tls.isOverload(cause)) {
+      dismissals.add(Dismissal.CROWDED);
+    } else if (cause instanceof DecoderException) {
       onUnproven(who, cause.getCause() == null ? cause : cause.getCause());
     }
   }

@@ -1,9 +1,7 @@
 package org.quillhouse.node.net;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
-import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -19,13 +17,6 @@ import org.quillhouse.sync.Receiver;
 /// thread may ask for its figures.
 public final class PublicPort {
   private static final int MAX_LANES = 4;
-  private static final int MAX_LAPTOPS = 16_384;
-  private static final int MAX_STRANGERS = 4096;
-  private static final long MAX_UNFINISHED_BYTES = 32 << 20;
-  private static final long MAX_UNSENT_BYTES = 96 << 20;
-
-  /// Kept back for the disk, other nodes and ZooKeeper: a node that cannot open a file has failed.
-  private static final int RESERVED_FILES = 1024;
 
   /// A lane is filled to this before the next is used, since each costs the core a wake-up.
   private static final int LIGHT_LOAD = 128;
@@ -45,16 +36,17 @@ public final class PublicPort {
       Dismissals dismissals) {}
 
   public PublicPort(CoreLoop core, Plan plan) {
-    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LANES);
-    maxConnections = Math.clamp(maxFiles() - RESERVED_FILES, 256, MAX_LAPTOPS + 2 * MAX_STRANGERS);
-    int strangers = Math.min(MAX_STRANGERS, maxConnections / 6);
-    var limits =
-        new Lane.Limits(
-            strangers / count,
-            (maxConnections - 2 * strangers) / count,
-            MAX_UNFINISHED_BYTES / count,
-            MAX_UNSENT_BYTES / count);
-    lanes = Stream.generate(() -> new Lane(core, plan, limits)).limit(count).toList();
+    this(
+        core,
+        plan,
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LANES),
+        PortLimits.ofThisProcess());
+  }
+
+  PublicPort(CoreLoop core, Plan plan, int laneCount, PortLimits limits) {
+    PortLimits share = limits.sharedBy(laneCount);
+    maxConnections = limits.connections();
+    lanes = Stream.generate(() -> new Lane(core, plan, share)).limit(laneCount).toList();
     dismissals = plan.dismissals();
   }
 
@@ -70,6 +62,11 @@ public final class PublicPort {
 
   public int connections() {
     return lanes.stream().mapToInt(Lane::connections).sum();
+  }
+
+  /// Connections that are not a laptop's, or not yet.
+  public int strangers() {
+    return lanes.stream().mapToInt(Lane::strangers).sum();
   }
 
   /// Requests and frames that have begun to arrive.
@@ -94,11 +91,5 @@ public final class PublicPort {
         .findFirst()
         .orElseGet(() -> Collections.min(lanes, Comparator.comparingInt(Lane::connections)))
         .adopt(socket);
-  }
-
-  private static long maxFiles() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? unix.getMaxFileDescriptorCount()
-        : Long.MAX_VALUE;
   }
 }

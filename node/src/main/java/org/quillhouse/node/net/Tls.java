@@ -3,8 +3,10 @@ package org.quillhouse.node.net;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -16,15 +18,20 @@ import org.quillhouse.node.config.TlsFiles;
 /// which must. Any thread may call it.
 ///
 /// A handshake's arithmetic takes milliseconds, so it is done on threads of its own, and other
-/// nodes do not queue behind a storm of laptops. The limits on strangers bound both queues.
+/// nodes do not queue behind a storm of laptops. A caller who hangs up leaves its work in the
+/// queue, so each queue has a bound of its own, beyond which a handshake fails.
 public final class Tls {
   private static final String[] VISITOR_PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
   private static final String[] NODE_PROTOCOLS = {"TLSv1.3"};
 
   private final SSLContext context;
-  private final Executor visitorHandshakes =
-      threads("tls", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
-  private final Executor nodeHandshakes = threads("tls-nodes", 1);
+  private final ThreadPoolExecutor visitorHandshakes =
+      threads(
+          "tls",
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+          PortLimits.MAX_STRANGERS);
+  private final ThreadPoolExecutor nodeHandshakes =
+      threads("tls-nodes", 1, 4 * PeerNetwork.MAX_UNPROVEN);
 
   public Tls(TlsFiles files) {
     context = Pem.contextOf(files);
@@ -47,6 +54,17 @@ public final class Tls {
       caller.close();
       listener.close();
     }
+  }
+
+  /// Steps of handshakes that wait for a thread.
+  public int handshakesWaiting() {
+    return visitorHandshakes.getQueue().size() + nodeHandshakes.getQueue().size();
+  }
+
+  /// Whether a connection failed because its handshake found the queue full.
+  static boolean isOverload(Throwable failure) {
+    return failure instanceof RejectedExecutionException
+        || failure.getCause() instanceof RejectedExecutionException;
   }
 
   SslHandler forVisitor() {
@@ -88,8 +106,13 @@ public final class Tls {
     }
   }
 
-  private static Executor threads(String name, int count) {
-    return Executors.newFixedThreadPool(
-        count, Thread.ofPlatform().name(name + "-", 1).daemon().factory());
+  private static ThreadPoolExecutor threads(String name, int count, int maxWaiting) {
+    return new ThreadPoolExecutor(
+        count,
+        count,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(maxWaiting),
+        Thread.ofPlatform().name(name + "-", 1).daemon().factory());
   }
 }

@@ -24,8 +24,6 @@ import org.quillhouse.sync.wire.Wire;
 /// the core hangs up unless its token is good, so only someone signed in can make the node hold
 /// much.
 public final class Visit extends ChannelInboundHandlerAdapter {
-  private static final int STRANGER_MILLIS = 10_000;
-  private static final int FRAME_MILLIS = 30_000;
   private static final int IDLE_MILLIS = 60_000;
   private static final int LINGER_MILLIS = 1000;
   private static final long NEVER = Long.MAX_VALUE;
@@ -52,7 +50,8 @@ public final class Visit extends ChannelInboundHandlerAdapter {
 
   private final Lane lane;
   private final Channel channel;
-  private long deadlineMillis = now() + STRANGER_MILLIS;
+  private final PortLimits limits;
+  private long deadlineMillis;
   private long lastTakenMillis;
   private long unfinishedBytes;
   private long unsentBytes;
@@ -61,8 +60,10 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   private boolean lingering;
   private boolean largeRequest;
 
-  Visit(Lane lane, Channel channel) {
+  Visit(Lane lane, Channel channel, PortLimits limits) {
     this.lane = lane;
+    this.limits = limits;
+    deadlineMillis = now() + limits.strangerMillis();
     this.channel = channel;
   }
 
@@ -89,7 +90,7 @@ public final class Visit extends ChannelInboundHandlerAdapter {
     }
     if (!lingering) {
       deadlineMillis = now() + IDLE_MILLIS;
-      lane.renew(this);
+      lane.renew(this, channel);
       setReading(true);
     }
   }
@@ -110,7 +111,7 @@ public final class Visit extends ChannelInboundHandlerAdapter {
     channel.pipeline().addLast(new WebSocketFrameAggregator(Wire.MAX_REQUEST_BYTES));
     channel.pipeline().addLast(new LaptopSocket(this, lane));
     new WebSocketServerHandshaker13(upgrade.uri(), null, FRAMES).handshake(channel, upgrade);
-    deadlineMillis = now() + STRANGER_MILLIS;
+    deadlineMillis = now() + limits.strangerMillis();
     setReading(true);
   }
 
@@ -146,6 +147,7 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   /// and the other side might never see why it was turned away.
   void linger() {
     lingering = true;
+    lane.renew(this, channel);
     deadlineMillis = now() + LINGER_MILLIS;
     setReading(true);
   }
@@ -162,7 +164,8 @@ public final class Visit extends ChannelInboundHandlerAdapter {
     if (cause instanceof IOException) {
       channel.close();
     } else {
-      dismiss(cause instanceof OutOfMemoryError ? Dismissal.CROWDED : Dismissal.MALFORMED);
+      boolean full = cause instanceof OutOfMemoryError || Tls.isOverload(cause);
+      dismiss(full ? Dismissal.CROWDED : Dismissal.MALFORMED);
     }
   }
 
@@ -181,7 +184,8 @@ public final class Visit extends ChannelInboundHandlerAdapter {
     if (unfinishedBytes == 0 || lingering) {
       return;
     }
-    deadlineMillis = Math.min(deadlineMillis, now() + (stranger ? STRANGER_MILLIS : FRAME_MILLIS));
+    int patienceMillis = stranger ? limits.strangerMillis() : limits.frameMillis();
+    deadlineMillis = Math.min(deadlineMillis, now() + patienceMillis);
     if (unfinishedBytes > SMALL_BYTES && stranger && !largeRequest) {
       dismiss(Dismissal.TOO_LARGE);
     } else if (unfinishedBytes > SMALL_BYTES && lane.holdsTooMuchUnfinished()) {

@@ -1,10 +1,12 @@
 package org.quillhouse.node.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,6 +19,19 @@ final class CoreLoopTest {
   @AfterEach
   void stop() {
     core.stop();
+  }
+
+  @Test
+  void aStuckCoreStopsTakingQuestions() {
+    var unstuck = new CompletableFuture<Void>();
+    core.execute(unstuck::join);
+    for (int i = 0; i < CoreLoop.MAX_TASKS_WAITING; i++) {
+      core.execute(() -> {});
+    }
+
+    assertThatThrownBy(() -> core.ask(() -> 1))
+        .hasCauseInstanceOf(RejectedExecutionException.class);
+    unstuck.complete(null);
   }
 
   @Test

@@ -1,9 +1,13 @@
 package org.quillhouse.node.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -37,6 +41,28 @@ class GuardedZooKeeperTest {
       Path keyStore = keeper.data().resolve("zookeeper.pem");
       client.setProperty("zookeeper.ssl.keyStore.location", keyStore.toString());
       assertTurnedAway(keeper, client, KeeperException.SessionClosedRequireAuthException.class);
+
+      assertOneAddressCannotTakeEveryFile(cluster, keeper);
+    }
+  }
+
+  private static void assertOneAddressCannotTakeEveryFile(LocalCluster cluster, Node keeper)
+      throws IOException {
+    var address = ZooKeeperSettings.clientAddress(NodeConfig.read(keeper.config()).self());
+    var flooder = InetAddress.getByName("127.0.0.9");
+    var flood = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < 300; i++) {
+        flood.add(new Socket(address.host(), address.port(), flooder, 0));
+      }
+      // Well before a handshake that never comes would be given up.
+      flood.getLast().setSoTimeout(8_000);
+      assertThat(flood.getLast().getInputStream().read()).isEqualTo(-1);
+      assertThat(cluster.metric(keeper, "quillhouse_joined")).isOne();
+    } finally {
+      for (Socket socket : flood) {
+        socket.close();
+      }
     }
   }
 

@@ -1,0 +1,51 @@
+package org.quillhouse.node.net;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/// What the public port allows, or one [Lane]'s share of it. [Visit] has the limits on one
+/// connection's bytes.
+///
+/// @param strangerMillis for a handshake, a request or a Hello to arrive
+/// @param frameMillis for any later frame to arrive
+record PortLimits(
+    int strangers,
+    int laptops,
+    long unfinishedBytes,
+    long unsentBytes,
+    int strangerMillis,
+    int frameMillis) {
+  static final int MAX_STRANGERS = 4096;
+  private static final int MAX_LAPTOPS = 16_384;
+
+  /// Kept back for the disk, other nodes and ZooKeeper: a node that cannot open a file has failed.
+  private static final int RESERVED_FILES = 1024;
+
+  static PortLimits ofThisProcess() {
+    int connections = Math.clamp(maxFiles() - RESERVED_FILES, 256, MAX_LAPTOPS + 2 * MAX_STRANGERS);
+    int strangers = Math.min(MAX_STRANGERS, connections / 6);
+    return new PortLimits(
+        strangers, connections - 2 * strangers, 32 << 20, 96 << 20, 10_000, 30_000);
+  }
+
+  /// Strangers count twice: those that were let in may all become laptops.
+  int connections() {
+    return laptops + 2 * strangers;
+  }
+
+  PortLimits sharedBy(int lanes) {
+    return new PortLimits(
+        strangers / lanes,
+        laptops / lanes,
+        unfinishedBytes / lanes,
+        unsentBytes / lanes,
+        strangerMillis,
+        frameMillis);
+  }
+
+  private static long maxFiles() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
+  }
+}
