@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.membership.Recollection.Part;
@@ -40,24 +40,16 @@ final class Keeper implements Runnable {
   private final RosterFile roster;
   private final ToldFile told;
   private final NodeClient neighbours;
-  private final BooleanSupplier hasSession;
   private final MemberFolder folder;
   private volatile Supplier<Recollection> recollection;
   private volatile int connections;
   private String lastComplaint = "";
 
-  /// @param hasSession whether this node, as a client, finds ZooKeeper working
-  Keeper(
-      NodeConfig config,
-      RosterFile roster,
-      ToldFile told,
-      NodeClient neighbours,
-      BooleanSupplier hasSession) {
+  Keeper(NodeConfig config, RosterFile roster, ToldFile told, NodeClient neighbours) {
     this.config = config;
     this.roster = roster;
     this.told = told;
     this.neighbours = neighbours;
-    this.hasSession = hasSession;
     this.folder = new MemberFolder(config);
     this.recollection = recalling(Part.NONE, Recollection.LOST);
   }
@@ -149,7 +141,6 @@ final class Keeper implements Runnable {
                   member.lastZxid().orElse(heldZxid));
       member.start();
       int aloneSeconds = 0;
-      int shutOutSeconds = 0;
       for (long seconds = 1; roster.get().keepers().equals(keepers); seconds++) {
         Thread.sleep(1_000);
         Exception failure = member.failure();
@@ -162,10 +153,7 @@ final class Keeper implements Runnable {
         if (aloneSeconds % REDIAL_SECONDS == REDIAL_SECONDS - 1) {
           member.redial();
         }
-        // A member never follows a leader of an older epoch than its own, and that is what it
-        // finds if the other two went back unnoticed while it was away.
-        shutOutSeconds = aloneSeconds > 0 && hasSession.getAsBoolean() ? shutOutSeconds + 1 : 0;
-        if (shutOutSeconds == SHUT_OUT_SECONDS) {
+        if (aloneSeconds % SHUT_OUT_SECONDS == SHUT_OUT_SECONDS - 1 && isShutOut(member, keepers)) {
           return Ending.EMPTY_IT;
         }
         if (seconds % TIDY_SECONDS == 60) {
@@ -176,6 +164,16 @@ final class Keeper implements Runnable {
     log.info(
         "ZooKeeper now runs in {}", roster.get().keepers().stream().map(Member::name).toList());
     return Ending.START_AGAIN;
+  }
+
+  /// A member never follows a leader of an older epoch than its own, and that is what it finds if
+  /// the other two went back unnoticed while it was away. Being alone proves nothing.
+  private boolean isShutOut(ZooKeeperMember member, List<Member> keepers) throws IOException {
+    long ownEpoch = member.acceptedEpoch();
+    return ask(keepers).values().stream()
+            .anyMatch(it ->
+                it.part() == Part.SERVING && ZxidUtils.getEpochFromZxid(it.heldZxid()) < ownEpoch)
+        && !member.isServing();
   }
 
   private Supplier<Recollection> recalling(Part part, long heldZxid) {

@@ -73,14 +73,14 @@ public final class Membership implements Register {
   private final Map<Integer, Proposal> proposals = new ConcurrentHashMap<>();
 
   private volatile boolean left;
-  private volatile boolean joined;
-  private volatile boolean hasSession;
+  private volatile @Nullable Session joinedThrough;
   private volatile boolean rosterChanged;
 
   private long lastJoinedMillis = nowMillis();
   private long askedMillis = nowMillis();
   private @Nullable Member lastKeeper;
   private String trouble = "no member of it answers";
+  private boolean hasSession;
   private boolean announced;
   private boolean warned;
 
@@ -92,7 +92,7 @@ public final class Membership implements Register {
     this.nodeThread = nodeThread;
     this.roster = new RosterFile(config);
     this.told = new ToldFile(config.data());
-    this.keeper = new Keeper(config, roster, told, neighbours, () -> hasSession);
+    this.keeper = new Keeper(config, roster, told, neighbours);
     this.neighbours = neighbours;
   }
 
@@ -116,7 +116,9 @@ public final class Membership implements Register {
 
   /// Whether Helix counts this node as alive, as far as the node knows.
   public boolean isJoined() {
-    return joined;
+    // The thread may take many seconds to find out, if it is waiting on a silent server.
+    Session session = joinedThrough;
+    return session != null && !session.isBroken();
   }
 
   public int zooKeeperConnections() {
@@ -126,7 +128,7 @@ public final class Membership implements Register {
   /// Takes this node out of Helix for good (R4), so that the wait for its replacement begins now.
   /// If ZooKeeper does not answer in a few seconds, the session is left to expire.
   public void leave() throws InterruptedException {
-    boolean wasIn = joined;
+    boolean wasIn = isJoined();
     left = true;
     if (wasIn) {
       Thread.ofPlatform().name("sign-out").daemon().start(this::signOut).join(LEAVING_MILLIS);
@@ -248,8 +250,9 @@ public final class Membership implements Register {
         ledger.restore(self, view.shards());
         told.set(session.lastZxid());
         steward.tick(roster.get());
-        joined = participant.join();
+        boolean joined = participant.join();
         if (joined) {
+          joinedThrough = session;
           noteJoined();
           move(node, mover, participant.assignment(), view);
         }
@@ -261,7 +264,7 @@ public final class Membership implements Register {
       }
     } finally {
       hasSession = false;
-      joined = false;
+      joinedThrough = null;
     }
   }
 

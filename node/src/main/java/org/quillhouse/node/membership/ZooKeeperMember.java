@@ -82,6 +82,10 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
     }
   }
 
+  long acceptedEpoch() throws IOException {
+    return quorumPeer == null ? 0 : quorumPeer.getAcceptedEpoch();
+  }
+
   /// How far it has got, once it has loaded its files and has anything.
   OptionalLong lastZxid() {
     long zxid = quorumPeer instanceof Peer peer ? peer.lastZxid() : 0;

@@ -64,6 +64,8 @@ final class ZooKeeperSettings {
     set("zookeeper.commitProcessor.numWorkerThreads", 1);
     set("zookeeper.fastleader.maxNotificationInterval", 1_000);
     set("zookeeper.maxCnxns", MAX_CLIENTS);
+    // With TLS, a connection counts only after its handshake.
+    set("zookeeper.netty.server.outstandingHandshake.limit", MAX_CLIENTS / 2);
     set("zookeeper.admin.enableServer", false);
     set("zookeeper.4lw.commands.whitelist", "");
 

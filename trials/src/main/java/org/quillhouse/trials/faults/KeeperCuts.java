@@ -26,6 +26,7 @@ final class KeeperCuts {
 
   void run() {
     awaitJoined(machines.all());
+    List<String> emptiedBefore = lastEmptyings();
     for (Node keeper : keepers) {
       List<Node> one = List.of(keeper);
       List<Node> rest = machines.allBut(one);
@@ -35,6 +36,13 @@ final class KeeperCuts {
       during(() -> machines.cut(one, keepers.stream().filter(rest::contains).toList()), rest);
     }
     during(() -> keepers.forEach(it -> machines.cut(List.of(it), othersOf(it))), List.of());
+    if (!lastEmptyings().equals(emptiedBefore)) {
+      recorder.incident(Promise.HEALS, "a cut made a member of ZooKeeper throw its files away");
+    }
+  }
+
+  private List<String> lastEmptyings() {
+    return keepers.stream().map(it -> machines.lastLogged(it, "Starting it again, empty")).toList();
   }
 
   private List<Node> othersOf(Node keeper) {

@@ -3,8 +3,8 @@ package org.quillhouse.trials.faults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -70,15 +70,14 @@ final class Machines {
 
   /// The node whose log said last that it runs Helix's controller.
   Node controller() {
-    return Collections.max(all(), Comparator.comparing(this::lastTakingOfOffice));
+    return Collections.max(
+        all(), Comparator.comparing(node -> lastLogged(node, "runs the cluster's controller")));
   }
 
-  /// The line, which begins with the time.
-  private String lastTakingOfOffice(Node node) {
+  /// The last line with these words, which begins with the time, or else nothing.
+  String lastLogged(Node node, String words) {
     try (var lines = Files.lines(cluster.log(node))) {
-      return lines
-          .filter(line -> line.contains("runs the cluster's controller"))
-          .reduce("", (_, later) -> later);
+      return lines.filter(line -> line.contains(words)).reduce("", (_, later) -> later);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
