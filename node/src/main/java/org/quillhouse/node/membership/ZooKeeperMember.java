@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
@@ -97,10 +99,20 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
     return new Peer();
   }
 
-  /// `getLastLoggedZxid` would load the files on the asker's thread.
   private static final class Peer extends QuorumPeer {
     Peer() throws SaslException {}
 
+    /// A TLS connection counts only after its handshake. ZooKeeper's property for this limit is
+    /// read before the port knows that it is secure, and does nothing.
+    @Override
+    public void setSecureCnxnFactory(@Nullable ServerCnxnFactory port) {
+      if (port instanceof NettyServerCnxnFactory netty) {
+        netty.setOutstandingHandshakeLimit(ZooKeeperSettings.MAX_CLIENTS / 2);
+      }
+      super.setSecureCnxnFactory(port);
+    }
+
+    /// `getLastLoggedZxid` would load the files on the asker's thread.
     long lastZxid() {
       ZKDatabase data = getZkDb();
       return data != null && data.isInitialized() ? data.getDataTreeLastProcessedZxid() : 0;

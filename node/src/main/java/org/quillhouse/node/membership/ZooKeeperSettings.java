@@ -33,7 +33,7 @@ final class ZooKeeperSettings {
 
   /// A node has two or three connections. Strangers must not use up the process's files, and one
   /// address may have half.
-  private static final int MAX_CLIENTS = 512;
+  static final int MAX_CLIENTS = 512;
 
   private ZooKeeperSettings() {}
 
@@ -64,8 +64,6 @@ final class ZooKeeperSettings {
     set("zookeeper.commitProcessor.numWorkerThreads", 1);
     set("zookeeper.fastleader.maxNotificationInterval", 1_000);
     set("zookeeper.maxCnxns", MAX_CLIENTS);
-    // With TLS, a connection counts only after its handshake.
-    set("zookeeper.netty.server.outstandingHandshake.limit", MAX_CLIENTS / 2);
     set("zookeeper.admin.enableServer", false);
     set("zookeeper.4lw.commands.whitelist", "");
 
@@ -138,6 +136,7 @@ final class ZooKeeperSettings {
     set("zookeeper.client.secure", true);
     set("zookeeper.clientCnxnSocket", ClientCnxnSocketNetty.class.getName());
     set("zookeeper.serverCnxnFactory", NettyServerCnxnFactory.class.getName());
+    set("zookeeper.netty.server.earlyDropSecureConnectionHandshakes", true);
     for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
       set(prefix + "keyStore.location", keyStore);
       set(prefix + "keyStore.type", "PEM");
