@@ -12,15 +12,21 @@ import java.util.function.Consumer;
 final class Copier {
   private static final int STORIES_AT_ONCE = 32;
 
+  /// What a fit home has missed is a little of each story, and is due in five seconds. Each takes a
+  /// dozen turns of other threads, so on a busy machine it matters how many share them.
+  private static final int MISSED_STORIES_AT_ONCE = 256;
+
   private static final class Order {
     final String peer;
+    final int atOnce;
     final BooleanSupplier isWanted;
     final Consumer<Boolean> done;
     int left;
     boolean failed;
 
-    Order(String peer, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
+    Order(String peer, int atOnce, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
       this.peer = peer;
+      this.atOnce = atOnce;
       this.isWanted = isWanted;
       this.done = done;
       this.left = left;
@@ -48,18 +54,24 @@ final class Copier {
   }
 
   /// Tells `done` whether this node's disk now has all that `peer` has of `stories`.
-  void copy(List<String> stories, String peer, BooleanSupplier isWanted, Consumer<Boolean> done) {
+  void copy(
+      List<String> stories,
+      String peer,
+      boolean fit,
+      BooleanSupplier isWanted,
+      Consumer<Boolean> done) {
     if (stories.isEmpty()) {
       done.accept(true);
       return;
     }
-    var order = new Order(peer, isWanted, done, stories.size());
+    int atOnce = fit ? MISSED_STORIES_AT_ONCE : STORIES_AT_ONCE;
+    var order = new Order(peer, atOnce, isWanted, done, stories.size());
     stories.forEach(story -> waiting.add(new Job(order, story)));
     starting.ringSoon();
   }
 
   private void startMore() {
-    while (underWay < STORIES_AT_ONCE && !waiting.isEmpty()) {
+    while (!waiting.isEmpty() && underWay < waiting.element().order().atOnce) {
       Job job = waiting.remove();
       underWay++;
       whileWanted(job, () -> node.stories.with(job.story(), story -> copy(job, story)));

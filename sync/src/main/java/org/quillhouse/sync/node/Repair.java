@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class Repair {
   private static final int BUCKETS_AT_ONCE = 4;
 
   /// A fit home lacks only a story or two in a bucket, so its time goes in round trips.
-  private static final int FIT_BUCKETS_AT_ONCE = 32;
+  private static final int FIT_BUCKETS_AT_ONCE = 128;
 
   private static final class Pass {
     final Shard shard;
@@ -144,6 +145,7 @@ final class Repair {
             node.copier.copy(
                 stories,
                 peer.name,
+                bucket.pass().shard.isFit(),
                 () -> isValid(bucket.pass()),
                 copied -> onBucketDone(bucket, copied)));
   }
@@ -171,7 +173,7 @@ final class Repair {
 
   private void listMore() {
     while (!toList.isEmpty() && hasRoomFor(toList.getFirst())) {
-      Bucket bucket = toList.removeFirst();
+      Bucket bucket = takeNext();
       if (isValid(bucket.pass())) {
         underWay.add(bucket);
         peer.send(new Request.ListBucket(bucket.pass().shard.index, bucket.index()));
@@ -179,6 +181,26 @@ final class Repair {
         countOff(bucket.pass());
       }
     }
+  }
+
+  /// A bucket that is coming from another peer is left for later, when nothing of it is missing.
+  /// But this peer never stands idle for another, which may not finish.
+  private Bucket takeNext() {
+    for (Iterator<Bucket> queue = toList.iterator(); queue.hasNext(); ) {
+      Bucket bucket = queue.next();
+      if (!isComingFromAnother(bucket)) {
+        queue.remove();
+        return bucket;
+      }
+    }
+    return toList.removeFirst();
+  }
+
+  private boolean isComingFromAnother(Bucket bucket) {
+    Shard shard = bucket.pass().shard;
+    return shard.sources().stream()
+        .flatMap(source -> node.peers.get(source).repair.underWay.stream())
+        .anyMatch(other -> other.pass().shard == shard && other.index() == bucket.index());
   }
 
   private boolean hasRoomFor(Bucket bucket) {
