@@ -18,7 +18,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -28,25 +27,15 @@ public final class Pem {
   private static final Pattern KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)-----END PRIVATE KEY-----");
 
-  /// The key stores never leave memory.
-  private static final char[] NO_PASSWORD = {};
-
   private Pem() {}
 
-  /// For a node, which shows its certificate and checks others'.
-  public static SSLContext contextOf(TlsFiles files) {
-    List<X509Certificate> chain = certificates(files.certificate());
-    PrivateKey key = keyOf(chain.getFirst(), files.key());
+  /// The key of `certificate`, which must be valid now.
+  public static PrivateKey currentKeyOf(X509Certificate certificate, TlsFiles files) {
+    PrivateKey key = keyOf(certificate, files.key());
     try {
-      chain.getFirst().checkValidity();
-      KeyStore store = emptyStore();
-      store.setKeyEntry("node", key, NO_PASSWORD, chain.toArray(X509Certificate[]::new));
-      var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-      keys.init(store, NO_PASSWORD);
-      var context = SSLContext.getInstance("TLS");
-      context.init(keys.getKeyManagers(), trustIn(files.ca()), null);
-      return context;
-    } catch (GeneralSecurityException | IOException e) {
+      certificate.checkValidity();
+      return key;
+    } catch (GeneralSecurityException e) {
       throw new SetupException("cannot use the certificate in " + files.certificate(), e);
     }
   }

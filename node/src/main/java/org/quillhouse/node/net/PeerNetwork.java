@@ -208,7 +208,7 @@ public final class PeerNetwork implements Network {
     if (Tls.isOverload(cause)) {
       dismissals.add(Dismissal.CROWDED);
     } else if (cause instanceof DecoderException) {
-      onUnproven(who, cause.getCause() == null ? cause : cause.getCause());
+      onUnproven(who, cause);
     }
   }
 
@@ -220,9 +220,13 @@ public final class PeerNetwork implements Network {
   private void warn(String what, Throwable cause) {
     if (core.nowMillis() >= nextWarningMillis) {
       nextWarningMillis = core.nowMillis() + QUIET_MILLIS;
+
+      Throwable root = cause;
+      while (root.getCause() != null && root.getCause().getMessage() != null) {
+        root = root.getCause();
+      }
       // A TLS error may quote all that the other side sent.
-      LOG.warn(
-          "{}: {}", what, String.valueOf(cause.getMessage()).replaceAll(": [0-9a-f]{16,}", ""));
+      LOG.warn("{}: {}", what, String.valueOf(root.getMessage()).replaceAll(": [0-9a-f]{16,}", ""));
     }
   }
 }

@@ -1,30 +1,43 @@
 package org.quillhouse.node.net;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
+import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLException;
 import org.quillhouse.node.config.Address;
 import org.quillhouse.node.config.Pem;
+import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.config.TlsFiles;
 
 /// A node's three kinds of TLS: to visitors, who show no certificate, and to and from other nodes,
 /// which must. Any thread may call it.
 ///
-/// A handshake's arithmetic takes milliseconds, so it is done on threads of its own, and other
-/// nodes do not queue behind a storm of laptops. A caller who hangs up leaves its work in the
-/// queue, so each queue has a bound of its own, beyond which a handshake fails.
+/// It is BoringSSL where that loads. The JDK's own is slow until it has been compiled, which is
+/// just when a restarted node needs it most.
+///
+/// A handshake's signing and checking is done on threads of its own, and other nodes do not queue
+/// behind a storm of laptops. A caller who hangs up leaves its work in the queue, so each queue has
+/// a bound of its own, beyond which a handshake fails.
 public final class Tls {
-  private static final String[] VISITOR_PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
-  private static final String[] NODE_PROTOCOLS = {"TLSv1.3"};
+  private static final ByteBufAllocator BUFFERS = ByteBufAllocator.DEFAULT;
 
-  private final SSLContext context;
+  private final SslContext visitors;
+  private final SslContext callers;
+  private final SslContext calls;
   private final ThreadPoolExecutor visitorHandshakes =
       threads(
           "tls",
@@ -34,7 +47,38 @@ public final class Tls {
       threads("tls-nodes", 1, 4 * PeerNetwork.MAX_UNPROVEN);
 
   public Tls(TlsFiles files) {
-    context = Pem.contextOf(files);
+    List<X509Certificate> chain = Pem.certificates(files.certificate());
+    PrivateKey key = Pem.currentKeyOf(chain.getFirst(), files);
+    List<X509Certificate> trusted = Pem.certificates(files.ca());
+    boolean nativeCode = OpenSsl.isAvailable() && List.of("EC", "RSA").contains(key.getAlgorithm());
+    // PKCS #12 would stretch a password ten thousand times, on every start, to guard nothing.
+    UnaryOperator<SslContextBuilder> common =
+        builder ->
+            builder
+                .sslProvider(nativeCode ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+                .keyStoreType("JKS")
+                .keyManager(key, chain)
+                .trustManager(trusted)
+                .protocols("TLSv1.3");
+    try {
+      visitors =
+          common
+              .apply(SslContextBuilder.forServer(key, chain))
+              .protocols("TLSv1.3", "TLSv1.2")
+              .build();
+      callers =
+          common
+              .apply(SslContextBuilder.forServer(key, chain))
+              .clientAuth(ClientAuth.REQUIRE)
+              .build();
+      calls =
+          common
+              .apply(SslContextBuilder.forClient())
+              .endpointIdentificationAlgorithm("HTTPS")
+              .build();
+    } catch (SSLException e) {
+      throw new SetupException("cannot use the certificate in " + files.certificate(), e);
+    }
   }
 
   /// Shakes hands with itself in memory. A JVM's first handshake is mostly loading classes, and
@@ -43,8 +87,8 @@ public final class Tls {
     var caller = new EmbeddedChannel();
     var listener = new EmbeddedChannel();
     try {
-      listener.pipeline().addLast(new SslHandler(engineFromNode()));
-      caller.pipeline().addLast(new SslHandler(engineToNode(own)));
+      listener.pipeline().addLast(callers.newHandler(BUFFERS));
+      caller.pipeline().addLast(calls.newHandler(BUFFERS, own.host(), own.peerPort()));
       pass(caller, listener);
       pass(listener, caller);
       pass(caller, listener);
@@ -68,36 +112,15 @@ public final class Tls {
   }
 
   SslHandler forVisitor() {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(false);
-    engine.setEnabledProtocols(VISITOR_PROTOCOLS);
-    return new SslHandler(engine, visitorHandshakes);
+    return visitors.newHandler(BUFFERS, visitorHandshakes);
   }
 
   SslHandler fromNode() {
-    return new SslHandler(engineFromNode(), nodeHandshakes);
+    return callers.newHandler(BUFFERS, nodeHandshakes);
   }
 
   SslHandler toNode(Address address) {
-    return new SslHandler(engineToNode(address), nodeHandshakes);
-  }
-
-  private SSLEngine engineFromNode() {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(false);
-    engine.setEnabledProtocols(NODE_PROTOCOLS);
-    engine.setNeedClientAuth(true);
-    return engine;
-  }
-
-  private SSLEngine engineToNode(Address address) {
-    SSLEngine engine = context.createSSLEngine(address.host(), address.peerPort());
-    engine.setUseClientMode(true);
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setProtocols(NODE_PROTOCOLS);
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    return engine;
+    return calls.newHandler(BUFFERS, address.host(), address.peerPort(), nodeHandshakes);
   }
 
   private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
