@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       FaultsCommand.class,
       TwinCommand.class,
       SimulateCommand.class,
+      Rehearsal.class,
     })
 public final class Trials {
   @Option(
