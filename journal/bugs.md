@@ -51,3 +51,7 @@ Each bug in code that had been committed or was thought finished, in the order i
 | For ten minutes a first open could take seven times as long. | The editor's code was loaded beside the download, so the first chunk was taken for a stored copy. It is loaded first again. | Timing another change |
 | A member of ZooKeeper with an empty or old disk voted at once, and with one that lagged could forget what the third had. | ZooKeeper trusts its disks. See [who may vote](engine.md#who-may-vote). | Reading; `BadDisksTest` |
 | A node whose disk had failed stayed in Helix until its session expired. | It stopped without leaving. | Reading; `BadDisksTest` |
+| A silent cut made a member of ZooKeeper throw its files away. | Its node still seemed to have a session, which was taken to mean that the others had shut it out. | The logs of the first `keeper-cuts` |
+| Callers who never signed in could make a node queue handshakes and requests without bound, or use up its files through ZooKeeper's port. | The work outlived a connection that was pushed out. ZooKeeper had no limit, and its property for TLS handshakes does nothing. | Reading; `GuardedZooKeeperTest` |
+| `status` showed three copies while a restarted node was still behind. | It counted fit marks, not homes that vouch. | Reading |
+| A wiped node copied 3,403 stories to get 2,000. | It asked both other homes for the same bucket at the same time. It now copies 2,000. | `quillhouse_stories_repaired_total` |

@@ -84,6 +84,16 @@ unnoticed if a second member is dead, the third lags, and no node that remembers
 The node deletes its presence through another keeper, waiting three seconds at most, and stops. Its own session and its own member may be stuck on that disk.
 The wait before it is replaced still applies: a disk that has filled would otherwise pour its shards into its rack-mates', which are as full.
 
+### Silent cuts
+
+`faults --faults keeper-cuts,keeper-cut-off`, on six nodes and a busy machine. Each member in turn is cut off from everybody, then deafened, then cut from its
+two fellows alone; then all three from each other; then the controller's node, until it has been replaced. In the first run every promise held. The others were back in Helix
+within 20 s of a cut that took their member or the leader, and everybody within 8 s of its healing. The controller's node was replaced after 104 s, with a wait of 90, and had its
+shards back 5 s after the healing. While no keeper could reach another, the shards whose homes were those three could not save.
+
+The logs showed what no check had. A member that was merely cut off **threw its files away**: the rule for trap 3 took "my node has a session" for
+proof that ZooKeeper was working, and that node's thread was stuck on the dead connection. Now it takes a serving member with an older epoch, and the round checks for it.
+
 ## What it costs
 
 Thirty real nodes on one 32-core machine whose load average, from other work, was between 100 and 140. One run.
@@ -104,7 +114,7 @@ Thirty real nodes on one 32-core machine whose load average, from other work, wa
 2. **That login broke TLS.** It looks the server's address up in DNS, the name is remembered, and the certificate for `127.0.0.1` was
    then checked against `localhost`. Setting `zookeeper.server.principal` skips the look-up.
 3. **A member whose epoch is higher than its leader's never rejoins**, as after an unnoticed rollback of the other two. It is emptied after
-   20 seconds of being shut out while its own node finds ZooKeeper working.
+   20 seconds alone, if another member says that it serves in an older epoch.
 4. **After a night's shutdown Helix's wait has run out for everybody** (read in its source, not seen), so it would give the first node back its whole rack. A node
    stands in for others only when it has itself been in the cluster for the wait.
 5. From the earlier trials, and guarded against without being seen again: the controller can stamp a live node as offline; a
