@@ -1,6 +1,7 @@
 package org.quillhouse.trials.faults;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.check.Entry;
 import org.quillhouse.trials.faults.check.Promise;
@@ -27,14 +28,10 @@ final class KeeperCuts {
   void run() {
     awaitJoined(machines.all());
     List<String> emptiedBefore = lastEmptyings();
-    for (Node keeper : keepers) {
-      List<Node> one = List.of(keeper);
-      List<Node> rest = machines.allBut(one);
-      during(() -> machines.cut(one, rest), rest);
-      during(() -> machines.mute(rest, one), rest);
-      // Its clients still reach it, and must find out that it is of no use.
-      during(() -> machines.cut(one, keepers.stream().filter(rest::contains).toList()), rest);
-    }
+    toEachInTurn(one -> machines.cut(one, machines.allBut(one)));
+    toEachInTurn(one -> machines.mute(machines.allBut(one), one));
+    // Its clients still reach it, and must find out that it is of no use.
+    toEachInTurn(one -> machines.cut(one, othersOf(one.getFirst())));
     during(() -> keepers.forEach(it -> machines.cut(List.of(it), othersOf(it))), List.of());
     if (!lastEmptyings().equals(emptiedBefore)) {
       recorder.incident(Promise.HEALS, "a cut made a member of ZooKeeper throw its files away");
@@ -43,6 +40,12 @@ final class KeeperCuts {
 
   private List<String> lastEmptyings() {
     return keepers.stream().map(it -> machines.lastLogged(it, "Starting it again, empty")).toList();
+  }
+
+  private void toEachInTurn(Consumer<List<Node>> cut) {
+    for (Node keeper : keepers) {
+      during(() -> cut.accept(List.of(keeper)), machines.allBut(List.of(keeper)));
+    }
   }
 
   private List<Node> othersOf(Node keeper) {
