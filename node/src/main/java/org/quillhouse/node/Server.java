@@ -143,8 +143,14 @@ public final class Server {
   }
 
   private void startChores() {
-    membership.start(node);
-    desk.start();
+    // Not on the core's thread, whose priority their threads would inherit.
+    Thread.ofPlatform()
+        .name("chores")
+        .priority(Thread.NORM_PRIORITY)
+        .start(() -> {
+          membership.start(node);
+          desk.start();
+        });
   }
 
   private void addMeters() {
