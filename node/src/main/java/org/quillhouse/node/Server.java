@@ -143,14 +143,8 @@ public final class Server {
   }
 
   private void startChores() {
-    // Not on the core's thread, whose priority their threads would inherit.
-    Thread.ofPlatform()
-        .name("chores")
-        .priority(Thread.NORM_PRIORITY)
-        .start(() -> {
-          membership.start(node);
-          desk.start();
-        });
+    membership.start(node);
+    desk.start();
   }
 
   private void addMeters() {

@@ -112,7 +112,6 @@ public final class RocksDisk implements Disk, AutoCloseable {
 
   private static ExecutorService threads(String name, int count) {
     return Executors.newFixedThreadPool(
-        count,
-        Thread.ofPlatform().name(name + "-", 1).priority(Thread.MAX_PRIORITY).daemon().factory());
+        count, Thread.ofPlatform().name(name + "-", 1).daemon().factory());
   }
 }

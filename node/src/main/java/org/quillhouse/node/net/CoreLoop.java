@@ -165,7 +165,7 @@ public final class CoreLoop implements Clock, Executor {
     private final Runnable endTurn = CoreLoop.this::endTurn;
 
     Loop() {
-      super(null, new DefaultThreadFactory("core", Thread.MAX_PRIORITY), Transport.handlers());
+      super(null, new DefaultThreadFactory("core"), Transport.handlers());
     }
 
     @Override
