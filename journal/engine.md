@@ -94,6 +94,8 @@ shards back 5 s after the healing. While no keeper could reach another, the shar
 The logs showed what no check had. A member that was merely cut off **threw its files away**: the rule for trap 3 took "my node has a session" for
 proof that ZooKeeper was working, and that node's thread was stuck on the dead connection. Now it takes a serving member with an older epoch, and the round checks for it.
 
+In a second run, with TLS, it did not happen again. Coming back to Helix took up to 31 s there. It is slow whenever a node's own server falls silent, and only moves wait for it.
+
 ## What it costs
 
 Thirty real nodes on one 32-core machine whose load average, from other work, was between 100 and 140. One run.

@@ -8,6 +8,7 @@ the CRDT. [docs/promises.md](../docs/promises.md) says what it does and what it 
 
 After `rack-loss`, copies still differed 10.8 s after the last node was ready (run 8). Nothing was lost and no answer was wrong.
 The test has not been changed. The product has, but **on a machine as starved as that it still misses the five seconds**: see the row "All but the wait".
+[restarting.md](restarting.md) has the second attempt, which did better.
 
 **Where the seconds went.** The kernel's figures for each thread showed the core's thread waiting about ten times as long as it ran.
 A new JVM needs a second or so of that thread to catch up, and half a second of another for its first TLS handshakes. It said that it
@@ -43,7 +44,7 @@ much of the gain. It also broke the meaning of `/ready`, since the node took lap
 Even with that wait it failed when a node is so starved that it takes about a minute to start, where a busy machine takes 1.2 s. Seven of the eight nodes
 then vouched for no shard when their 5 s ran out. It held with starts of up to 22 s, marginally at 21 to 27 s, and was not tried between.
 About half of a node's processor time in its first minutes goes to the JVM's compilers. The ahead-of-time cache in
-[threads.md](threads.md#starting) is the next thing to try.
+[threads.md](threads.md#starting) was tried next.
 
 **The 8 s save in the rolling restart** very likely had the same cause. The logs show the next node being stopped 2 s after one had said that it
 was ready, while that one was still failing handshakes. Their common shards then had one home that could vote. Two of the runs above

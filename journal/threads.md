@@ -37,7 +37,7 @@ Three nodes started together on a busy machine (load 28 to 64 on 32 cores). CPU 
 | With an ahead-of-time cache (`-XX:AOTCache`), two runs | 488 to 599 | 3.2 to 5.9 | 168 to 216 |
 | Without the optimising compiler (`-XX:TieredStopAtLevel=1`), one run | 837 to 914 | 3.1 to 4.4 | 149 to 173 |
 
-The cache halves the start, but making it took a live cluster and 21 s, and it is 66 MB for each build. A start is far inside its 5 s without it, so it was left out. Tests whose nodes live for
+The cache halves the start, but making it took a live cluster and 21 s, and it is 66 MB for each build. A start is far inside its 5 s without it, so it was left out at first; [a starved machine](restarting.md) brought it in. Tests whose nodes live for
 seconds use the last row. `init` takes 1.1 s for 30 nodes, and 1.5 s with TLS.
 
 ## The collector: not settled

@@ -1,0 +1,61 @@
+# Restarting a rack on a starved machine
+
+## The problem
+
+Copies must match within five seconds of a rack's return. With twelve nodes, 400 laptops and TLS all on four to six cores, they did not:
+
+```sh
+taskset -c 24-29 ./quillhouse faults --nodes 12 --laptops 400 --hot-characters 100000 --seconds 8 --seed 5 --faults rack-loss,rack-loss --tls
+```
+
+[fault-runs.md](fault-runs.md#a-restarted-rack-on-a-starved-machine) has the first attempt, and why holding `/ready` back is no answer.
+**It now mostly holds on six cores, and still fails on four.**
+
+## Where the seconds went
+
+From the kernel's figures for each thread, and a line from each restarted node every 400 ms:
+
+- The cores were full, and a restarted node's core thread got about half a second of them in ten. The optimising compiler took 35 to 40% of all the nodes' time.
+- **Two to six seconds passed before it reached its peers.** It has 22 handshakes to make, on one thread, in code that is not compiled yet. Those that passed
+  four seconds were given up and made again.
+- The rest went in repair: some 60 stories, each asked of two peers, 32 at a time, and each a dozen turns of threads that had to wait for a core.
+- Helix and Lucene were not the cause. They start afterwards, or after ten seconds.
+
+## What changed
+
+- **TLS is BoringSSL's** (91d6168). Peers were then reached in 2.3 to 4.4 s, in a run that was starved twice as badly. Loading it makes a start longer.
+- **A fit home fetches 256 stories at once** (e67395c). One that is refilling still takes 32.
+- **`build` makes an ahead-of-time cache** (b851720), by restarting one node of three on loopback. It roughly halves the time to start, and so what there is to catch up on.
+  It is 90 MB, and took 43 to 81 s on this busy machine. Only `build` and `test` make it: in the background or on first use, it would compete with the very nodes that it is for.
+
+## Every run
+
+Seconds for each of the two rounds. The cores were mostly ours, but the machine's other 26 were overloaded (load 100 to 370), and the same start took up to twice
+the processor time from one run to another. The rack that is killed differs too. So only the alternated runs on six cores compare well. The runs marked * came before the fault run's load
+grew by sign-offs, `put` and search.
+
+| Cores | Code | Start to ready | Last seen to differ | Seen to match by | Five seconds |
+| --- | --- | --- | --- | --- | --- |
+| 6 | Before | 26, 35 | 7.4, 6.5 | 9.1, 8.4 | **broken** |
+| 6 | Before | 27, 23 | 7.1, 4.5 | 8.6, 5.6 | **broken** |
+| 6 | All three changes (load 330) | 16, 13 | 7.1, 3.0 | 8.6, 4.3 | **broken** |
+| 6 | All three | 19, 12 | 3.4, 3.0 | 4.7, 4.4 | held |
+| 6 | All three | 12, 12 | 2.6, 2.8 | 3.4, 3.5 | held |
+| 6 | Without the cache | 21, 24 | 4.1, 4.2 | 5.1, 5.4 | held, but only 99% were seen to by 5 s |
+| 4 | Before* | 31, 62 | 6.6, 12.0 | 8.3, 16.1 | **broken** |
+| 4 | Before* | 28, 29 | 6.8, 6.6 | 9.5, 8.5 | **broken** |
+| 4 | The optimising compiler's thread at `nice` 10, by hand* | 30, 25 | 6.1, 4.3 | 8.1, 6.0 | **broken** |
+| 4 | The cache alone* | 17, 14 | 4.0, 6.6 | 6.3, 8.6 | **broken** |
+| 4 | The cache, and 256 at once; other work on the cores | 25 in the first | 8.4, 5.3 | 12.0, 6.9 | **broken** |
+| 4 | Without the cache (load 370) | 46, 49 | 10.0, 10.8 | 15.8, 15.9 | **broken** |
+| 4 | All three (load 310) | 32, 25 | 10.0, 7.6 | 15.2, 8.8 | **broken** |
+| 4 | All three, and thread priorities | 43, 37 | 0.6, 0.5 | 8.5, 10.8 | not seen broken; see below |
+| 4 | All three | 20, 22 | 6.0, 4.6 | 8.1, 5.8 | **broken** |
+
+## What lost
+
+**Thread priorities** (3c888fa): the core and the disk at `nice` -10, the compilers at 5. The run passed, but `/ready` is answered by threads that had been left behind,
+and came up to 6.7 s after the node was ready. That moves the clock, and by their own logs the nodes still took 5 to 10 s. Without their compilers the core threads used two to three times
+the processor time. It also needs a privilege.
+
+What is left is the core's own work in code that is not yet compiled. It has not been profiled.
