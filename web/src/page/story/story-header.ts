@@ -7,7 +7,13 @@ type Control = HTMLInputElement | HTMLTextAreaElement | HTMLSelectElement;
 /** The story's fields. Each key is an edit at once, so the save state covers them as well. */
 export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
   const field = (name: FieldName, control: Control, form = AS_TYPED) => {
-    const show = () => showKeepingCaret(control, form.shown(story.field(name)));
+    // A half-typed date need not come back from its stored form as it was typed.
+    let typed: string | undefined;
+    const show = () => {
+      if (story.field(name) === typed) return;
+      typed = undefined;
+      showKeepingCaret(control, form.shown(story.field(name)));
+    };
     control.name = name;
     control.toggleAttribute(
       control instanceof HTMLSelectElement ? "disabled" : "readonly",
@@ -16,7 +22,8 @@ export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
     if (readOnly && "placeholder" in control)
       control.placeholder = control.placeholder.replace(/^Add .*/, "None");
     control.addEventListener("input", () => {
-      story.setField(name, form.stored(control.value.toWellFormed()));
+      typed = form.stored(control.value.toWellFormed());
+      story.setField(name, typed);
       control.dataset.value = control.value;
     });
     story.onFields(show);
