@@ -30,7 +30,7 @@ Earlier runs, with `--warm-up 5`, were on a machine that other work had overload
 
 A throwaway script that typed 100 keys at a load of 87 saw a median of 12 and a worst of 23, with the page's thread 44% busy. It timed from
 the key's arrival in the browser, not from when it was due, so it flatters. In a profile of opening, applying edits is about half of the script
-time, decoding a fifth, and building the editor a tenth. Ordering a first download in one pass [gained nothing](twin.md).
+time, decoding a fifth, and building the editor a tenth. [twin.md](twin.md) says what was done about that.
 
 ## The replica is on the page's thread
 
@@ -43,9 +43,33 @@ It now waits 4 s if the download is moving, and 1 s if not.
 
 ## One paragraph
 
-The generated big story was at first a single paragraph. With stand-in changes at 700 a second, key to paint was 177 ms (worst 339), against
-20 ms (worst 34) with paragraphs of 380 characters. CodeMirror keeps a line as one string and copies it for each change. Showing some spaces as
-line breaks would fix that, but undo and copy would turn them into real ones. **The benchmark's story was given paragraphs, and the limit stands.**
+The generated big story was at first a single paragraph, and key to paint was 177 ms (worst 339). CodeMirror keeps a paragraph as one string.
+We first gave the benchmark's story paragraphs, and later came back. `QUILLHOUSE_JAVA_OPTS=-Dquillhouse.oneParagraph=true` gives it none.
+
+Showing some spaces as line breaks would be quickest, but undo, copy and Find would each have to see through it. Not built. Instead, with 150 typists
+and 80 keys of our own, one run a row, on a machine at a load of 150 to 280:
+
+| Change, on top of those above it | Median, ms | What the profile then showed |
+| --- | --: | --- |
+| None | 186 | Half the time was copying the paragraph, once for each remote key. |
+| Copy it once for a batch | 68 | Chromium shaped the 22,000 characters that were drawn anew at each key. |
+| Invisible marks, at which shaping stops (762ebf2, removed) | 57, 63 | Laying those characters out again, for every batch. |
+| Draw 2,000 characters beyond the screen and not 10,000 | 42; without the marks, 45 | The text on screen wrapped anew twenty times a second. |
+| Keep what is hidden when it changes | 39 to 45 | One copy of the paragraph for each batch and each key, which stays. |
+
+The last two have no setting, so `vite.config.ts` patches four expressions of CodeMirror, and fails the build if one has gone.
+
+Looking also showed the caret drifting 150 px a second, since CodeMirror holds only a paragraph's start still; `steadiness.ts` holds a character on the screen.
+**Its test then found that the narrower margin had broken the page:** after a long paste elsewhere, the paragraph's estimated height grew to 33 million pixels. That is the fourth patch.
+
+## A crowd
+
+A throwaway script added 1,200 connections to the 150 typists, each with a caret, and 45 to 135 of them moving in a second. The page showed all 1,352 people.
+A move costs each watcher about 80 bytes, so presence came to 4 to 11 kB/s, beside 4 to 5 for the edits. No connection was dropped.
+
+Finding who was on screen took 9% of the page's thread, in tasks of about 10 ms (load 370), since it looked up every caret's position. It now looks up the characters on
+screen, by identity. At a load of about 200 the thread was then 36% busy without the crowd and 41% with it, and a key's median was 26 and 25 ms.
+The list showed the first 200 names and had no way to the rest, so it can now be searched.
 
 ## Holding the text still
 

@@ -11,7 +11,7 @@ CodeMirror counts UTF-16 units and the wire counts code points. The Java replica
 piece never mixes one-unit and two-unit characters, so the tree sums units, and a position within a piece is a multiplication.
 
 Java packs a piece in a `long`, which JavaScript has only as a `BigInt`. Pieces are objects, and each level of the tree is one linked list, so
-an insert moves no array. The price is memory: 54 to 62 MB of heap for the big story, and four bytes a step outside it. Nonces are hex strings
+an insert moves no array. The price is memory: 54 to 62 MB of heap for the big story, and two bytes a step outside it. Nonces are hex strings
 and authors are interned, so comparing two is `===`.
 
 The big story, 73 pages, in a new tab each time. Four runs a row, the last of them with the profiler on while it loaded from IndexedDB:
@@ -26,10 +26,23 @@ The big story, 73 pages, in a new tab each time. Four runs a row, the last of th
 So it opens within the second on a machine with a core to spare, and not on one without.
 
 **A wrong guess.** Finding a character's piece is the top of the profile (68 ms of 645), so shorter blocks in the index should have helped.
-At a load of 85, applying took 533-554 ms with blocks of 64 steps, 567-775 with 32 and 487-560 with 16. That is noise, and 16 makes 37% more pieces. It stays at 64.
+At a load of 85, applying took 533-554 ms with blocks of 64 steps, 567-775 with 32 and 487-560 with 16. That is noise, and 16 makes 37% more pieces.
 
 **Another.** Java orders a first download in one pass, several times faster. The same walk here (8a94d00, removed in eec7df2) gained nothing: in seven new tabs each,
 at a load of about 110, from bytes to text took a median of 1,064 ms (973-1,152) against 999 (903-1,141) edit by edit. And 440 to 510 ms of it was one task that cannot be sliced.
+
+**Both guesses were nearly right.** Opening is bound by waits for memory, and both tries had kept the waits. Shorter blocks had also made more pieces; now the index has slots of
+8 steps while pieces keep their 64. The walk had sorted objects; now it works in two packed arrays, as Java's does. CPU time of the page's thread for a first open, in a new
+browser each time, the versions taking turns:
+
+| Load average | Before | Median, ms | After | Median, ms |
+| --- | --- | --: | --- | --: |
+| 250, five runs | 6c7cd52 | 1,946 | The slots; a bit for each hole; 16 bits a character; no `Intl`; longer slices | 1,671 |
+| 120 to 200, six runs | That | 1,513 | The walk | 1,280 |
+| The same | The walk | 1,280 | Chromium's hint to compile eagerly (c9f628f, removed) | 1,249 |
+
+The walk is one task that cannot be sliced, but it runs before there is an editor to hold up. Loading the editor's code beside the download (5756232, removed in 3a7afbb) gained
+nothing, and let a first chunk pass for a stored copy. Decoding in a worker could save a fifth at most, and was not built.
 
 With a listener, the whole story merges in about 290 slices: median 4 to 5 ms, worst 29 to 35 ms. A remote keystroke, decoded and
 turned into a change, costs 4 to 5 µs, so 700 a second are a third of a percent of a core.
