@@ -69,7 +69,7 @@ All on one 32-core machine that was busy with other work, so the times say littl
 | 8 | 4fc1988 | 12, 400, TLS | all that there were (24), seed 5 | 307,495 | **FIVE_SECONDS broken** after `rack-loss`; all else held |
 
 `faults load` and `faults check` were also tried on three nodes, all killed 4 s before the load ended: all held.
-No run has yet had every fault at full size. That load took 42 GB for the laptops alone, and brought the machine's load to 420.
+That load at full size took 42 GB for the laptops alone, and brought the machine's load to 420.
 
 The worst wait for a save, in ms, from the laptops that were free to fail over:
 
@@ -134,36 +134,76 @@ No saved edit was lost and no answer was wrong. **The five seconds were missed i
 | A forged id outvoted by a newcomer (4b2465d) | **Looser, narrowly.** Only a forger's steps, in a case that was already outside the promises. |
 | `SimulationTest` went from 1,000–5,000 seeds to 600–4,000 (95e9170) | **Looser**, and the commit does not say so. Nothing bounds how many seeds may end excused. |
 
+A second reader went through these again, and through the simulator's later changes. They agree, and add:
+
+| Change | Verdict |
+| --- | --- |
+| The two tests that count dials | Replaced: before the first save a tab may dial once, and once more for each 150 ms that it took. On a quick start that is the old limit; on a slow one it is looser. |
+| The number of seeds (3ddcef7) | Restored, with a higher floor. Excused seeds are now capped at one in 500. |
+| A third rival placement | Strict again: the system was fixed, and the simulator makes them. |
+| A home replaced before it was fit | Narrower, **still looser** than before 95e9170: excused if that home had been given up as lost. |
+| Old reads after a rollback (`BlindSpots`) | Stricter: excused step by step, and not for the whole run. |
+| Nothing is sent after a reset (0e0757f) | Sound: TCP never delivers a stream with a gap. |
+| A stranded laptop is given a node (`Acquaintance`) | Sound. It goes by the messages that reached the laptop, and counts against the cap. |
+| Forged steps after a lost vote (`LostVotes`) | Stricter in what it tries, since disks are now lost during disputes. **Looser** for forgers' steps: after any lost disk in the run they may be missing, though never different, and that is not counted against the cap. |
+| A refusal for words "in doubt" | **Too wide**: it passed in any run with a forger. Allowed only after a lost vote, as designed, seed 322 showed an honest laptop refused for good with no disk lost. Neither the system nor the check has been changed yet. |
+
 ### What is promised, and not checked
 
-[promises.md](../docs/promises.md) has every promise of the brief. Other pages promise more:
-- **Tested, but not listed there:** revocation, sign-in, backup and restore, `put` run again, and a search that is whole or says that it is not.
 - **No test found:** a restore that is interrupted and run again; an upgrade from one build to another; that the alerts fire
   (only their metrics' names are checked); the systemd unit and the HAProxy file; the order and bounds of a node's start.
-- **Never under the fault run's load:** sign-offs, the feed, revocation, search, overload and browsers.
+- **Never under the fault run's load:** search, backup, sign-in, overload and browsers.
+
+## With sign-offs, fields, `put`, revocation and power cuts
+
+| Nodes, laptops | Faults | Verdict |
+| --- | --- | --- |
+| 6, 120 | The three power cuts, `crowded-gap`, `forgery` and three more | held; 18,489 edits, 296 sign-offs |
+| 3, 40, TLS | `faults load`, a power cut of its disk, `--resume`, a node killed | EXACT_PUTS broken, because the load gave `put` an option that had just been removed; all else held |
+| 9, 300; and 6, 40 | Every fault; and six | No verdict. The first was stopped, and the second ran out of time, at a load average over 200 |
+| 6, 120, four runs with unrelated bugs planted | Up to 14 | **SHUT_OUT broken** in each: see below |
+| 30, 4,200, at aecaeca | 19 kinds, of 3 s | **No verdict**: see below |
+| 6, 60, after the fix | The three power cuts, `back-to-front`, `forgery`, `mixed` | held; 9,657 edits, 166 sign-offs |
+| 6, 60, three runs at f401584 | 22 more kinds between them | held; 55,045 edits, 644 sign-offs; copies matched by 3.2 s |
+
+**A revoked user was answered.** A node that had been away took the request, heard of the revocation while it waited for the homes, and said "no such story". It looked at the token
+again only after a read that found something. A test written for that showed that it also took a revoked editor's sign-off. Both are fixed.
+
+**The checker was wrong once.** It wanted every token issued after a revocation to be good. But a paused node carried out an earlier try, which had got no answer, after the repeat had
+succeeded. That is now allowed, only for a user with such a try, and is a stated limit.
+
+**Starved, it misses the five seconds.** In two of those four runs, at a load average near 300 on 32 cores, copies differed up to 8 s after a cut or a restart. One of the two bugs that were planted there should not delay a repair.
+
+**At full size**, on a quiet machine of 32 cores, the run kept 24 cores busy on average and took up to 78 GB. Setting up took 82 s and a round 39 s on average. After each of the 19 rounds all copies came to match,
+and no process died unasked. The run then passed its limit of 15 minutes while it was checking, and the verdict was not kept, so nothing is known of the other promises. Looking at every copy took 3.4 to 18.8 s,
+so at this size it proves the five seconds for only some of the stories. The other eleven kinds were not reached. **No run has yet had every fault at full size.**
 
 ## Planted bugs
 
-`trials/planted/run-faults` gives each the same ten rounds on 6 nodes with 120 laptops. With nothing planted, all held.
+`trials/planted/run-faults` gives each the same rounds on 6 nodes with 120 laptops. With nothing planted, the ten that there were at first all held.
 Where copies never match, the run stops early and also reports STAYS_UP, which is left out here.
 
 | Bug | Caught by |
 | --- | --- |
 | `acknowledge-one-copy` | TWO_DISKS, FRESH_READS |
-| `skip-fsync` | TWO_DISKS, FRESH_READS. This patch votes before the write is even made. A write that is made and never fsynced would pass: only a power cut or the simulator can show that. |
+| `skip-fsync` | TWO_DISKS, FRESH_READS. This patch votes before the write is even made. |
 | `answer-before-catching-up` | FRESH_READS (both versions of the patch; the second had two rounds) |
 | `plain-fugue` | WHOLE_RUNS, 25 times in three rounds. The patch also makes some deletes miss, which five more promises caught; the same rounds without it held. |
-| `drop-held-edit` | NO_SILENT_LOSS, SAME_TEXT, EXACT_DELETES |
+| `drop-held-edit` | At first NO_SILENT_LOSS, SAME_TEXT, EXACT_DELETES. In a later run only 2 of 79,733 edits showed it, since laptops send again what is overdue. `back-to-front` never does, and catches it by NO_SILENT_LOSS at its first try. |
 | `delete-shard-early` | HEALS |
 | `answer-on-one-home`, `copy-from-one-home` | FRESH_READS |
 | `trust-old-disk` | **Missed at first.** `old-disk` left two good homes, so no answer could be wrong. `old-witness` was added for it, and catches it by FRESH_READS. |
 | `repair-only-at-start` | SAME_TEXT |
 | `delete-the-neighbour` | SAME_TEXT, NO_SILENT_LOSS |
 | `laptop-reuses-author` | NOTHING_LOST and three more |
-| `laptop-skips-fsync` | **Not caught**: it takes a power cut. |
-| `count-any-content` | **Not caught**: these laptops never forge. |
+| `laptop-skips-fsync` | **Missed at first.** LAPTOP_DISK, 12 times, and OWN_EDITS, in `laptops-power-cut`. Its stall lets the nodes' word get ahead of the laptop's disk. |
+| `laptop-never-fsyncs` | LAPTOP_DISK, OWN_EDITS, NO_SILENT_LOSS and EXACT_DELETES, by the power cuts |
+| `node-never-fsyncs` | TWO_DISKS, NOTHING_LOST and eight more, among them FIELDS, TRUE_SIGN_OFFS and WHOLE_FEED, by `power-cut` |
+| `count-any-content` | **Missed at first**, since laptops never forge. EXACTLY_ONCE, SAME_TEXT and two more, in `forgery`. |
 | `hold-without-bound` | Not run: nothing here floods a node. |
-| `plain-fugue-parent` (R1 off, R2 on) | **Not caught.** A split then needs three authors racing in one gap, which is rare under this load. |
+| `plain-fugue-parent` (R1 off, R2 on) | **Missed at first.** A split then needs three authors racing in one gap. WHOLE_RUNS, 291 times, once `crowded-gap` arranged that. |
+
+The first six were planted again once the load had sign-offs and the rest, each in a run of at least the round that is meant for it, and all were caught.
 
 The first `plain-fugue` patch was caught for the wrong reason: it missed one of the CRDT's two ways of ordering, so copies
 diverged, and the check for split runs never fired. Reading *which* promise broke is part of the test.
@@ -178,6 +218,9 @@ beyond a character that was never deleted, the typist did not have that characte
 
 **How to cut.** A proxy acknowledges packets for the peer, and so hides TCP's back-off. Rules on loopback addresses would miss
 ZooKeeper, which need not bind its source address. So each node has a network namespace, and packets are dropped on the bridge.
+
+**How to cut the power.** `kill -9` leaves the page cache. So each node and each process of laptops has ext4 on a loop device, which is shut down without a flush
+once they are dead. Killing first means that no program ever sees an error that a real cut would not give it.
 
 **How to see five seconds.** The first roll call took stories in any order, read each as it went, and put a story that differed at the
 back of the queue. At full size it took 10 to 18 s, so a story could be late unseen. Now the latest edits go first, a story that differs is
