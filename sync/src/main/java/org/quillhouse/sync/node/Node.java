@@ -51,10 +51,10 @@ public final class Node {
   final Supervisor supervisor;
   final Meters meters = new Meters();
   final Allowances allowances = new Allowances();
-  final Tempo tempoForLaptops = new Tempo(0.6);
+  final Tempo tempoForLaptops = new Tempo(1);
 
   /// Quicker, because a guest's acknowledgements wait for this rest, and its readers for both.
-  final Tempo tempoForNodes = new Tempo(0.3);
+  final Tempo tempoForNodes = new Tempo(0.5);
 
   final Memory memory;
   final GroupCommit commit;
@@ -259,6 +259,13 @@ public final class Node {
         task.run();
       }
     };
+  }
+
+  void onLaptopsEditSaved(long arrivedMillis) {
+    long now = clock.nowMillis();
+    tempoForLaptops.onSaved(now, now - arrivedMillis);
+    tempoForNodes.onSaved(now, now - arrivedMillis);
+    supervisor.onSaved(now - arrivedMillis);
   }
 
   private void restore(Facts facts, List<Digests> digests) {

@@ -169,7 +169,7 @@ final class Story implements Copy.Listener {
     }
     node.meters.count(Meter.EDITS_SAVED_TOTAL);
     if (was != null && was.fromLaptop()) {
-      node.supervisor.onSaved(node.clock.nowMillis() - was.arrivedMillis());
+      node.onLaptopsEditSaved(was.arrivedMillis());
     }
   }
 
