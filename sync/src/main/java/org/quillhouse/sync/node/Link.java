@@ -1,7 +1,10 @@
 package org.quillhouse.sync.node;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.quillhouse.text.Author;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
@@ -30,6 +33,10 @@ final class Link {
   private final Node node;
   private final long openedMillis;
   private final AuthorTable offerAuthors = new AuthorTable();
+
+  /// How far a guest has offered each author that it has yet to get this home's vote for.
+  private final Map<Author, Integer> awaitedVotes = new HashMap<>();
+
   private final List<Request.OnLink> early = new ArrayList<>(0);
   private long earlyBytes;
   private @Nullable Story story;
@@ -147,6 +154,19 @@ final class Link {
     return true;
   }
 
+  /// Those of `votes` that are for a guest's own offers. By counting them it can acknowledge its
+  /// laptops a hop sooner than a home's stream would let it.
+  List<Reply.Vote> takeAwaited(List<Reply.Vote> votes) {
+    if (awaitedVotes.isEmpty()) {
+      return List.of();
+    }
+    var awaited = votes.stream().filter(vote -> awaitedVotes.containsKey(vote.author())).toList();
+    for (Reply.Vote vote : awaited) {
+      awaitedVotes.computeIfPresent(vote.author(), (_, end) -> end > vote.count() ? end : null);
+    }
+    return awaited;
+  }
+
   void tellVotes(long placement, List<Reply.Vote> votes) {
     session.send(new Reply.Durable(id, placement, votes), hurried);
   }
@@ -226,6 +246,9 @@ final class Link {
     }
     if (!session.mayOffer(this, edits)) {
       return;
+    }
+    if (!isLaptop() && !isFromHome()) {
+      edits.forEach(edit -> awaitedVotes.merge(edit.author(), edit.end(), Math::max));
     }
     if (backlog == null && isLaptop() && edits.size() >= Backlog.LEAST_EDITS) {
       backlog =

@@ -20,7 +20,7 @@ import org.quillhouse.text.Edit;
 ///                   Copy (saved) ─> Audience ─> Links
 /// ```
 ///
-/// A guest has no log and counts no votes: it learns what is saved from the homes' streams, as a
+/// A guest has no log, and counts votes only for its own laptops' edits. It learns the rest from the homes' streams, as a
 /// laptop does from it. Whoever changes the copy calls [#settle] afterwards, which draws all the
 /// consequences. A story never changes between home and guest; it is dropped and loaded again.
 final class Story implements Copy.Listener {

@@ -130,8 +130,9 @@ final class Voice {
   }
 
   private void tell(Link link, List<Vote> votes) {
-    if (link.isFromHome() && !votes.isEmpty()) {
-      link.tellVotes(shard.fingerprint(), votes);
+    List<Vote> wanted = link.isFromHome() ? votes : link.takeAwaited(votes);
+    if (!wanted.isEmpty()) {
+      link.tellVotes(shard.fingerprint(), wanted);
     }
   }
 }
