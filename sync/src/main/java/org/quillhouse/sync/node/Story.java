@@ -20,9 +20,10 @@ import org.quillhouse.text.Edit;
 ///                   Copy (saved) ─> Audience ─> Links
 /// ```
 ///
-/// A guest has no log, and counts votes only for its own laptops' edits. It learns the rest from the homes' streams, as a
-/// laptop does from it. Whoever changes the copy calls [#settle] afterwards, which draws all the
-/// consequences. A story never changes between home and guest; it is dropped and loaded again.
+/// A guest has no log, and counts votes only for its own laptops' edits. It learns the rest from
+/// the homes' streams, as a laptop does from it. Whoever changes the copy calls [#settle]
+/// afterwards, which draws all the consequences. A story never changes between home and guest; it
+/// is dropped and loaded again.
 final class Story implements Copy.Listener {
   private static final System.Logger LOG = System.getLogger(Story.class.getName());
 
