@@ -7,11 +7,10 @@ package org.quillhouse.sync.node;
 /// of all the node's busy stories, because they share its threads and its wire.
 ///
 /// When saves are slow, the machines or the network are short of time, and a quick tempo would only
-/// lengthen their queues. So the rest also follows the usual save. A small audience never waits.
+/// lengthen their queues. So the rest is at least the usual save. A small audience never waits.
 final class Tempo {
   private static final int SMALL_AUDIENCE = 10;
   private static final double MILLIS_PER_ROOT_OF_CROWD = 0.6;
-  private static final double SAVES_PER_REST = 1.5;
   private static final int LONGEST_REST_MILLIS = 40;
 
   /// Each save moves the estimate this far towards itself, so it settles on the median.
@@ -54,8 +53,7 @@ final class Tempo {
       return 0;
     }
     double forCrowd = MILLIS_PER_ROOT_OF_CROWD * Math.sqrt(Math.max(readers, lastCrowd));
-    double forLoad = SAVES_PER_REST * usualSaveMillis;
-    return Math.min(Math.round(share * Math.max(forCrowd, forLoad)), LONGEST_REST_MILLIS);
+    return Math.min(Math.round(share * Math.max(forCrowd, usualSaveMillis)), LONGEST_REST_MILLIS);
   }
 
   void tick() {

@@ -13,7 +13,7 @@ class TempoTest {
   @Test
   void aCrowdIsServedLessOftenWhileSavesAreSlow() {
     saveEachMillisecond(20);
-    assertThat(tempo.restMillis(CROWD)).isEqualTo(30);
+    assertThat(tempo.restMillis(CROWD)).isEqualTo(20);
 
     saveEachMillisecond(1);
     assertThat(tempo.restMillis(CROWD)).isEqualTo(quickRest);
