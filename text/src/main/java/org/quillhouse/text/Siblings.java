@@ -25,14 +25,8 @@ final class Siblings {
   /// A copy of the last entry of every page but the last.
   private long[] bounds = new long[ENTRY];
 
-  private int size;
-
   Siblings(AuthorLogs logs) {
     this.logs = logs;
-  }
-
-  int size() {
-    return size;
   }
 
   /// Adds `key`, and returns the key that now follows it, or `NONE`.
@@ -44,7 +38,6 @@ final class Siblings {
     int at = countBefore(entry, pages[page], pageSizes[page]);
     long successor = at < pageSizes[page] ? pages[page][at * ENTRY + KEY] : NONE;
     pages[page] = inserted(pages[page], pageSizes[page]++, at, entry);
-    size++;
     if (pageSizes[page] == PAGE_ENTRIES) {
       split(page);
     }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /// than keystrokes. For a listener, who must hear of each keystroke, [OpenRuns] does the same. The
 /// result is the same either way (R3).
 final class TextOrder {
-  /// Fewer siblings than this are found again by stepping from one to the next.
-  private static final int LONG_TIE = 4;
+  /// A newcomer steps over this many siblings, one by one, before their tie gets a sorted set.
+  private static final int LONG_TIE = 8;
 
   /// A [TreeWalk] of everything is quicker once this many spans wait, if they are a quarter of all.
   private static final int LONG_BACKLOG = 64;
@@ -218,16 +218,28 @@ final class TextOrder {
     Long name = 2 * tie.parent() + tie.side();
     Siblings siblings = longTies.get(name);
     if (siblings == null) {
-      siblings = new Siblings(logs);
-      for (; sibling != NOWHERE; sibling = lastSibling(tie, beforeSubtree(sibling))) {
-        siblings.add(Piece.first(tree.piece(sibling)));
+      int after = end;
+      for (int steps = 0; steps < LONG_TIE; steps++) {
+        if (sibling == NOWHERE
+            || id(Piece.first(tree.piece(sibling))).compareTo(id(newcomer)) < 0) {
+          return after;
+        }
+        after = beforeSubtree(sibling);
+        sibling = lastSibling(tie, after);
       }
-      if (siblings.size() >= LONG_TIE) {
-        longTies.put(name, siblings);
-      }
+      siblings = siblingsOf(tie, end);
+      longTies.put(name, siblings);
     }
     long successor = siblings.add(newcomer);
     return successor == Siblings.NONE ? end : beforeSubtree(tree.find(successor));
+  }
+
+  private Siblings siblingsOf(Tie tie, int end) {
+    var siblings = new Siblings(logs);
+    for (int at = lastSibling(tie, end); at != NOWHERE; at = lastSibling(tie, beforeSubtree(at))) {
+      siblings.add(Piece.first(tree.piece(at)));
+    }
+    return siblings;
   }
 
   /// The member of `tie` whose subtree ends with the piece at `end`, if there is one.
