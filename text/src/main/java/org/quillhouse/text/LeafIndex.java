@@ -64,16 +64,6 @@ final class LeafIndex {
     }
   }
 
-  /// Reads about where `key` would be. Zero if there is no piece for it.
-  int touch(long key) {
-    int author = Piece.author(key);
-    int number = Piece.step(key) >>> Piece.BLOCK_BITS;
-    int[] block = author < blocks.length && number < blocks[author].length ? block(key) : null;
-    return block == null || block[0] == 0 || Piece.offset(block[1]) > Piece.offset(key)
-        ? 0
-        : 1 | block[1 + ((block[0] * Piece.offset(key)) >>> Piece.BLOCK_BITS)];
-  }
-
   int leafOf(long key) {
     if (Piece.step(key) == 0) {
       return firstLeaves[Piece.author(key)];

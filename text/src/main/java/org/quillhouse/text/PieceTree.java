@@ -105,9 +105,6 @@ final class PieceTree {
   private Node top = leaves[0];
   private int length;
 
-  /// Keeps the compiler from dropping the loads of `warmUp`.
-  int warmed;
-
   /// Typing stays in one spot, so a search by key first tries the last piece found.
   private int recentPlace;
 
@@ -178,30 +175,6 @@ final class PieceTree {
     }
     recentPlace = place(leaf, slot);
     return recentPlace;
-  }
-
-  /// Reads the leaves that hold these keys, which need not be here. No load in a pass waits for
-  /// another, so the processor has many under way.
-  void warmUp(long[] keys, int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += index.touch(keys[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      keys[i] = index.touch(keys[i]) == 0 ? 0 : index.leafOf(keys[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      Leaf leaf = leaves[(int) keys[i]];
-      sum += leaf.pieces.length + leaf.depths.length;
-    }
-    for (int i = 0; i < count; i++) {
-      Leaf leaf = leaves[(int) keys[i]];
-      for (int slot = 0; slot < LEAF_SLOTS; slot += 8) {
-        int at = Math.min(slot + 7, leaf.size - 1);
-        sum += (int) leaf.pieces[at] + leaf.depths[2 * at];
-      }
-    }
-    warmed = sum;
   }
 
   /// The key of the visible character at `position`.

@@ -62,12 +62,6 @@ public final class Replica {
     return admission;
   }
 
-  /// A hint that these edits are about to be applied with a listener. It fetches the memory that
-  /// they will need all at once, where placing them would wait for one cache miss after another.
-  public void warmUpFor(List<Edit> edits) {
-    order.warmUpFor(edits);
-  }
-
   /// Does now what the next read would have to.
   public void putInOrder() {
     order.catchUp();

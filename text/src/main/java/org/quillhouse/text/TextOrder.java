@@ -6,7 +6,6 @@ import static org.quillhouse.text.PieceTree.RIGHT;
 
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -92,20 +91,6 @@ final class TextOrder {
       closeRunAt(delete.target().author(), delete.target().to() - 1);
     }
     placeBacklog(listener);
-  }
-
-  void warmUpFor(List<Edit> edits) {
-    var keys = new long[edits.size()];
-    int count = 0;
-    for (Edit edit : edits) {
-      if (edit instanceof Edit.Insert insert && insert.parent() instanceof Id parent) {
-        AuthorLog log = logs.find(parent.author());
-        if (log != null && log.author != insert.author()) {
-          keys[count++] = Piece.key(log.index, parent.number());
-        }
-      }
-    }
-    tree.warmUp(keys, count);
   }
 
   /// With a `listener`, only one edit may be waiting.
