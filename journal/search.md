@@ -21,23 +21,33 @@ each of them thousands a second, to show fifty. Indexing each keystroke would ne
 
 ## Figures
 
-All are from one machine of 32 cores that was busy with other work, with the load average given. Times are median and p99, in milliseconds.
+Times are median and p99, in milliseconds, from `bench search --runs 1` on one machine of 32 cores: a million stories on 30 nodes.
 
-| `bench search` | 1,000,000 on 30 nodes, niced, load 167 | a rack down | 100,000 on 3 nodes, load 66 | a rack down |
+| | A quiet machine | a rack down | The first run: niced, at a load of 167 | a rack down |
 | --- | --: | --: | --: | --: |
-| list | 132, 1,017 | 193, 735 | 13, 32 | 13, 32 |
-| mine | 112, 851 | 205, 558 | 13, 34 | 12, 30 |
-| a word of one story | 96, 1,287 | 142, 399 | 8, 28 | 8, 22 |
-| two words | 148, 423 | 240, 664 | 17, 41 | 16, 35 |
-| a phrase of three | 193, 713 | 280, 692 | 16, 92 | 14, 92 |
-| questions of each kind | 28 | 24 | 238 | 254 |
-| a change tops the list, worst of ten | 810 | | 470 | |
-| indexing from nothing | 186 s | | 83 s | |
-| largest node | 485 MB | | 371 MB | |
+| list | 30, 52 | 26, 49 | 132, 1,017 | 193, 735 |
+| mine | 30, 50 | 26, 58 | 112, 851 | 205, 558 |
+| a word of one story | 19, 38 | 15, 33 | 96, 1,287 | 142, 399 |
+| two words | 38, 62 | 33, 56 | 148, 423 | 240, 664 |
+| a phrase of three | 30, 89 | 26, 79 | 193, 713 | 280, 692 |
+| questions of each kind | 173 | 192 | 28 | 24 |
+| a change tops the list, worst of ten | 454 | | 810 | |
+| indexing from nothing | 95 s | | 186 s | |
+| largest node | 471 MB | | 485 MB | |
 
-No answer was wrong or partial. **The million missed 200 ms**, and has not been run on a quiet machine. The smaller run gives each node as many
-stories as the full one, so it shows what a home's share costs, but not the wait for the slowest of ten. An index of 100,000 stories is about 220 MB.
+No answer was wrong or partial. The benchmark checks order and fit, and that nothing is missing of the latest 10,000 stories or of the one that the words came from. An index of 100,000 stories is about 220 MB.
 The made-up language has only 4,000 words, which makes for long lists of matches and a small dictionary.
+
+**The first run's miss was mostly the machine.** On nine nodes at a load of 180 to 250, a list took 74 ms with 300,000 stories and 81 ms with 9,000. What is left is young JVMs and a dozen hand-overs
+between threads. Lucene's own share is small. This is one home's 100,000 stories, warm, as median and worst CPU time:
+
+| | list | two words | a phrase | indexing them |
+| --- | --: | --: | --: | --: |
+| A filter for the shards asked for | 3.9, 7 | 5.2, 11 | 5.3, 76 | 21 s |
+| **A filter against those not asked for, mostly none** | 2.6, 7 | 4.8, 13 | 4.1, 49 | the same |
+| That, and the index sorted by time | 1.9, 4 | 4.2, 9 | 4.1, 31 | 28 s |
+
+Sorting lost, since indexing runs beside the keystrokes and searching has time to spare.
 
 What it costs the typists: `bench desk --scale 0.1` on 3 nodes, twice, each time on two clusters at once (load 125 and 120). On one, every node was
 asked for the list about once a second. The hot story has only 200,000 characters at that scale.
@@ -53,16 +63,10 @@ asked for the list about once a second. The hot story has only 200,000 character
 
 Compiling Lucene and the HTTP client costs a young node more than running them. With the typing over, the indexer took 18 ms in 30 s.
 
-**The big story is a miss.** `bench hot` on 3 nodes, once each, one after the other (load 109 and 120); each run makes two such stories:
+With nobody looking, over six minutes of that load, the indexer took 1.1 to 1.2 s of a node's 117 to 126. Refreshing only once a minute then (6c2a85f) gave 1.4 to 1.5 s, so it was taken out again.
 
-| | nobody looking | the desk open |
-| --- | --: | --: |
-| largest node, first story and second, MB | 338, 509 | 528, 632 |
-| seen p99, first story and second, ms | 56, 61 | 215, 36 |
-
-The story is found, but a node with the desk open passes 512 MB. I believe that building the text grows the heap, which does not shrink again; I have not
-shown it, nor whether the 215 ms is that or the machine. The 509 is not free of the desk either, since by then the indexer had done 1.6 s of work.
-Not tried: indexing a big story a page at a time, without putting it in order.
+**The big story** is put in order anew each time that it is indexed, about once a minute while the desk is open. In two early runs of `bench hot` on a busy machine, a node with the desk open reached 528 and 632 MB.
+[sign-off.md](sign-off.md#keeping-it-off-the-keystrokes) has a quiet machine's figures. Indexing it a page at a time would not do: a word is often typed in two bursts, pages apart.
 
 ## What went wrong
 
@@ -76,6 +80,7 @@ Not tried: indexing a big story a page at a time, without putting it in order.
 
 ## Limits
 
+- The first question after a start, or after ten minutes with none, wakes the indexes. It may take two seconds, and be partial.
 - A disk does not say when a story changed. After a rebuild or a move, and for edits made offline, the time is that of the latest burst by its author's clock.
 - The index has what is durable on its node, which for a moment may be more than is saved.
 - A story is read as far as a sixth of the heap allows. Passages come from its first 8,000 characters. Words match whole, with no stemming.

@@ -56,27 +56,41 @@ so one such edit could have stopped all of that editor's typing. Nodes write as 
 
 ## What it costs
 
-Three nodes on one shared 32-core machine at a load average of 120 to 170, so these are high. Single runs; median / worst, in ms. The long story has 1.8 million characters,
+Three nodes on one shared 32-core machine at a load average of 120 to 170, and before the change below, so these are high. Single runs; median / worst, in ms. The long story has 1.8 million characters,
 in 185,515 edits by eight laptops, and 10,000 are signed off.
 
 | | 4,000 characters (100 times) | The long story (10 times) |
 | --- | --- | --- |
 | Sign off | 45 / 89 | 375 / 503 |
 | Kill | 35 / 79 | 142 / 189 |
-| Fetch as ninjs | 7 / 30 | 255 / 303; again, once `Press` kept excerpts, 106 / 252 |
+| Fetch as ninjs | 7 / 30 | 255 / 303 |
 | A poll that finds nothing | 8 / 86 | |
 
-**It does slow keystrokes, on the node that rebuilds a long story.** One laptop typed 400 keys into the long story, while a script signed it off without pause on the same
-node, about twice a second. The p99 of the time to save, in ms, three rounds each:
+## Keeping it off the keystrokes
 
-| | Quiet | Signing off | Reading `/text` instead |
+The guess that work off the core's thread is free was wrong. In the first build a script that signed the long story off twice a second took the p99 of a save on that node from
+13 to 21 ms up to 24 to 43. Each rebuild left some 17 MB in the old generation, and the collector stops every thread to copy that. Even a kill, or a poll of the feed, decoded the whole story to find its sign-offs.
+
+| Option | Why, or why not |
+| --- | --- |
+| One rebuild at a time, and keep excerpts by their hash | Built first. It bounds the heap, but each new sign-off costs what it did. |
+| Keep the order in the core | Every keystroke would pay for it, on every node. |
+| **Keep the replica between reads, and read it at a version** | Chosen: `Press`, which `/text` uses too. Pages never change, so a later read applies only the tail. It borrows from the node's memory, an eighth at most, for two minutes. |
+
+Sign-offs alone now come from the core's own list. The check that a version holds all that its edits refer to went with the rebuild: the text at any version is well defined, and the hash guards it.
+
+`bench beside --nodes 3 --runs 2 --seconds 20 --warm-up 5`, on a quiet machine of 32 cores. One laptop types 100 keys a second into the big story. The worse of two runs, before and after:
+
+| On that node | Nothing else | A sign-off and a fetch each second | The desk open |
 | --- | --- | --- | --- |
-| First run | 13, 14, 13 | 27, 30, 34 | |
-| Second run | 21, 16, 13 | 43, 36, 24 | 41, 28, 32 |
+| Saved p99, ms | 5.5, **4.4** | 8.0, **6.2** | 6.6, **6.6** |
+| Saved worst, ms | 12, **12** | 21, **24** | 11, **23** |
+| The chore, ms | | 496, **94** | 15, **15** |
+| CPU, cores | 0.18, **0.17** | 0.79, **0.30** | 0.32, **0.35** |
+| Resident, MB | 470, **367** | 509, **379** | 523, **381** |
 
-The median rose by 0 to 2.5 ms. The guess that work off the core's thread is free was wrong: the collector's log shows pauses of up to 48 ms, and they stop every thread. A plain read does the same.
-`Press` was added after this. It bounds the heap and spares repeated fetches, but one rebuild costs what it did. Under 48 callers at once on the long story, the heap
-was at most 340 MB after a collection, of 512, and 43 of 144 requests were told "not now".
+**It is still not free**: about 2 ms at the p99, and a worst key of 24 ms, probably from the rebuilds that are left: the first read, and the index's. On a machine at a load of 190 to 260, the p99 went from 33 to 62 ms with
+signing off before, and from 24 to 31 and 21 to 26 after. There a node reached 448 MB, and 510 with a flight recording: slow pauses make G1 grow the heap, whatever is live.
 
 ## What the tests catch
 
