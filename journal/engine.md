@@ -94,7 +94,8 @@ shards back 5 s after the healing. While no keeper could reach another, the shar
 The logs showed what no check had. A member that was merely cut off **threw its files away**: the rule for trap 3 took "my node has a session" for
 proof that ZooKeeper was working, and that node's thread was stuck on the dead connection. Now it takes a serving member with an older epoch, and the round checks for it.
 
-In a second run, with TLS, it did not happen again. Coming back to Helix took up to 31 s there. It is slow whenever a node's own server falls silent, and only moves wait for it.
+It did not happen in two more runs, one with TLS. The third did each kind of cut to all three members before the next kind, which hits more of their clients. Every promise held, and a new
+controller ran within 17 s. But in three of the nine cuts **one node took 50 s to be back in Helix**, twice ending in a timeout inside Helix's client. Why was not found. Only moves wait for it.
 
 ## What it costs
 
