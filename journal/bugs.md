@@ -55,3 +55,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | Callers who never signed in could make a node queue handshakes and requests without bound, or use up its files through ZooKeeper's port. | The work outlived a connection that was pushed out. ZooKeeper had no limit, and its property for TLS handshakes does nothing. | Reading; `GuardedZooKeeperTest` |
 | `status` showed three copies while a restarted node was still behind. | It counted fit marks, not homes that vouch. | Reading |
 | A wiped node copied 3,403 stories to get 2,000. | It asked both other homes for the same bucket at the same time. It now copies 2,000. | `quillhouse_stories_repaired_total` |
+| A forger alone could get an honest laptop refused for good, "until an operator". | A node stranded any laptop that had more of a barred author than it had saved itself, though it might only have been behind. Two homes must now say that they lack those steps. | A second reader narrowed the simulator's excuse for that refusal; seed 322 at 90497f3 |

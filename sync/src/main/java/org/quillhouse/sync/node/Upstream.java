@@ -268,6 +268,7 @@ final class Upstream {
     vouches = current && isHome() && report.vouches();
     laptops = report.laptops();
     if (vouches) {
+      story.witnesses.hear(seat, report);
       story.gate.hear(seat, report);
       story.gate.check();
     } else {

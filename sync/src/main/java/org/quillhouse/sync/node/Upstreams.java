@@ -269,6 +269,6 @@ final class Upstreams {
     }
     boolean urgent = !story.gate.isEmpty() || story.audience.hasVisitors();
     links.forEach(link -> link.sendProbeIfWanted(probe, urgent));
-    story.voice.reportToOwnGate(probe);
+    story.voice.reportToSelf(probe);
   }
 }

@@ -94,10 +94,12 @@ final class Voice {
         List.copyOf(story.copy.barred()));
   }
 
-  /// This node may be one of the two homes that its own gate must hear.
-  void reportToOwnGate(long probe) {
-    if (vouches && !story.gate.isEmpty()) {
-      story.gate.hear(shard.seat(), report(0, probe));
+  /// This node may be one of the two homes that it must hear.
+  void reportToSelf(long probe) {
+    if (vouches && (!story.gate.isEmpty() || story.witnesses.awaitReports())) {
+      Report own = report(0, probe);
+      story.witnesses.hear(shard.seat(), own);
+      story.gate.hear(shard.seat(), own);
       story.gate.check();
     }
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Reply.Report;
 import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
@@ -17,25 +18,40 @@ import org.quillhouse.text.Version;
 /// content that was (see [Disputes]).
 ///
 /// A node that still has them in memory hands them back unasked, and is believed. A laptop may be
-/// the forger's friend. It is *stranded*, since all that it types builds on those steps: it is told
-/// so, an alarm is raised, and it is asked for them only on an operator's word.
+/// the forger's friend. All that it types builds on those steps, and waits while they may yet be
+/// saved here. Two homes voted for them, so if two say that they lack them, a vote has been lost.
+/// Then the laptop is *stranded*: it is told so, an alarm is raised, and it is asked for them only
+/// on an operator's word.
 final class Witnesses {
   private static final System.Logger LOG = System.getLogger(Witnesses.class.getName());
 
+  /// What one laptop has that is not saved here.
+  private static final class Claim {
+    /// Its last step of each such author, and the seats that have said that they lack it.
+    final Map<Id, Set<Integer>> lackedBy = new LinkedHashMap<>();
+
+    /// Reports from before this probe may be older than the steps.
+    final long probe;
+
+    boolean stranded;
+    boolean believed;
+
+    Claim(List<Id> shown, long probe) {
+      shown.forEach(last -> lackedBy.put(last, new HashSet<>()));
+      this.probe = probe;
+    }
+  }
+
   private final Story story;
   private final Node node;
-
-  /// For each laptop, the last step that it has of each author that the homes are short of.
-  private final Map<Link, List<Id>> stranded = new LinkedHashMap<>();
-
-  private final Set<Link> believed = new HashSet<>();
+  private final Map<Link, Claim> claims = new LinkedHashMap<>();
 
   Witnesses(Story story, Node node) {
     this.story = story;
     this.node = node;
   }
 
-  /// The laptop came with `has`, and this copy now has all that the homes know to be saved.
+  /// The laptop came with `has`, and this copy is now current, disputed edits aside (R10).
   void examine(Link laptop, Version has) {
     List<Id> shown =
         story.copy.barred().stream()
@@ -44,30 +60,43 @@ final class Witnesses {
             .map(author -> new Id(author, has.count(author) - 1))
             .toList();
     if (!shown.isEmpty()) {
-      stranded.put(laptop, shown);
-      node.meters.count(Meter.LAPTOPS_STRANDED);
-      String forger = shown.getFirst().author().user();
-      LOG.log(
-          Level.ERROR,
-          "Story {0}: {1} is stranded, having been shown words of {2} that are in doubt",
-          story.id,
-          laptop.caller(),
-          forger);
-      laptop.refuse(
-          false, "words by " + forger + " are in doubt; your edits wait here for an operator");
+      claims.put(laptop, new Claim(shown, story.upstreams.probeAll()));
+    }
+  }
+
+  boolean awaitReports() {
+    return claims.values().stream().anyMatch(claim -> !claim.stranded);
+  }
+
+  /// The caller has checked that `report` is from a home that vouches, at its own placement.
+  void hear(int seat, Report report) {
+    for (var each : List.copyOf(claims.entrySet())) {
+      Claim claim = each.getValue();
+      claim.lackedBy.forEach((last, seats) -> {
+        if (!claim.stranded && report.probe() >= claim.probe && lacks(report, last)) {
+          seats.add(seat);
+          if (seats.size() >= 2 && !isSaved(last)) {
+            strand(each.getKey(), claim, last.author().user());
+          }
+        }
+      });
     }
   }
 
   /// Takes an operator's word for `user`, and says whether a laptop of theirs is stranded here.
   boolean believe(String user) {
-    var theirs = stranded.keySet().stream().filter(link -> link.caller().equals(user)).toList();
-    believed.addAll(theirs);
+    var theirs =
+        claims.entrySet().stream()
+            .filter(each -> each.getValue().stranded && each.getKey().caller().equals(user))
+            .toList();
+    theirs.forEach(each -> each.getValue().believed = true);
     review();
     return !theirs.isEmpty();
   }
 
   void onHandBack(Link link, byte[] batch) {
-    if (link.isLaptop() && !believed.contains(link)) {
+    Claim claim = claims.get(link);
+    if (link.isLaptop() && (claim == null || !claim.believed)) {
       link.refuse(false, "nobody asked for these edits");
       return;
     }
@@ -86,25 +115,54 @@ final class Witnesses {
 
   /// Called each second. A new link makes a laptop that is no longer stranded send its edits again.
   void review() {
-    for (var each : List.copyOf(stranded.entrySet())) {
+    for (var each : List.copyOf(claims.entrySet())) {
       Link laptop = each.getKey();
+      Claim claim = each.getValue();
       List<Id> wanted =
-          each.getValue().stream()
-              .filter(last -> story.copy.saved().count(last.author()) <= last.number())
+          claim.lackedBy.keySet().stream()
+              .filter(last -> !isSaved(last))
               .map(last -> new Id(last.author(), story.copy.saved().count(last.author())))
               .toList();
-      if (wanted.isEmpty()) {
+      if (wanted.isEmpty() && claim.stranded) {
         laptop.reopen();
-      } else if (believed.contains(laptop)) {
+      } else if (wanted.isEmpty()) {
+        forget(laptop);
+      } else if (claim.believed) {
         laptop.send(new Reply.Wanted(laptop.id, wanted));
+      } else if (!claim.stranded) {
+        story.upstreams.probeAll();
       }
     }
   }
 
   void forget(Link link) {
-    believed.remove(link);
-    if (stranded.remove(link) != null) {
+    Claim claim = claims.remove(link);
+    if (claim != null && claim.stranded) {
       node.meters.add(Meter.LAPTOPS_STRANDED, -1);
     }
+  }
+
+  private void strand(Link laptop, Claim claim, String forger) {
+    claim.stranded = true;
+    node.meters.count(Meter.LAPTOPS_STRANDED);
+    LOG.log(
+        Level.ERROR,
+        "Story {0}: {1} is stranded, having been shown words of {2} that are in doubt",
+        story.id,
+        laptop.caller(),
+        forger);
+    laptop.refuse(
+        false, "words by " + forger + " are in doubt; your edits wait here for an operator");
+  }
+
+  private boolean isSaved(Id step) {
+    return story.copy.saved().count(step.author()) > step.number();
+  }
+
+  private static boolean lacks(Report report, Id step) {
+    return report.saved().count(step.author()) <= step.number()
+        && report
+            .held()
+            .noneMatch(vote -> vote.author().equals(step.author()) && vote.count() > step.number());
   }
 }

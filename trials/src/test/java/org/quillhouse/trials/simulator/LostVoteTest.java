@@ -86,6 +86,22 @@ class LostVoteTest {
     assertEverybodyHasWhatAnaWasShown();
   }
 
+  /// The journalist fails the test if she is refused for good.
+  @Test
+  void nobodyIsStrandedWhileTheDeciderIsOnlyDown() {
+    supporter.start();
+    for (int second = 0; second < 10; second++) {
+      pass(1);
+      assertThat(nodes()).allMatch(node -> node.meter(Meter.LAPTOPS_STRANDED) == 0);
+    }
+    assertThat(ana.awaitsSaving()).isTrue();
+
+    decider.start();
+    pass(5);
+
+    assertEverybodyHasWhatAnaWasShown();
+  }
+
   @Test
   void aDeciderWithAnEmptyDiskDoesNotSaveTheOtherContent() {
     decider.replaceDisk(new Platter());
