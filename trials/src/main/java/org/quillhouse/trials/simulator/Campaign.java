@@ -17,6 +17,9 @@ final class Campaign {
   private static final int SPARE_EXCUSES = 5;
   private static final String EXCUSED = "excused: ";
 
+  /// What the design allows after a fault that runs bring about on purpose, so it has no cap.
+  static final String ALLOWED = "allowed: ";
+
   private final Map<Long, Simulation.Outcome> failures = new TreeMap<>();
   private final Map<String, Long> seedsWith = new TreeMap<>();
   private final int maxFailures;
@@ -74,6 +77,13 @@ final class Campaign {
     Map<String, Long> excuses = seedsWith();
     excuses.keySet().removeIf(what -> !what.startsWith(EXCUSED));
     return excuses;
+  }
+
+  /// For each excuse that was used and each thing that was allowed, in how many seeds.
+  synchronized Map<String, Long> leniencies() {
+    Map<String, Long> leniencies = seedsWith();
+    leniencies.keySet().removeIf(what -> !what.startsWith(EXCUSED) && !what.startsWith(ALLOWED));
+    return leniencies;
   }
 
   synchronized long excused() {

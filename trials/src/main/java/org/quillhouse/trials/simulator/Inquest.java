@@ -73,10 +73,10 @@ final class Inquest {
       Violation.unless(
           Set.copyOf(versions.values()).size() == 1,
           () -> "after five seconds the copies of " + story + " differ: " + differences(versions));
-      Version published =
-          world.oracle.lostVotes.certain(story, Version.of(world.oracle.script(story).published));
+      Version published = Version.of(world.oracle.script(story).published);
       Violation.unless(
-          versions.values().iterator().next().covers(published),
+          world.oracle.lostVotes.passOrExplain(
+              story, versions.values().iterator().next(), published, Version::covers),
           () -> "saved edits of " + story + " are lost: " + versions + " of " + published);
     });
   }
@@ -111,11 +111,7 @@ final class Inquest {
         // A story that was closed may have been the only witness of a forgery.
         Version had = Objects.requireNonNull(before.get(story.id()));
         Violation.unless(
-            world
-                .oracle
-                .lostVotes
-                .certain(story.id(), version)
-                .equals(world.oracle.lostVotes.certain(story.id(), had)),
+            world.oracle.lostVotes.passOrExplain(story.id(), version, had, Version::equals),
             () ->
                 person.host
                     + " has "

@@ -305,7 +305,9 @@ final class Journalist {
       Violation.unless(
           retryable
               || reason.contains("revoked")
-              || (world.mix.hasForgers() && reason.contains("in doubt")),
+              || (world.mix.hasForgers()
+                  && reason.contains("in doubt")
+                  && world.oracle.lostVotes.explainStranding(story)),
           () -> host + " is refused for good: " + reason);
     }
   }

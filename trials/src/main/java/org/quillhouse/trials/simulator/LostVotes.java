@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Layout;
@@ -24,6 +25,7 @@ final class LostVotes {
   private record Rollback(Platter now, Platter was) {}
 
   private final Collection<Script> scripts;
+  private final Sightings sightings;
   private final Set<Integer> movedShards = new HashSet<>();
 
   /// Each beginning of a forger's steps, and the nodes that have ever had it on disk.
@@ -33,8 +35,9 @@ final class LostVotes {
   private @Nullable Rollback unnoticed;
   private boolean wentAhead;
 
-  LostVotes(Collection<Script> scripts) {
+  LostVotes(Collection<Script> scripts, Sightings sightings) {
     this.scripts = scripts;
+    this.sightings = sightings;
   }
 
   void onMoved(int shard) {
@@ -89,22 +92,43 @@ final class LostVotes {
     return hasLostADisk || movedShards.contains(Shards.of(story));
   }
 
-  /// As much of `version` as cannot be in doubt.
-  Version certain(String story, Version version) {
-    var counts = new HashMap<>(version.counts());
-    counts.keySet().removeIf(author -> Intruder.isForger(author) && mayTouch(story));
-    return Version.of(counts);
+  /// Whether two versions pass `test`, if need be without the steps that may be in doubt.
+  boolean passOrExplain(
+      String story, Version one, Version other, BiPredicate<Version, Version> test) {
+    return test.test(one, other)
+        || allowIf(
+            mayTouch(story) && test.test(withoutForgers(one), withoutForgers(other)),
+            "the cluster ended up without forged steps that had been saved");
   }
 
   /// Whether these are forged steps that may be in doubt, in a content that two nodes once had.
   boolean explain(Script script, Author author, int count) {
-    return Intruder.isForger(author)
-        && mayTouch(script.story)
-        && everHeld.keySet().stream()
-            .filter(this::wasOnTwoDisks)
-            .filter(steps -> steps.size() == count && steps.getFirst().author().equals(author))
-            .anyMatch(steps ->
-                steps.stream().allMatch(step -> script.agrees(step, script.count(author))));
+    return allowIf(
+        Intruder.isForger(author)
+            && mayTouch(script.story)
+            && everHeld.keySet().stream()
+                .filter(this::wasOnTwoDisks)
+                .filter(steps -> steps.size() == count && steps.getFirst().author().equals(author))
+                .anyMatch(steps ->
+                    steps.stream().allMatch(step -> script.agrees(step, script.count(author)))),
+        "saved forged steps were on fewer than two disks");
+  }
+
+  boolean explainStranding(String story) {
+    return allowIf(mayTouch(story), "a laptop was stranded");
+  }
+
+  private boolean allowIf(boolean allowed, String what) {
+    if (allowed) {
+      sightings.count(Campaign.ALLOWED + "after a lost vote, " + what);
+    }
+    return allowed;
+  }
+
+  private static Version withoutForgers(Version version) {
+    var counts = new HashMap<>(version.counts());
+    counts.keySet().removeIf(Intruder::isForger);
+    return Version.of(counts);
   }
 
   /// A node that cannot know that it was rolled back has taken other content than it had saved.

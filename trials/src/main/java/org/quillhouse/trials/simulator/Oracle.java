@@ -22,7 +22,7 @@ final class Oracle {
   record Due(String story, Version published, int look) {}
 
   private final Map<String, Script> scripts = new LinkedHashMap<>();
-  final LostVotes lostVotes = new LostVotes(scripts.values());
+  final LostVotes lostVotes;
   private final Sightings sightings;
   private final BlindSpots blindSpots = new BlindSpots();
   private final List<Platter> disks = new ArrayList<>();
@@ -34,6 +34,7 @@ final class Oracle {
 
   Oracle(List<String> stories, Sightings sightings) {
     this.sightings = sightings;
+    lostVotes = new LostVotes(scripts.values(), sightings);
     stories.forEach(story -> scripts.put(story, new Script(story)));
   }
 

@@ -63,7 +63,7 @@ public final class SimulateCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     var campaign = new Campaign(maxFailures, this::onOutcome);
     campaign.run(first, endless ? Long.MAX_VALUE : seeds, threads);
-    (sightings ? campaign.seedsWith() : campaign.excuses())
+    (sightings ? campaign.seedsWith() : campaign.leniencies())
         .forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
     System.out.printf(
         "%,d excused, which is %s the cap of %,d%n",
