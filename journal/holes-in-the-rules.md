@@ -59,6 +59,9 @@ since every old pair includes one of them; and a newcomer copies from just such 
 With three rivals, each old home may take another. Once one of them has heard the other two say so, each fit, it knows that no rival ever had two homes, and so that nothing was saved
 under any. It renumbers the one with the lowest fingerprint, so all who see the tie end it alike. A home keeps its mark between rivals, even if one of them replaced it.
 
+With two rivals and the third old home wiped, neither rival gets a second fit home, and the wiped one may have taken either. That needs `cluster recover`, and `RareMovesTest` stages it.
+Ending it unaided would take the word of both newcomers that they never voted, which is one more rule for two lost stores at once, and was not built.
+
 ## R13: a seat could be passed on empty
 
 D replaces C, and E replaces D before D is fit. Then B loses its disk. E and B need two sources, and have only A: C is no longer named, and D has only part. So the newest

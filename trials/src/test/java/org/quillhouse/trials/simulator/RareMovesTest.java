@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.Reading;
 
 /// Moves that chance seldom brings about, staged in the simulator's world. Each rack has three
@@ -48,6 +49,34 @@ class RareMovesTest {
     assertThatTheStoryReads();
   }
 
+  /// The wiped home may have taken either placement, and saved edits under it.
+  @Test
+  void twoPlacementsWithOneNumberAndALostDiskNeedTheOperator() {
+    Server wiped = homes.getLast();
+    wiped.crash(true);
+    for (Server home : homes.subList(0, 2)) {
+      home.node().orElseThrow().learn(first.replace(home.name(), spare(home, 0).name()));
+    }
+    wiped.replaceDisk(new Platter());
+    wiped.start();
+    time.runFor(10 * Timeline.SECOND);
+    assertThat(read()).isInstanceOf(Reading.NotNow.class);
+
+    // As `cluster recover` does: only unfit homes are told, one by one, until there are none.
+    for (int round = 0; round < 5; round++) {
+      for (String home : cluster.placementOf(STORY).names()) {
+        Node node = cluster.server(home).node().orElseThrow();
+        if (!node.shards().get(SHARD).fit()) {
+          node.recover(SHARD);
+          time.runFor(10 * Timeline.MILLI);
+        }
+      }
+      time.runFor(Timeline.SECOND);
+    }
+
+    assertThatTheStoryReads();
+  }
+
   @Test
   void oneLostDiskNeedsNoOperatorWhenAShardIsMovedOnBeforeItWasCopied() {
     Server newcomer = spare(homes.getFirst(), 0);
@@ -82,9 +111,14 @@ class RareMovesTest {
 
   /// The oracle checks that the answer has all that was saved.
   private void assertThatTheStoryReads() {
+    assertThat(read()).isInstanceOf(Reading.Found.class);
+  }
+
+  private Reading read() {
     var answers = new ArrayList<Reading>();
     homes.get(1).read(STORY, answers::add);
     time.runFor(5 * Timeline.SECOND);
-    assertThat(answers).singleElement().isInstanceOf(Reading.Found.class);
+    assertThat(answers).hasSize(1);
+    return answers.getFirst();
   }
 }
