@@ -37,7 +37,9 @@ if together they come to more than one seed in 500, plus five.
 | An old read | A rolled-back home has not been found out, and each missing step is on one disk alone, of a node that it could not hear. | Every other step of that read, and all else |
 | A second lost disk | A home was silent when it was replaced, had never been fit, and another home's disk is lost before its successor is fit. | The run ends |
 | A second vote on a forgery | A rolled-back home has not been found out, has taken other content for a forged step that it and another node had, and has restarted or gone without hearing a node. | The run ends |
-| A stranded laptop | No list of members that reached it, and that it had time to store, names a living node. | It is given one, and held to every promise |
+| A laptop that knows no living node | No list of members that reached it, and that it had time to store, names one. No seed has needed this yet, so `ReplacedNodesTest` stages it. | It is given one, and held to every promise |
+
+What a [lost vote](lost-votes.md) allows is counted too, as `allowed`. It has no cap, since one theme brings it about on purpose.
 
 The first was once any read of any story, from a rollback and half a second of any silence until the disk was made good. That covered part of 5% of all runs.
 
