@@ -45,10 +45,14 @@ The simulator has a new trouble, `SPLIT_VOTE`, and a theme for it. It found four
 | 14342 | A home kept a hopeless step for ever. | One objection was to a step that had just been saved, and it never asked again. |
 | 16474 | After two lost disks, the survivor dropped a forged step that all three had saved. | Its log did not say so, and the others were barred from voting again. Such a step now goes into a snapshot. |
 
+A second reader found a fifth, which a wide excuse had hidden. A node stranded any laptop that had more of a barred author than it had itself, so a forger alone could get an honest
+laptop refused. Now two homes must say that they lack the steps, which cannot happen while both that voted have their disks.
+
 ## What is left
 
 Seed 1764 did give out a second content, and that case stays [outside the promises](../docs/design.md#outside-the-promises). C was rolled back by 170 ms, too little for
-any peer to know. It took Y, restarted before it had heard A, and then took Y for its own vote. A mark on disk could close that. It could not close the twin of it, where A is
+any peer to know. It took Y, restarted before it had heard A, and then took Y for its own vote. A mark on disk could close that, but each story would have to record what it took while catching up, and clear that with
+an fsync before its first vote, or mere restarts would lose votes. That slows every restart, and was not built. Nor could it close the twin of it, where A is
 silent and C goes ahead with B: that is exactly what an honest restart with one rack down looks like, and those must save. The simulator ends such a run, and counts it, when
 the other content reaches that disk. In any run that goes on, a second content fails the seed.
 
