@@ -23,6 +23,30 @@ test("edits made offline outlive a reload, and merge when the line returns", asy
   for (const tab of [ana, ben]) await tab.shows("LONDON: The jury is out. It is back.");
 });
 
+test("every field can be set offline, outlives a reload, and reaches a colleague", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.readyForOffline();
+  const typed = {
+    Slug: "TRIAL",
+    Headline: "Jury returns",
+    Byline: "Ana Ruiz",
+    Dateline: "LISBON",
+    Embargo: "2031-05-01T06:00",
+    "Note to editors": "More to come",
+  };
+
+  ana.line.cut();
+  for (const [label, value] of Object.entries(typed)) await ana.page.getByLabel(label).fill(value);
+  await ana.page.getByLabel("Urgency").selectOption("1");
+  await ana.says("Offline, 7 edits on this laptop");
+  await ana.page.reload();
+  ana.line.mend();
+
+  for (const [label, value] of Object.entries({ ...typed, Urgency: "1" })) {
+    await expect.poll(() => ben.page.getByLabel(label).inputValue()).toBe(value);
+  }
+});
+
 test("a story begun with no network is sent later, without being opened again", async () => {
   const ana = await arrive("ana");
   await ana.readyForOffline();
