@@ -65,4 +65,7 @@ These took only the seeds whose mix has a forger.
 | e4cfaf6 | 10,000 to about 21,800 | 4,466 | 1,710 | 93 | 15 | 3 |
 | With those three bugs fixed | 0 to about 27,900 | 10,565 | 4,037 | 226 | 31 | 0 |
 
+With the fifth fixed, and with guests counting votes, all 40,000 seeds from 5,000,000 passed. After a lost vote, saved forged steps were on fewer than two disks in 543,
+a laptop was stranded in 310, and the cluster ended up without some such steps in 236. Another 54 ended as above.
+
 With abstaining taken out (`trials/planted/vote-again.patch`), seed 2 fails, and so do the same four tests: a node gives out other content than was saved.
