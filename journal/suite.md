@@ -1,0 +1,34 @@
+# The suite on two cores
+
+## The problem
+
+The suite must pass on two cores, and we hoped that it would also take under 15 minutes there. It does not. The two cores are about 85% busy
+throughout, so running more side by side would gain little. Most of the work is starting JVMs.
+
+Each figure is one run from a fresh clone, pinned to two cores of a 32-core machine. Load on the other cores slowed ours, up to twice.
+
+| Seconds | 6c7cd52, load 20 to 250 | 972ffa0, load 80 to 290 | ba58a2c, with the nodes' cache, load 30 to 60 |
+| --- | --: | --: | --: |
+| Building, and the modules' own tests | 133 | 260 | |
+| `SimulationTest` | 214 | 275 | |
+| `FullMemoryTest` | 197 | 324 | |
+| `ChangingClusterTest` | 170 | 299 | 171, with one more step |
+| `WireFaultsTest` | 91 | 103 | 31 |
+| `FaultRunTest` | 72 | 87, failed | 60 |
+| The web suite | 344, on two other cores | 393 | |
+| In all | 26 minutes, before the web suite | 47 minutes | not run |
+
+The failure had nothing to do with the cores. The fault run still gave `put` an option that had just gone (aecaeca), and a node that had been away
+answered a revoked token with 404 (77ff448).
+
+## What was tried
+
+| Change | CPU seconds | |
+| --- | --- | --- |
+| Maven without the optimising compiler, and with the serial collector | A checked build: 228 to 113 | Kept |
+| Trials sign their own tokens | About 1.3 for each, which took a JVM | Kept |
+| `FullMemoryTest`'s nodes without the optimising compiler | 337 to 421 | Lost. We guessed that compiling was its cost, but it is reading and checking 60M characters again and again. |
+| One class archive for every command | Three nodes for 12 s: 20.8 to 16.1; `init`: 2.5 to 1.9 | Left, since nodes now have an ahead-of-time cache |
+| The parallel collector for the simulator | 400 seeds: 169 to 154 | Left: too little to be worth an option |
+
+What remains could be had only with fewer seeds, smaller stories or fewer restarts, so we stopped.
