@@ -5,17 +5,21 @@ only what is on screen, and no framework: everything else is a few dozen element
 
 ## Figures
 
-`./quillhouse bench browser --nodes 3 --runs 1`, three times, at 3d531b2: headless Chromium with no GPU, on 32 cores (AMD EPYC) that ran only the
-benchmark, with its nodes and its 150 typists. **The first open missed its target in two runs of three.** The rest were met in every run.
+`./quillhouse bench browser --nodes 3 --runs 1 --seconds 12 --warm-up 2`, old and new in turn: headless Chromium with no GPU, on 32 cores (AMD EPYC) that ran nothing else.
+The story in paragraphs and the story as one paragraph ran side by side, each with its own nodes and 150 typists. A run has only 120 keys, and 80 in the merge, so its p99 is
+nearly its worst. The old code's first run gave no figures: in one paragraph the browser fell too far behind, and in paragraphs it met our limit of 72 s.
 
-| Milliseconds | Target | Run 1 | Run 2 | Run 3 |
-| --- | --: | --: | --: | --: |
-| Opens, new to the browser | 1,000 | 968 | **1,028** | **1,084** |
-| Opens, from its own copy | 1,000 | 823 | 883 | 888 |
-| Key to paint, median | | 13 | 14 | 14 |
-| Key to paint, p99 | 32 | 26 | 27 | 26 |
-| Key to paint, worst | 100 | 26 | 33 | 28 |
-| The same while 40,000 edits merge | 100 | 25 | 27 | 24 |
+| Milliseconds | Target | 6c7cd52 | 0bf80dd | One paragraph, 6c7cd52 | One paragraph, 0bf80dd |
+| --- | --: | --- | --- | --- | --- |
+| Opens, new to the browser | 1,000 | 951, **1,102** | 901, 801, 810 | 956, **1,120** | **1,105**, 929, 965 |
+| Opens, from its own copy | 1,000 | 801, 998 | 599, 576, 587 | **1,214**, **1,251** | 677, 632, 579 |
+| Key to paint, median | | 10, 11 | 11, 10, 11 | 193, 189 | 22, 20, 20 |
+| Key to paint, p99 | 32 | 23, 29 | 24, 24, 22 | **500**, **592** | **47**, **41**, **37** |
+| Key to paint, worst | 100 | 25, 34 | 25, 26, 24 | **506**, **654** | 61, 46, 44 |
+| The same while 40,000 edits merge | 100 | 27, 23 | 26, 25, 40 | **1,254**, **1,222** | 42, 39, 51 |
+
+In paragraphs every target is met, though we had hoped for a first open of 700 ms. **In one paragraph p99 is still missed**, and so was one first open.
+Alone and with 30 s of typing, 3d531b2 had opened in 968, **1,028** and **1,084** ms, and from its own copy in 823 to 888, with a p99 of 26 to 27.
 
 Earlier runs, with `--warm-up 5`, were on a machine that other work had overloaded four or five times. They missed the targets for opening and for p99.
 
