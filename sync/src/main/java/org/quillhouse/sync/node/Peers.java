@@ -35,6 +35,10 @@ final class Peers {
     return members;
   }
 
+  boolean isMember(String name) {
+    return members.stream().anyMatch(member -> member.name().equals(name));
+  }
+
   void setMembers(List<Member> latest) {
     List<Member> before = members;
     use(latest);

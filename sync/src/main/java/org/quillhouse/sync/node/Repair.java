@@ -153,7 +153,7 @@ final class Repair {
   private boolean sharesWithPeer(Shard shard) {
     return shard.isHome()
         && (shard.seatOf(peer.name) >= 0
-            || (!shard.isFit() && shard.sources().contains(peer.name)));
+            || (!shard.hasCaughtUp() && shard.sources().contains(peer.name)));
   }
 
   private void begin(List<Shard> shards, @Nullable Session handover) {

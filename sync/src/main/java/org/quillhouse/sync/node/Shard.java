@@ -123,10 +123,10 @@ final class Shard {
     return otherHomes;
   }
 
-  /// Whom to catch up with: the other homes, and for a newcomer also the home that it replaces.
+  /// Whom to catch up with: the other homes, and the [#formerHome].
   List<String> sources() {
     var sources = new ArrayList<>(otherHomes());
-    predecessor().ifPresent(sources::add);
+    formerHome().ifPresent(sources::add);
     return sources;
   }
 
@@ -144,7 +144,7 @@ final class Shard {
       return Standing.UNFIT;
     }
     if (marked) {
-      for (String home : otherHomes) {
+      for (String home : synced ? otherHomes : sources()) {
         if (!node.peers.get(home).hasHadItsSay()) {
           return Standing.UNFIT;
         }
@@ -162,6 +162,9 @@ final class Shard {
   /// Whether having caught up with these nodes, on the shard or on one story, lets this home vouch.
   boolean isEnoughToVouch(Map<String, Standing> caughtUpWith) {
     List<String> missing = otherHomes().stream().filter(h -> !caughtUpWith.containsKey(h)).toList();
+    if (!recovering && awaitsFormerHome(caughtUpWith)) {
+      return false;
+    }
     if (marked) {
       return missing.isEmpty()
           || (missing.size() == 1 && node.peers.get(missing.getFirst()).isSilent());
@@ -236,6 +239,25 @@ final class Shard {
     digests.clear();
     removeMark();
     startOver();
+  }
+
+  /// The home that was last replaced, for a newcomer and for a fit home that has just started. If a
+  /// disk has been rolled back unnoticed, that one alone may have a saved edit.
+  private Optional<String> formerHome() {
+    if (!isFit() || synced) {
+      return predecessor();
+    }
+    return Optional.ofNullable(placement.replaced()).filter(node.peers::isMember);
+  }
+
+  /// Once the newest home is fit, it speaks for the seat.
+  private boolean awaitsFormerHome(Map<String, Standing> caughtUpWith) {
+    String newest = placement.newest().name();
+    return !(marked && newest.equals(node.name))
+        && caughtUpWith.get(newest) != Standing.FIT
+        && formerHome()
+            .filter(name -> !caughtUpWith.containsKey(name) && !node.peers.get(name).isSilent())
+            .isPresent();
   }
 
   /// Whether this node is the newest home, and has no votes of its own that it could have lost. The

@@ -10,6 +10,8 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.Reading;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Replica;
 
 /// Moves that chance seldom brings about, staged in the simulator's world. Each rack has three
 /// nodes, and the story has been typed in.
@@ -100,6 +102,37 @@ class RareMovesTest {
 
     assertThatTheStoryReads();
     assertThat(cluster.unrest()).isEmpty();
+  }
+
+  @Test
+  void aHomeThatIsRolledBackDuringAMoveHearsTheHomeThatLeaves() {
+    Server rolledBack = homes.get(0);
+    Server behind = homes.get(1);
+    Server leaving = homes.get(2);
+    Platter backup = rolledBack.platter().copy();
+    List<Server> savers = List.of(rolledBack, leaving);
+    var cut =
+        new Wires.Cut(
+            savers.stream().map(each -> each.host).toList(),
+            cluster.servers().stream()
+                .filter(each -> !savers.contains(each))
+                .map(each -> each.host)
+                .toList());
+    world.wires.cut(cut);
+    new Intruder(world).forge(STORY, rolledBack, new Author("forger", 1), "stop press");
+    time.runFor(50 * Timeline.MILLI);
+    savers.forEach(each -> each.crash(true));
+    rolledBack.replaceDisk(backup);
+    world.wires.mend(cut);
+    behind.node().orElseThrow().learn(first.replace(leaving.name(), spare(leaving, 0).name()));
+
+    rolledBack.start();
+    time.after(300 * Timeline.MILLI, leaving::start);
+
+    assertThat(read())
+        .isInstanceOfSatisfying(
+            Reading.Found.class,
+            found -> assertThat(Replica.load(found.batches()).text()).contains("stop press"));
   }
 
   private Server spare(Server home, int index) {
