@@ -10,7 +10,7 @@ package org.quillhouse.sync.node;
 /// lengthen their queues. So the rest is at least the usual save. A small audience never waits.
 final class Tempo {
   private static final int SMALL_AUDIENCE = 10;
-  private static final double MILLIS_PER_ROOT_OF_CROWD = 0.6;
+  private static final double MILLIS_PER_ROOT_OF_CROWD = 0.4;
   private static final int LONGEST_REST_MILLIS = 40;
 
   /// Each save moves the estimate this far towards itself, so it settles on the median.
