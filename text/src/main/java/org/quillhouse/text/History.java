@@ -3,6 +3,7 @@ package org.quillhouse.text;
 import static org.quillhouse.text.Checks.checkArgument;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.ObjIntConsumer;
@@ -170,6 +171,26 @@ public final class History implements Known {
   /// The change that gave a field its present value.
   public Edit.@Nullable Field field(String name) {
     return notes.winner(name);
+  }
+
+  /// Whether `version`, which this history must cover, has every character that its edits refer to.
+  /// Any version that a replica has had does. O(spans).
+  public boolean isSelfContained(Version version) {
+    var counts = new int[logs.size()];
+    Arrays.setAll(counts, index -> version.count(logs.get(index).author));
+    for (int index = 0; index < counts.length; index++) {
+      AuthorLog log = logs.get(index);
+      for (int span = 0; span < log.spanCount() && log.start(span) < counts[index]; span++) {
+        int steps = Math.min(counts[index], log.end(span)) - log.start(span);
+        int highest =
+            log.targetStep(span) + (log.kind(span) == Kind.DELETE_FORWARD ? steps - 1 : 0);
+        int owner = log.targetAuthor(span);
+        if (owner != AuthorLog.NOBODY && highest >= counts[owner]) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /// Every field change, in an order that all replicas agree on and that puts winners last.

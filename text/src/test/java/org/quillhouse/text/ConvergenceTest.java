@@ -98,6 +98,7 @@ class ConvergenceTest {
             }
           }
           texts.forEach((version, text) -> assertThat(replica.textAt(version)).isEqualTo(text));
+          assertThat(texts.keySet()).allMatch(replica.history()::isSelfContained);
           carets.forEach(id ->
               assertThat(replica.positionOf(new Caret(id))).isEqualTo(model.positionAfter(id)));
         });

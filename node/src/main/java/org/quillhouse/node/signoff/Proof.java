@@ -27,11 +27,14 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
     return new Proof(version, fieldsAt(story, saved), story.textAt(saved));
   }
 
-  /// Throws a [Problem] unless these very words are there, and are saved.
+  /// Throws a [Problem] unless these very words are saved, and a laptop could have shown them.
   static Proof of(Words words, Replica story, Version saved) {
     Version version = parse(words.version());
     if (!saved.covers(version)) {
       throw notSaved();
+    }
+    if (!story.history().isSelfContained(version)) {
+      throw new Problem(422, "That version has an edit without what the edit refers to.");
     }
     String text = story.textAt(version, words.from(), words.to());
     if (text.isEmpty()
