@@ -62,6 +62,9 @@ public final class Server {
   private final Node node;
   private final StartUp startUp;
   private final StoryRoutes stories;
+  private final SignOffRoutes signOffs;
+  private final SignInRoutes signIns;
+  private final BackupRoutes backups;
   private final Router router;
   private final PublicPort publicPort;
 
@@ -104,15 +107,18 @@ public final class Server {
     startUp = new StartUp(config.self(), core, node, this::startChores);
     var press = new Press(core, node);
     stories = new StoryRoutes(core, node, press);
+    signOffs = new SignOffRoutes(core, node, press, InstantSource.system());
+    signIns = new SignInRoutes(config.signIn(), tokens);
+    backups = new BackupRoutes(core, node);
     List<Route> routes = new ArrayList<>(stories.routes());
     routes.addAll(
         new HealthRoutes(config.self().name(), core, node, others, metrics::saveTimes).routes());
     routes.addAll(new EditorRoutes(tls != null).routes());
     routes.addAll(new ClusterRoutes(core, node, membership).routes());
-    routes.addAll(new SignOffRoutes(core, node, press, InstantSource.system()).routes());
+    routes.addAll(signOffs.routes());
     routes.addAll(new RevocationRoutes(core, node, revocations).routes());
-    routes.addAll(new SignInRoutes(config.signIn(), tokens).routes());
-    routes.addAll(new BackupRoutes(core, node).routes());
+    routes.addAll(signIns.routes());
+    routes.addAll(backups.routes());
     routes.addAll(desk.routes());
     routes.add(metrics.route());
     routes.add(new OpenApi(routes).route());
@@ -166,6 +172,12 @@ public final class Server {
         "unsent_bytes", "Waiting to go to laptops and HTTP readers", publicPort::unsentBytes);
     metrics.add("disk_reads_waiting", "Reads waiting for a disk thread", disk::readsWaiting);
     metrics.add("text_reads", "HTTP reads of a text, under way or waiting", stories::reads);
+    metrics.add(
+        "wire_requests", "For sign-offs and the feed, under way or waiting", signOffs::requests);
+    metrics.add("sign_ins", "Sign-ins under way or waiting", signIns::requests);
+    metrics.add("backup_requests", "Parts of a backup, under way or waiting", backups::requests);
+    metrics.add("searches", "Lists and searches being gathered", desk::searches);
+    metrics.add("index_questions", "Waiting for this node's index", desk::questionsWaiting);
     metrics.add(
         "joined",
         "1 while this node is in Helix, which takes a working ZooKeeper",

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.http.Hatch;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.http.Request;
 import org.quillhouse.node.http.Response;
@@ -43,7 +43,7 @@ public final class BackupRoutes {
   private final CoreLoop core;
   private final Node node;
   private final Backups backups;
-  private final Semaphore turn = new Semaphore(1, true);
+  private final Hatch hatch = new Hatch(1);
 
   public BackupRoutes(CoreLoop core, Node node) {
     this.core = core;
@@ -53,21 +53,13 @@ public final class BackupRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.get(SHARDS + "{shard}", Role.ADMIN, inTurn(this::inventory)),
-        Route.post(STORIES, Role.ADMIN, inTurn(this::parcels)));
+        Route.get(SHARDS + "{shard}", Role.ADMIN, hatch.serving(this::inventory)),
+        Route.post(STORIES, Role.ADMIN, hatch.serving(this::parcels)));
   }
 
-  private Route.Handler inTurn(Route.Handler handler) {
-    return request -> {
-      if (!turn.tryAcquire(3, TimeUnit.SECONDS)) {
-        throw Problem.notNow("This node is busy with other parts of a backup.");
-      }
-      try {
-        return handler.answer(request);
-      } finally {
-        turn.release();
-      }
-    };
+  /// Under way or waiting. Any thread may ask.
+  public int requests() {
+    return hatch.crowd();
   }
 
   private Response inventory(Request request) throws InterruptedException, CoreBusyException {

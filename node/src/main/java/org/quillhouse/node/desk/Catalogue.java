@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -48,8 +47,8 @@ final class Catalogue {
   /// For each shard, the number of the placement under which it was last found sound, or 0.
   private final int[] soundAt = new int[Shards.COUNT];
 
-  private final Executor lists = thread("desk-list");
-  private final Executor searches = thread("desk-search");
+  private final ThreadPoolExecutor lists = thread("desk-list");
+  private final ThreadPoolExecutor searches = thread("desk-search");
   private final SharedAnswers<Part.Request, Part> shared = new SharedAnswers<>(this::enqueue);
 
   Catalogue(CoreLoop core, Node node, Changes changes, Indexer indexer) {
@@ -62,6 +61,10 @@ final class Catalogue {
   /// Any thread may ask.
   CompletableFuture<Part> ask(Part.Request request) {
     return shared.get(request);
+  }
+
+  int waiting() {
+    return lists.getQueue().size() + searches.getQueue().size();
   }
 
   private CompletableFuture<Part> enqueue(Part.Request request) {
@@ -171,7 +174,7 @@ final class Catalogue {
         .toList();
   }
 
-  private static Executor thread(String name) {
+  private static ThreadPoolExecutor thread(String name) {
     return new ThreadPoolExecutor(
         1,
         1,

@@ -15,13 +15,14 @@ public final class Desk {
 
   private final Indexer indexer;
   private final Changes changes;
+  private final Catalogue catalogue;
   private final DeskRoutes routes;
 
   public Desk(NodeConfig config, WatchedDisk watched, CoreLoop core, Node node, NodeClient others) {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes;
     indexer = new Indexer(folder, watched.disk, watched.changes, node.memory());
-    var catalogue = new Catalogue(core, node, watched.changes, indexer);
+    catalogue = new Catalogue(core, node, watched.changes, indexer);
     routes = new DeskRoutes(config.self(), core, node, catalogue, others);
   }
 
@@ -32,6 +33,16 @@ public final class Desk {
   /// Stories that have changed lately. Any thread may ask.
   public int changes() {
     return changes.all().size();
+  }
+
+  /// Lists and searches that this node is gathering answers to. Any thread may ask.
+  public int searches() {
+    return routes.underWay();
+  }
+
+  /// Questions, from any node, that wait for this node's index. Any thread may ask.
+  public int questionsWaiting() {
+    return catalogue.waiting();
   }
 
   public void start() {

@@ -49,6 +49,10 @@ final class DeskRoutes {
         Route.post(PART_PATH, Role.ADMIN, this::part));
   }
 
+  int underWay() {
+    return MAX_CANVASSES - canvasses.availablePermits();
+  }
+
   private Response list(Request request) throws InterruptedException {
     boolean mine = parameter(request, "mine", "false").equals("true");
     Question question;

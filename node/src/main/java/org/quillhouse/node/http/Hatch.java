@@ -3,8 +3,8 @@ package org.quillhouse.node.http;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/// Serves a few requests at a time, since each may hold a whole story in memory. The rest wait a
-/// while in line, and are then told "not now". For any thread.
+/// Serves a few requests at a time, since each may hold much or take long. The rest wait a while in
+/// line, and are then told "not now". For any thread.
 public final class Hatch {
   private static final int WAIT_MILLIS = 3000;
 
@@ -30,7 +30,7 @@ public final class Hatch {
   }
 
   /// How many are being served, or wait to be.
-  int crowd() {
+  public int crowd() {
     return size - places.availablePermits() + places.getQueueLength();
   }
 }

@@ -5,10 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.http.Hatch;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.http.Request;
 import org.quillhouse.node.http.Response;
@@ -41,7 +40,7 @@ public final class SignInRoutes {
 
   private final Path path;
   private final Tokens tokens;
-  private final Semaphore underWay = new Semaphore(MAX_UNDER_WAY, true);
+  private final Hatch hatch = new Hatch(MAX_UNDER_WAY);
   private volatile @Nullable Provider known;
 
   public SignInRoutes(Path path, Tokens tokens) {
@@ -54,16 +53,21 @@ public final class SignInRoutes {
         Route.open(
             "/sign-in/provider",
             _ -> Response.json(new Offer(Files.exists(path) ? file().name() : null))),
-        new Route("POST", "/sign-in/begin", null, this::begin),
-        new Route("POST", "/sign-in/finish", null, this::finish));
+        new Route("POST", "/sign-in/begin", null, hatch.serving(this::begin)),
+        new Route("POST", "/sign-in/finish", null, hatch.serving(this::finish)));
   }
 
-  private Response begin(Request request) throws InterruptedException {
+  /// Under way or waiting. Any thread may ask.
+  public int requests() {
+    return hatch.crowd();
+  }
+
+  private Response begin(Request request) {
     URI redirect = address(request.json(Beginning.class).redirectUri());
     return withProvider((_, provider) -> provider.begin(redirect));
   }
 
-  private Response finish(Request request) throws InterruptedException {
+  private Response finish(Request request) {
     Return back = request.json(Return.class);
     URI redirect = address(back.redirectUri());
     if (back.code() == null
@@ -80,11 +84,8 @@ public final class SignInRoutes {
     });
   }
 
-  private Response withProvider(Step step) throws InterruptedException {
+  private Response withProvider(Step step) {
     ProviderFile file = file();
-    if (!underWay.tryAcquire(3, TimeUnit.SECONDS)) {
-      throw Problem.notNow("This node has too many sign-ins under way.");
-    }
     try {
       Provider provider = known;
       if (provider == null || !provider.isFrom(file)) {
@@ -99,8 +100,6 @@ public final class SignInRoutes {
       known = null;
       LOG.warn("Cannot sign in at {}: {}", file.issuer(), e.toString());
       throw Problem.notNow(file.name() + " does not answer as it should.");
-    } finally {
-      underWay.release();
     }
   }
 

@@ -32,6 +32,9 @@ public final class SignOffRoutes {
   private final LongVersions versions;
   private final InstantSource clock;
   private final Press press;
+  private final Hatch signing = new Hatch(4);
+  private final Hatch polling = new Hatch(4);
+  private final Hatch reading = new Hatch(4);
 
   public SignOffRoutes(CoreLoop core, Node node, Press press, InstantSource clock) {
     var archive = new CoreArchive(core, node);
@@ -42,9 +45,6 @@ public final class SignOffRoutes {
   }
 
   public List<Route> routes() {
-    var signing = new Hatch(4);
-    var polling = new Hatch(4);
-    var reading = new Hatch(4);
     return List.of(
         Route.post(SIGN_OFFS, Role.EDITOR, signing.serving(this::sign)),
         Route.get(SIGN_OFFS, Role.READER, polling.serving(this::list)),
@@ -52,6 +52,11 @@ public final class SignOffRoutes {
         Route.get(SIGN_OFFS + "/{id}/ninjs", Role.READER, reading.serving(this::ninjs)),
         Route.get("/api/stories/{story}/proof", Role.READER, reading.serving(this::proof)),
         Route.get("/api/wire", Role.READER, polling.serving(this::poll)));
+  }
+
+  /// Under way or waiting. Any thread may ask.
+  public int requests() {
+    return signing.crowd() + polling.crowd() + reading.crowd();
   }
 
   private Response sign(Request request) throws InterruptedException, CoreBusyException {
