@@ -17,6 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// Revokes one user after another, and goes on trying their tokens for the rest of the run. One
 /// thread revokes, and any may try.
 final class Doorman {
+  private static final int LATER_TOKENS = 4;
+
   private record Pass(String user, String token) {}
 
   private final Caller admin;
@@ -50,9 +52,7 @@ final class Doorman {
             });
         voided.add(pass);
         socket.ifPresent(connected -> admin.turns().take(() -> open(connected, node, pass)));
-        admin
-            .as(admin.cluster().token(user, "reader"))
-            .ask(Purpose.TRY_TOKEN, user, anyStory().put("issuedLater", true));
+        tryLaterTokens(user);
       }
     } finally {
       socket.ifPresent(BareSocket::close);
@@ -62,6 +62,18 @@ final class Doorman {
   void tryAVoidToken() {
     if (!voided.isEmpty()) {
       tryToken(random.nextBoolean() ? voided.getLast() : voided.get(random.nextInt(voided.size())));
+    }
+  }
+
+  /// A request that got no answer may void one. The next is issued in a later second than that.
+  private void tryLaterTokens(String user) {
+    for (int tries = 0; tries < LATER_TOKENS; tries++) {
+      Caller leaver = admin.as(admin.cluster().token(user, "reader"));
+      if (leaver.ask(Purpose.TRY_TOKEN, user, anyStory().put("issuedLater", true)).status()
+          != 401) {
+        return;
+      }
+      admin.recorder().sleep(2);
     }
   }
 

@@ -2,7 +2,6 @@ package org.quillhouse.trials.faults.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +16,8 @@ final class RevocationCheck {
   private final List<Call> tries = new ArrayList<>();
   private final Map<String, Long> askedMicros = new HashMap<>();
 
-  /// Users for whom a request got no answer. It may take effect at any time, and void later tokens.
-  private final Set<String> inDoubt = new HashSet<>();
+  /// By user, the requests that got no answer. Each may take effect later, and void one new token.
+  private final Map<String, Integer> inDoubt = new HashMap<>();
 
   private final Map<String, Entry.Revoked> revoked = new HashMap<>();
 
@@ -29,7 +28,7 @@ final class RevocationCheck {
   void asked(Call call) {
     askedMicros.putIfAbsent(call.subject(), call.sentMicros());
     if (call.status() == 0) {
-      inDoubt.add(call.subject());
+      inDoubt.merge(call.subject(), 1, Integer::sum);
     }
     if (call.status() != 200 && !call.wasPutOff()) {
       findings.broken(Promise.SHUT_OUT, "a revocation was turned down: " + call);
@@ -42,7 +41,7 @@ final class RevocationCheck {
 
   void tried(Call call) {
     if (call.request().has("issuedLater")) {
-      if (call.status() == 401 && !inDoubt.contains(call.subject())) {
+      if (call.status() == 401 && inDoubt.merge(call.subject(), -1, Integer::sum) < 0) {
         findings.broken(Promise.SHUT_OUT, "a token issued afterwards was turned down: " + call);
       }
     } else if (!call.wasPutOff()) {

@@ -98,6 +98,8 @@ class ErrandsCheckerTest {
         .containsExactly(SHUT_OUT);
     HandRecord repeated = abc().calls(Purpose.REVOKE, "{}", 0, "").revoked(Map.of());
     assertThat(verdict(repeated.calls(Purpose.TRY_TOKEN, later, 401, ""))).isEmpty();
+    assertThat(verdict(repeated.calls(Purpose.TRY_TOKEN, later, 401, "")))
+        .containsExactly(SHUT_OUT);
   }
 
   private static HandRecord abc() {
