@@ -149,9 +149,9 @@ final class CommandsTest {
       desk.appendAndSave("ana", "budget", text);
       desk.agreedText("budget", List.of("ana"));
       eventually(() -> assertThat(cluster.metric(n2, "quillhouse_unwritten_bytes")).isZero());
-      eventually(() ->
-          assertThat(run("status --dir " + cluster.dir()).orThrow())
-              .contains("Rack r2: 1 of 1 nodes up", "All 256 shards have three copies"));
+      assertThat(run("status --dir " + cluster.dir()).orThrow())
+          .contains("Rack r2: 1 of 1 nodes up");
+      desk.assertThreeCopies();
 
       cluster.kill(n2);
       assertThat(run("status --dir " + cluster.dir()).orThrow())

@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.NodeView;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Laptops;
@@ -55,6 +58,20 @@ final class Desk implements AutoCloseable {
 
   String text(String name, String story) {
     return laptops.call(name, "text", "story", story).get("text").asString();
+  }
+
+  /// Every home is fit already, and `status` counts it as a copy once it has also caught up.
+  void assertThreeCopies() {
+    for (Node node : cluster.nodes()) {
+      var view =
+          Json.MAPPER.readValue(cluster.get(node, "/api/status").join().body(), NodeView.class);
+      assertThat(view.shards())
+          .hasSize(Shards.COUNT)
+          .allMatch(it -> it.fit() || !it.homes().contains(node.name()));
+    }
+    eventually(() ->
+        assertThat(Launcher.run("status", "--dir", cluster.dir().toString()).orThrow())
+            .contains("All 256 shards have three copies"));
   }
 
   /// Waits until these laptops have nothing unsaved and show what every home holds.

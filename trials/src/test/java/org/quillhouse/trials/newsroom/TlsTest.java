@@ -38,9 +38,7 @@ final class TlsTest {
       String text = "Name withheld. ".repeat(20_000);
       desk.appendAndSave("ana", "source", text);
       assertThat(desk.agreedText("source", List.of("ana", "ben"))).isEqualTo(text);
-      eventually(() ->
-          assertThat(Launcher.run("status", "--dir", cluster.dir().toString()).orThrow())
-              .contains("All 256 shards have three copies"));
+      desk.assertThreeCopies();
 
       URI n1 = URI.create(cluster.node("n1").url());
       try (var untrusting = HttpClient.newHttpClient()) {
