@@ -1,4 +1,5 @@
 import { expect, test, vi } from "vitest";
+import { ByteWriter } from "../../src/text";
 import { Machine } from "./support/machine";
 import { Stage } from "./support/stage";
 
@@ -42,4 +43,23 @@ test.each([
   }
 
   expect(stage.dialled).toHaveLength(dials);
+});
+
+test("a tab whose node answers in good time dials no other, up to its first save and after", async () => {
+  const [pong, live, saved] = [3, 6, 8];
+  const stage = new Stage();
+  const { story } = await (await stage.tab(new Machine(undefined, "a1"))).open("budget");
+  const node = stage.last;
+  stage.pass(100);
+  node.welcome();
+  node.say(pong, 1);
+  node.say(live, 1, 0);
+
+  story.insert(0, "R");
+  stage.pass(100);
+  const nonce = story.pieces(0, 1)[0]?.typed.author.nonce as string;
+  node.say(saved, 1, 1, ...new ByteWriter().writeLong(nonce).toBytes(), 1);
+  stage.pass(1_000);
+
+  expect([stage.dialled, story.isAcknowledged]).toEqual([["a1"], true]);
 });
