@@ -17,6 +17,7 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.Disk;
+import org.quillhouse.sync.node.Layout;
 import org.quillhouse.text.MalformedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -65,7 +66,7 @@ public final class Restore implements Runnable {
   private void claim(ClusterFile.Entry node) {
     var disk = new Loader(configOf(node));
     disks.put(node.name(), disk);
-    if (disk.hasAny(Backups.signOfLife())) {
+    if (disk.hasAny(Layout.signOfLife())) {
       throw new SetupException(
           node.name() + " has run before; restore into a folder fresh from init");
     }
@@ -74,7 +75,7 @@ public final class Restore implements Runnable {
   private long load(NodeConfig anyNode) throws IOException {
     List<Placement> placements = Placement.first(anyNode.founders());
     long checksumKey = anyNode.secret().checksumKey();
-    disks.values().forEach(disk -> disk.add(Backups.noStories()));
+    disks.values().forEach(disk -> disk.add(Layout.noStories()));
     long stories =
         BackupFile.read(
             path,

@@ -37,7 +37,7 @@ public final class Backups {
     Shard shard = node.shards.get(index);
     int generation = shard.generation();
     node.read(
-        new byte[] {'d', (byte) index},
+        Layout.digestsPrefix(index),
         Digests::list,
         stories ->
             asker.accept(
@@ -87,18 +87,6 @@ public final class Backups {
         new Disk.Put(Layout.batch(story, Layout.Section.TAIL, 0), Batch.encode(pages.tail())));
     entries.add(Layout.digest(story, copy.digest()));
     return entries;
-  }
-
-  /// Takes away what an unfinished restore left.
-  public static List<Disk.Change> noStories() {
-    return List.of(
-        new Disk.DeleteRange(new byte[] {'d'}, new byte[] {'d' + 1}),
-        new Disk.DeleteRange(new byte[] {'s'}, new byte[] {'s' + 1}));
-  }
-
-  /// A disk has entries under this prefix from the first time that its node runs.
-  public static byte[] signOfLife() {
-    return Layout.fact(Layout.Fact.PROGRESS);
   }
 
   private List<byte[]> batchesIf(long digest, Iterator<Disk.Entry> cursor) {

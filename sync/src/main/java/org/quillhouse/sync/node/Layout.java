@@ -13,10 +13,7 @@ import java.util.function.Consumer;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.text.Batch;
 import org.quillhouse.text.ByteWriter;
-import org.quillhouse.text.Checksum;
-import org.quillhouse.text.Edit;
 
 /// What is where on a node's [Disk].
 ///
@@ -73,14 +70,16 @@ public final class Layout {
     return fact(Fact.FIT, shard);
   }
 
-  /// A short story as it would lie on its homes once `edits` were saved, to fill a stopped node.
-  public static List<Disk.Change> savedStory(String story, List<Edit> edits, Checksum checksum) {
-    var copy = new Copy(checksum);
-    if (!edits.stream().allMatch(copy::addSaved)) {
-      throw new IllegalArgumentException("the edits do not apply in this order");
-    }
-    var tail = new Disk.Put(batch(story, Section.TAIL, 0), Batch.encode(edits));
-    return List.of(tail, digest(story, copy.digest()));
+  /// Takes away what an unfinished restore left.
+  public static List<Disk.Change> noStories() {
+    return List.of(
+        new Disk.DeleteRange(new byte[] {'d'}, new byte[] {'d' + 1}),
+        new Disk.DeleteRange(new byte[] {'s'}, new byte[] {'s' + 1}));
+  }
+
+  /// A disk has entries under this prefix from the first time that its node runs.
+  public static byte[] signOfLife() {
+    return fact(Fact.PROGRESS);
   }
 
   public static byte[] storyPrefix(String story) {

@@ -10,9 +10,10 @@ import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.Disk;
-import org.quillhouse.sync.node.Layout;
 import org.quillhouse.text.Author;
+import org.quillhouse.text.Batch;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Side;
@@ -82,6 +83,7 @@ final class Archive {
     var stamp = new Stamp(lastSeconds - 60L * (size - number), List.of());
     var author = new Author(writer(number), number);
     var paste = new Edit.Insert(author, 0, stamp, null, Side.RIGHT, text(number));
-    return Layout.savedStory(PREFIX + number, List.of(paste), checksum);
+    return Backups.entriesOf(
+        PREFIX + number, List.of(Batch.encode(List.of(paste))), checksum.key());
   }
 }
