@@ -105,19 +105,13 @@ public final class Pem {
   }
 
   private static TrustManager[] trustIn(Path ca) throws GeneralSecurityException, IOException {
-    KeyStore store = emptyStore();
+    var store = KeyStore.getInstance("JKS");
+    store.load(null, null);
     for (X509Certificate certificate : certificates(ca)) {
       store.setCertificateEntry("ca-" + store.size(), certificate);
     }
     var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(store);
     return trust.getTrustManagers();
-  }
-
-  // PKCS #12 would stretch the password ten thousand times, on every start, to guard nothing.
-  private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
-    var store = KeyStore.getInstance("JKS");
-    store.load(null, null);
-    return store;
   }
 }

@@ -24,11 +24,15 @@ import org.slf4j.LoggerFactory;
 /// A node's data folder, held against other processes:
 ///
 /// ```
-/// lock          held while a node runs
-/// stamp.json    the format, the cluster and the node
-/// store/        RocksDB
-/// index/        Lucene, for the desk; built again from the store if it is missing
-/// damaged-N/    a store that could not be trusted
+/// lock            held while a node runs
+/// stamp.json      the format, the cluster and the node
+/// store/          RocksDB
+/// index/          Lucene, for the desk; built again from the store if it is missing
+/// revoked.json    copies of what every node knows: who is revoked,
+/// roster.json     who has ever been in the cluster,
+/// zookeeper.told  and how far ZooKeeper had got
+/// zookeeper/      its member of ZooKeeper, if it runs one
+/// damaged-N/      a store that could not be trusted
 /// ```
 ///
 /// A damaged store is set aside and the node starts empty, since the other homes can refill it. It

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /// No start is trusted: each waits until the [Electorate] admits it. A member whose files are
 /// damaged, or which the others will not have, is emptied.
 final class Keeper implements Runnable {
-  private static final Logger log = LoggerFactory.getLogger(Keeper.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
 
   private static final int ASK_MILLIS = 250;
 
@@ -80,7 +80,7 @@ final class Keeper implements Runnable {
         Thread.sleep(1_000);
       }
     } catch (InterruptedException _) {
-      log.debug("No longer keeping ZooKeeper");
+      LOG.debug("No longer keeping ZooKeeper");
     }
   }
 
@@ -106,7 +106,7 @@ final class Keeper implements Runnable {
       }
       if (overdue && !explained) {
         explained = true;
-        log.info("This node's member of ZooKeeper will not vote until it has heard from {}", names);
+        LOG.info("This node's member of ZooKeeper will not vote until it has heard from {}", names);
       }
       Thread.sleep(overdue ? 1_000 : ASK_MILLIS);
     }
@@ -161,7 +161,7 @@ final class Keeper implements Runnable {
         }
       }
     }
-    log.info(
+    LOG.info(
         "ZooKeeper now runs in {}", roster.get().keepers().stream().map(Member::name).toList());
     return Ending.START_AGAIN;
   }
@@ -181,11 +181,11 @@ final class Keeper implements Runnable {
   }
 
   private void complain(Exception trouble) {
-    log.debug("ZooKeeper failed", trouble);
+    LOG.debug("ZooKeeper failed", trouble);
     String complaint = Objects.requireNonNullElse(trouble.getCause(), trouble).toString();
     if (!complaint.equals(lastComplaint)) {
       lastComplaint = complaint;
-      log.warn(
+      LOG.warn(
           "Cannot run this node's member of ZooKeeper at {}, and will keep trying: {}",
           ZooKeeperSettings.clientAddress(config.self()),
           lastComplaint);

@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
 /// The node never waits for any of it. Any thread may call the methods here, and only [#merge] and
 /// [#leave] block. It stops when the process does. Idle, it wakes once a second.
 public final class Membership implements Register {
-  private static final Logger log = LoggerFactory.getLogger(Membership.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
   private static final String ROSTER = "/roster";
   private static final long IDLE_MILLIS = 1_000;
@@ -144,11 +144,11 @@ public final class Membership implements Register {
       try (Session session = open(other).orElse(null)) {
         if (session != null) {
           Participant.remove(session, config.self().name());
-          log.info("Left the cluster");
+          LOG.info("Left the cluster");
           return;
         }
       } catch (KeeperException | InterruptedException e) {
-        log.debug("Could not leave through {}", other.name(), e);
+        LOG.debug("Could not leave through {}", other.name(), e);
       }
     }
   }
@@ -179,11 +179,11 @@ public final class Membership implements Register {
       } catch (Exception e) {
         // Helix throws anything, and the answer to all of it is a new session.
         trouble = e.toString();
-        log.debug("The session with ZooKeeper ended", e);
+        LOG.debug("The session with ZooKeeper ended", e);
       }
       if (!warned && nowMillis() - lastJoinedMillis > OUTAGE_MILLIS) {
         warned = true;
-        log.warn(
+        LOG.warn(
             "Cannot join the cluster through ZooKeeper, which runs in {}: {}. Stories open and save"
                 + " as usual, but no dead node is replaced until two of them are back",
             roster.get().keepers().stream().map(Member::name).toList(),
@@ -275,11 +275,11 @@ public final class Membership implements Register {
       nodeThread.execute(() -> joins.forEach(it -> propose(node, it)));
     }
     if (!wasBusy && mover.isBusy()) {
-      log.info(
+      LOG.info(
           "Taking over shards from {}",
           joins.stream().map(Mover.Join::replacing).distinct().toList());
     } else if (wasBusy && !mover.isBusy()) {
-      log.info(
+      LOG.info(
           "Now a fit home of {} shards", view.shards().stream().filter(ShardStatus::fit).count());
     }
   }
@@ -356,7 +356,7 @@ public final class Membership implements Register {
   private void noteJoined() {
     lastJoinedMillis = nowMillis();
     if (!announced || warned) {
-      log.info(
+      LOG.info(
           "Joined the cluster through ZooKeeper, as one of {} nodes",
           roster.get().members().size());
     }

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /// that cannot be read or written is worth a warning and no more. Any thread may read it; merging
 /// waits for the disk, so the node's own thread must not.
 final class RosterFile {
-  private static final Logger log = LoggerFactory.getLogger(RosterFile.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RosterFile.class);
 
   private final Path file;
   private volatile Roster roster;
@@ -26,7 +26,7 @@ final class RosterFile {
       try {
         known = known.merge(Json.read(file, Roster.class));
       } catch (SetupException e) {
-        log.warn("{}; the other nodes have copies", e.getMessage());
+        LOG.warn("{}; the other nodes have copies", e.getMessage());
       }
     }
     roster = known;
@@ -42,7 +42,7 @@ final class RosterFile {
       try {
         DurableFiles.write(file, Json.pretty(merged));
       } catch (IOException e) {
-        log.warn("Cannot write {}: {}", file, e.toString());
+        LOG.warn("Cannot write {}: {}", file, e.toString());
       }
       roster = merged;
     }

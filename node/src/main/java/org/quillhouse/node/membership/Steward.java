@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /// Helix's instances follow the roster, and runs the controller. The office ends with the session.
 /// The membership thread calls it.
 final class Steward implements AutoCloseable {
-  private static final Logger log = LoggerFactory.getLogger(Steward.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
 
   private static final String OFFICE = "/steward";
 
@@ -61,7 +61,7 @@ final class Steward implements AutoCloseable {
           new ZKHelixManager(
               CLUSTER, config.self().name(), InstanceType.CONTROLLER, "" + session.server());
       controller.connect();
-      log.info("This node now runs the cluster's controller");
+      LOG.info("This node now runs the cluster's controller");
     } else if (!controller.isConnected()) {
       throw new IllegalStateException("the controller lost its connection");
     }
@@ -83,7 +83,7 @@ final class Steward implements AutoCloseable {
 
   private void found(HelixAdmin admin) throws KeeperException, InterruptedException {
     if (!session.exists(HelixLayout.FOUNDED)) {
-      log.info("ZooKeeper is empty. Setting the cluster up in it");
+      LOG.info("ZooKeeper is empty. Setting the cluster up in it");
       if (!admin.addCluster(CLUSTER, true)) {
         throw new IllegalStateException("Helix could not set the cluster up");
       }

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /// out. Every node is such a witness, so one may forget. Any thread may read it; the membership
 /// thread sets it, and waits for the disk.
 final class ToldFile {
-  private static final Logger log = LoggerFactory.getLogger(ToldFile.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ToldFile.class);
 
   private final Path file;
   private volatile long zxid;
@@ -36,7 +36,7 @@ final class ToldFile {
       try {
         DurableFiles.write(file, latestZxid + "\n");
       } catch (IOException e) {
-        log.debug("Cannot write {}", file, e);
+        LOG.debug("Cannot write {}", file, e);
       }
     }
   }
