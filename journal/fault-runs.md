@@ -148,6 +148,19 @@ A second reader went through these again, and through the simulator's later chan
 | Forged steps after a lost vote (`LostVotes`) | Stricter in what it tries, since disks are now lost during disputes. **Looser** for forgers' steps: after any lost disk in the run they may be missing, though never different, and that is not counted against the cap. |
 | A refusal for words "in doubt" | **Too wide**: it passed in any run with a forger. Allowed only after a lost vote, as designed, seed 322 showed an honest laptop refused for good with no disk lost. Both have since been fixed ([lost-votes.md](lost-votes.md#wrong-guesses)). |
 
+A third reader took the changes since 6c7cd52:
+
+| Change | Verdict |
+| --- | --- |
+| `TlsTest` and `CommandsTest` wait for "three copies" (f312acc) | It was stricter in what counts as a copy, and **looser** in when: up to 90 s. They now also require at once, as before, that every home is fit. |
+| `Moves.awaitHomes` does not ask the victim (d7f3476) | Stricter. It always took the first answer, and a victim that had been away could have passed it with the placement from before. |
+| ZooKeeper's flood (a70986e) | Stricter. One socket had to be closed in 8 s; now 44 of 300 must be in 5 s, and not all. The old test assumed an order of accepting that nothing promises. |
+| The two tests that count dials (053b644) | As strict after the first save. Before it, **looser** on a start of over 150 ms, where the old limit was a claim about the machine. `failover.test.ts` now requires exactly one dial on a clock that it holds. |
+| A revocation that got no answer (8a24bf8) | The old check was wrong: such a request may take effect later. The new one was **too wide**, since it excused that user for ever. Now each such request excuses one token, and another is tried. |
+| `ConvergenceTest` no longer compares the order of sign-offs (a0383f6) | Sound. Nothing reads that order any more. It compares their set, and the order of field changes. |
+| A repeated `put` says "Saved", not "Unchanged" (198ea3b); a start also reads the address book (feb8fa4); bars count in a digest (e4cfaf6) | As strict: still exact, about behaviour that changed on purpose. |
+| More process tests on C1 alone (0d9e8e7) | The same assertions and limits. |
+
 ### What is promised, and not checked
 
 - **No test found:** a restore that is interrupted and run again; an upgrade from one build to another; that the alerts fire
