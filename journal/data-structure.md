@@ -115,6 +115,9 @@ cold, each in a new process, and four at a time on two cores each; our targets a
 cold we are slower than the best peer on replay and loading, and about level on the tally and on one batch.
 The row for one stream was added after the tally had missed; it is what a laptop's connection carries.
 
+Reading a page [without objects](opening.md) then took loading from 81.4 to 68.5 ms (6c7cd52 and 3a0c281, one invocation each on a quiet machine). The peer was not run again;
+against its 163 to 188 ms above, that is 2.4 times or more.
+
 ## Can the tests fail?
 
 Seven bugs were planted, one at a time: joining a delete to a later target, keeping stale ties after a

@@ -43,3 +43,17 @@ One run each, on a shared machine at a load average of 120 to 190, with the defa
 - Three nodes took in 100,000 stories at 540 a second, which is each node's share of a million on thirty. The largest was 780 MB resident. One that we looked at had
   only 85 MB live: G1 had grown the heap to its limit and kept it. A restart was ready in 6.0 s, against 2.3 s with an empty disk. A wiped node vouched for
   all its shards again after 65 s and 71 s of CPU, having made 178,000 copies, since it copies from both peers at once.
+
+## Holding the collector to half the heap
+
+Nearly all of that was garbage, which G1 leaves until the heap is almost full. One run each, on a shared machine at a load average of 150 to 350, on three nodes. One laptop typed the long story.
+
+| Options | 100,000 stories, MB at the peak | 20M characters, MB at the peak |
+| --- | --: | --: |
+| As above | 780 | 388 to 687 |
+| A heap of 400 MB | | 447 to 537 |
+| A small young generation, little growth and early shrinking | 684, when we looked | 374 to 460 |
+| **`G1ReservePercent=50`**, so that marking starts at half, and little growth | 495 to 512 | 379 to 418 |
+
+We first blamed the young generation. It was the old one, filled by stories that linger for 20 s. A heap of 256 MB would make the bound certain, since the rest of a node is 165 to 270 MB,
+but would refuse edits to a story of 20M characters. **Reading that story's text over HTTP still takes a node to 624 to 669 MB**, because it builds a second history and a tree.

@@ -41,9 +41,28 @@ we take the cost to be the first touch of fresh 4 KB pages, since ZGC's heap is 
 So `bench open` uses G1. Where keys are timed it cannot be used: under `quillhouse laptops` with 300 watchers it stopped them all for 26 to 137 ms every
 few seconds (shared). That command and the other benchmarks use ZGC with the interval, and so open a crowd half as fast.
 
-**The target of 3 s is missed** with all 600 in one process. What is left is flat and mostly cache misses: a fifth decoding, two fifths checking and filing
-the edits, a third ordering. Reading pages straight into the history, with no `Edit` objects, would save about a quarter of the garbage and needs a second copy of R3's checks.
-It was not built. Nor was sharing decoded pages among the laptops of one process, which would speed up only the benchmark.
+What was left was flat: a fifth decoding, two fifths checking and filing the edits, a third ordering. So a page's plain edits now go from its bytes into the logs with no objects (`PageReader`),
+the logs are sized from what the node says is coming, and the index is built without sorting (a1bb372). Reading and ordering allocate 34 MB where they did 80. A copy keeps what it did.
+
+Three runs of each in turn, 6 nodes, on a machine with nothing else to do. `quillhouse laptops` was driven by a script that is not kept, with every laptop watching.
+
+| | 6c7cd52 | 3a0c281 |
+| --- | --- | --- |
+| `bench open`: alone, ms | 183, 280, 231 | 163, 191, 151 |
+| `bench open`: 600 at once, s | 6.5, 6.8, 7.1 | 5.2, 5.7, 4.6 |
+| `laptops`: 600 at once, s | 10.0, 10.6, 9.8 | 8.4, 8.0, 8.4 |
+| Its CPU, s | 170, 152, 155 | 122, 112, 115 |
+| A `digest` of each, s | 2.4, 2.3, 2.2 | 0.7, 0.6, 0.7 |
+| Memory after that, GB | 16.5, 16.5, 16.4 | 13.0, 12.3, 13.3 |
+| Then 675 keys a second: seen p99 in the first 5 s, ms | 281, 129, 143 | 129, 177, 143 |
+| In the next 5 s | 16, 20, 17 | 19, 22, 16 |
+| 150 laptops type the big story, s (once) | 13.3 | 10.5 |
+| An unwatched reporter is saved and equal, ms (once) | 446 | 162 |
+
+**The target of 3 s is missed** with all 600 in one process. We had expected half the time from less than half the garbage, and got three quarters: the cost is cache misses and new memory, not objects.
+`laptops` keeps only 14 cores busy, and we suspect that ZGC's 12 GB of shared memory is mapped one piece at a time. Yet the other collectors lost again, once each at a load average of 30 to 60:
+600 watchers saw keys at a p99 of 22 ms under ZGC, 137 and 201 under two settings of G1, which paused for up to 130 ms, and 189 and 350 under Shenandoah, and those took 18 GB against 11.
+Applying sixteen pages at a time gained about a tenth in a noisy trial, and was not built. Nor was sharing decoded pages among the laptops of one process, which would speed up only the benchmark.
 
 We had also suspected that watchers repack the story as they compact their files. They do not appear in the profile of an open: pages count as packed already.
 
@@ -63,14 +82,4 @@ so it gains less. The browser has one copy, which stays in the cache, and the tw
 `quillhouse laptops` built a JSON tree for each `changed` event and queued it under a lock. It now encodes the common fields once, and hands over a loop's lines together.
 Offered 200,000 events a second on the shared machine, it printed 105,000 before all these changes and 169,000 after, side by side. We have no quiet figure.
 
-## Merging, which is not solved
-
-`bench reconnect --nodes 6`, quiet, bcab64d, one run:
-
-| | Saved | Caught up | Others' saved p99 | Others' seen p99, worst |
-| --- | --: | --: | --: | --: |
-| One reporter | 127 ms | 691 ms | **149 ms** | **198**, 209 ms |
-| 50 reporters | 3.7 s | **7.1 s** | **3.6 s** | **4.9**, **5.0 s** |
-
-The bold figures miss their targets. With 50, the generator was itself 2.2 s late at p99: each of 200 laptops must place two million keys, on 32 cores that they share. One reporter's
-merge is saved eight times faster than it need be, and the others pay for that burst. Pacing a long backlog by its number of edits is the next thing to try.
+Merging has [its own entry](backlogs.md).

@@ -1,0 +1,42 @@
+# A reporter's backlog, and everybody else's keys
+
+## The problem
+
+40,000 offline keys are about 2,100 edits. They were saved in 130 to 230 ms, and every reader had to place them all before the next live key, at 2.5 to 4.4 µs each.
+The others' seen p99 was 150 to 235 ms. The reporter's own laptop also stood still for each chunk of the 2M characters that it had missed, and so did all that shared its thread.
+
+| Option | Why, or why not |
+| --- | --- |
+| Let live keys overtake, on the reader or in the fan-out | A typist who is further on types into the backlog and names it in stamps, so the key drags the backlog with it. Not built. |
+| A smaller window on the laptop | A train needs the large one, and fifty windows do not know of each other. Not built. |
+| A fixed rate at intake | Twenty reporters with 40,000 scattered edits each would break the promise of five seconds. Not built. |
+| **Slices at intake, only while a crowd types** | Chosen: see `Backlog`. When typing stops so does the pacing. Each node counts the backlogs in the saved stream (`Traffic`), so they share one pace with no new message. |
+| Fetch a batch's leaves before placing it (7fb77a9, gone in f65cf64) | 5 to 15% off a merge, on alternate replicas in one busy process. Not worth a second way to read the index. |
+
+On the laptop, `Download` applies a watched chunk in slices, and does not order an unwatched one until the end. A short tie is now stepped through and not sorted (2ce7f04),
+which took a merge from 750 to 655 bytes of garbage an edit; its time was lost in the noise.
+
+## Where it stands
+
+`bench reconnect --runs 1 --seconds 12 --warm-up 5`: 30 nodes and 201 laptops on one 32-core virtual machine, in new JVMs, three runs of each commit in turn. In the second and third of
+each, the host kept the machine's processors waiting for 360 to 540 s in all; in the first, for under 40. Times are in ms.
+
+| | 6c7cd52 | 3a0c281 | Target |
+| --- | --- | --- | --: |
+| One reporter: saved | 185, 207, 227 | 341, 467, 457 | 1,000 |
+| Caught up | 593, 870, 876 | 850, 1,172, 960 | 2,000 |
+| The others: saved p99 | **86**, **152**, **127** | 22, **83**, **54** | 50 |
+| Seen p99 | **149**, **235**, **199** | 37, **127**, **66** | 50 |
+| Seen, worst | 155, **250**, 220 | 53, 154, 82 | 250 |
+| Fifty: saved | **6,400**, **5,561**, **5,130** | 4,408, **6,363**, 4,969 | 5,000 |
+| Caught up | **11,498**, **10,796**, **12,121** | **8,610**, **9,930**, **9,514** | 5,000 |
+| The others: seen p99 | **10,510**, **9,945**, **11,215** | **6,488**, **7,004**, **7,668** | 50 |
+| The generator's lateness, p99 | 562, 595, 1,161 | 2,026, 2,220, 2,449 | |
+| Laptops that left their node | 147, 145, 137 | 8, 13, 8 | |
+| Largest node, MB | 555, 525, 604 | 334, 327, 331 | |
+
+The price is that a reporter among a crowd is saved about 230 ms later, and with a watcher is caught up 80 to 300 ms later.
+
+**Fifty still miss by far.** Two hundred laptops in one process must place 30 million edits, which at 4 µs is 120 core-seconds, while the nodes take nine of the 32 cores. We had
+hoped that 32,000 edits a second would fit, and the generator's lateness shows that it does not. A laptop with a core of its own would be busy for an eighth of the time, but that has not been
+measured. Building the order afresh and telling a watcher only the difference would halve the work; it is not built, since it stops the laptop's thread for 50 ms or more.
