@@ -22,7 +22,6 @@ import org.quillhouse.text.History;
 import org.quillhouse.text.Id;
 import org.quillhouse.text.Known;
 import org.quillhouse.text.Prerequisites;
-import org.quillhouse.text.Version;
 
 /// A node's copy of one story: a [History] of the saved edits, and on top of it the unsaved ones.
 ///
@@ -322,17 +321,13 @@ final class Copy implements Known {
     return saved.count(vote.author()) >= vote.count();
   }
 
-  boolean hasOnDisk(Version version) {
-    return version.counts().entrySet().stream()
-        .allMatch(wanted -> {
-          Track track = tracks.get(wanted.getKey());
-          return track != null && track.durable() >= wanted.getValue();
-        });
+  boolean hasOnDisk(Map.Entry<Author, Integer> steps) {
+    Track track = tracks.get(steps.getKey());
+    return track != null && track.durable() >= steps.getValue();
   }
 
-  boolean hasSaved(Version version) {
-    return version.counts().entrySet().stream()
-        .allMatch(wanted -> saved.count(wanted.getKey()) >= wanted.getValue());
+  boolean hasSaved(Map.Entry<Author, Integer> steps) {
+    return saved.count(steps.getKey()) >= steps.getValue();
   }
 
   /// Saves `step`, and first all that it builds on. Returns false if it has not been applied.

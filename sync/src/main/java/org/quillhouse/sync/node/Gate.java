@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.wire.Reply.Report;
 
@@ -33,7 +34,9 @@ final class Gate {
     while (seats.size() < Placement.HOMES) {
       seats.add(
           new Testimony(report ->
-              copy.hasSaved(report.saved()) && report.unsaved().stream().allMatch(copy::hasSaved)));
+              Stream.concat(
+                  Testimony.each(report.unsaved(), copy::hasSaved),
+                  Testimony.each(report.saved().counts().entrySet(), copy::hasSaved))));
     }
   }
 

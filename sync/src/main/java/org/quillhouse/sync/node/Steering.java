@@ -7,8 +7,8 @@ import org.quillhouse.sync.Shards;
 /// Gathers a small audience on one of its story's homes, and leaves a large one spread over guests.
 ///
 /// A keystroke that enters at the home where all its readers are costs four packets between nodes.
-/// Through a guest it costs fifteen, and its readers wait a hop longer. But a thousand readers on one home would cost
-/// it more than that saves.
+/// Through a guest it costs fifteen, and its readers wait a hop longer. But a thousand readers on
+/// one home would cost it more than that saves.
 final class Steering {
   /// Long enough for the slowest home to have reported, and for a robot to have come and gone.
   static final int AFTER_MILLIS = 1_000;

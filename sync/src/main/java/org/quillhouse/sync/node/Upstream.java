@@ -3,7 +3,10 @@ package org.quillhouse.sync.node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.quillhouse.sync.wire.Presence;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
@@ -49,7 +52,7 @@ final class Upstream {
     this.node = node;
     this.peer = peer;
     this.seat = story.shard.seatOf(peer.name);
-    this.onDisk = new Testimony(this::hasCopied);
+    this.onDisk = new Testimony(this::demandsOf);
   }
 
   boolean isHome() {
@@ -227,14 +230,19 @@ final class Upstream {
 
   /// Versions only count steps, and an unsaved one may have other content here. So what the peer
   /// has saved must be saved here too, and what it has voted for must be the same here, or barred.
-  private boolean hasCopied(Reply.Report report) {
+  private Stream<BooleanSupplier> demandsOf(Reply.Report report) {
     Copy copy = story.copy;
-    return copy.hasSaved(report.saved())
-        && copy.hasOnDisk(report.saved())
-        && copy.barred().containsAll(report.barred())
-        && story.hasDisputesOnDisk()
-        && (story.shard.isFit() ? report.unsaved().stream() : report.held())
-            .allMatch(vote -> copy.hasOnDisk(vote) || copy.barred().contains(vote.author()));
+    Predicate<Reply.Vote> isKept =
+        vote -> copy.hasOnDisk(vote) || copy.barred().contains(vote.author());
+    return Stream.of(
+            Testimony.each(
+                report.saved().counts().entrySet(),
+                steps -> copy.hasSaved(steps) && copy.hasOnDisk(steps)),
+            Testimony.each(report.barred(), author -> copy.barred().contains(author)),
+            Stream.<BooleanSupplier>of(story::hasDisputesOnDisk),
+            Testimony.each(report.unsaved(), isKept),
+            Testimony.each(report.disputed(), vote -> story.shard.isFit() || isKept.test(vote)))
+        .flatMap(demands -> demands);
   }
 
   /// A guest may be the last to know which content was saved. See [Witnesses].

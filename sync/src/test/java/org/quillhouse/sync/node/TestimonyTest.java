@@ -1,0 +1,55 @@
+package org.quillhouse.sync.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.wire.Reply.Report;
+import org.quillhouse.sync.wire.Standing;
+import org.quillhouse.text.Version;
+
+class TestimonyTest {
+  private static final int AUTHORS = 1_500;
+
+  private final BitSet caughtUp = new BitSet();
+  private int lookUps;
+  private final Testimony testimony =
+      new Testimony(_ ->
+          Testimony.each(
+              IntStream.range(0, AUTHORS).boxed().toList(),
+              author -> {
+                lookUps++;
+                return caughtUp.get(author);
+              }));
+
+  @Test
+  void aNodeThatIsBehindACrowdPaysLittleForEachMessage() {
+    hear();
+    caughtUp.set(0, AUTHORS - 1);
+    for (int message = 0; message < 10_000; message++) {
+      assertThat(testimony.check()).isFalse();
+    }
+    assertThat(lookUps).isLessThan(10_000 + AUTHORS);
+
+    caughtUp.set(AUTHORS - 1);
+    assertThat(testimony.check()).isTrue();
+  }
+
+  @Test
+  void whatWasSetAsideMeanwhileIsWaitedForAgain() {
+    hear();
+    caughtUp.set(0, AUTHORS - 1);
+    testimony.check();
+
+    caughtUp.clear(0);
+    caughtUp.set(AUTHORS - 1);
+    assertThat(testimony.check()).isFalse();
+  }
+
+  private void hear() {
+    testimony.hear(
+        new Report(1, 1, 1, Standing.FIT, true, 0, Version.EMPTY, List.of(), List.of(), List.of()));
+  }
+}
