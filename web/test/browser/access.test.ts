@@ -39,16 +39,18 @@ test.each([
 
 test("the keyboard alone reaches every control, and the text is no trap", async () => {
   const ana = await arrive("ana");
-  const reached = new Set<string>();
+  const reached = await ana.page.evaluateHandle(() => new Set<Element | null>());
   for (let presses = 0; presses < 30; presses++) {
     await ana.press("Shift+Tab");
-    reached.add(await ana.page.evaluate(() => document.activeElement?.outerHTML ?? ""));
+    await reached.evaluate((elements) => void elements.add(document.activeElement));
   }
 
-  const controls = await ana.page.evaluate(() =>
-    [...document.querySelectorAll("a, button, input, select, textarea")].map((c) => c.outerHTML),
+  const missed = await reached.evaluate((elements) =>
+    [...document.querySelectorAll("a, button, input, select, textarea")]
+      .filter((control) => !elements.has(control))
+      .map((control) => control.outerHTML),
   );
-  expect(controls.filter((control) => !reached.has(control))).toEqual([]);
+  expect(missed).toEqual([]);
   await ana.button("Skip to the text").press("Enter");
   await ana.type("Typed");
   await ana.shows("Typed");
