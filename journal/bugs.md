@@ -59,3 +59,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A read was old, when a home was rolled back unnoticed just as the only other home with the edit was replaced. | It caught up with the newcomer, which had nothing yet, and nobody waited for the home that was leaving. Both now do, unless it is silent. | The simulator, seed 6007574 at 9ce3938, one of 80,000 |
 | An editor could sign off words that no screen had shown: Ben's "guilty" without the "not" that he typed it after. | A version that lacks what its own edits refer to was refused only as a side effect of rebuilding the story from it, and that went when stories were kept between reads. | Reading; `ProofTest` |
 | A build that was copied to a machine with an older processor could have crashed its node. | JDK 25 runs the machine code in an ahead-of-time cache without checking the processor. A node loaded 933 such pieces; it now loads none, and starts as fast (797 and 783 ms, one run each). | Reading, and others' reports of the crash; not reproduced |
+| With 1,500 typists in one story, its homes stood still for 20 s, and so did the stories that shared two of them. | A node that was behind compared every author after every message, and so fell further behind: see [overload.md](overload.md). | `bench overload` at full size |

@@ -66,7 +66,7 @@ Commit 54db147 has no rest at all. On the larger set of machines, in one full `d
 (87605d9, which also does not steer), and had 11.5 ms, 105 ms and 12.2 cores. Both tails were a few stalls that neither design causes. So with room to spare, sending at once
 is about 2 ms quicker; without it, the table shows it 25 ms slower. Resting stays, because the peak is when it matters.
 
-The later code was switched between the two every three seconds, four times each. At once, the hot story was saved at p50 5.9 and p99 12.8 ms, and seen at 10.9 and 24.8. Resting, it had 4.8 and 9.7, and 12.6 and 20.0; the other stories gained 2.5 ms at p99 too.
+The later code was switched between the two every three seconds, four times each. At once, the hot story was saved at p50 5.9 and p99 12.8 ms, and seen at 10.9 and 24.8. Resting, it had 4.8 and 9.7, and 12.6 and 20.0; the other stories gained 2.5 ms at p99 too. In one run of `failover`, sending at once had a worst save of 164 ms when a rack was killed and 182 ms when one was paused, the same as resting.
 
 ## Packets that nobody waits for
 

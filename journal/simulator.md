@@ -45,6 +45,12 @@ The first was once any read of any story, from a rollback and half a second of a
 
 ## The long run
 
+Seeds 50,000,000 to 50,101,999 **all passed** at commit 1f364de, and again with the same fingerprints at 16b51d4. They ran as 30 ranges on 30 machines, in under two minutes: 1.8 billion steps and 500 simulated hours.
+Of them 143 were excused as [outside the promises](../docs/design.md#outside-the-promises): 129 for a rollback that nobody could notice and that took a vote on a forgery, 12 for an old read after such a rollback, and 2 for a disk lost while a lost home was
+being replaced. In about 1,300, a forger's own steps were on fewer than two disks after a lost vote, which [lost-votes.md](lost-votes.md) explains.
+
+### The first long run
+
 `./quillhouse simulate --from 140000 --seeds 100000 --threads 12 --failures 100 --sightings`, at commit 13c4ad0, took 22.5 minutes and 210 CPU-minutes on a shared machine
 with 32 cores. That is 1.68 billion steps and 448 simulated hours (fingerprint 47394e7b17e84b60). **Nine seeds failed.** None lost an honest edit or gave an old read.
 

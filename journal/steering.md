@@ -27,7 +27,7 @@ Steering is 0.8 ms quicker to be seen, and takes 12% less of the nodes' time, in
 
 We had expected more for saving. Once [guests counted their own votes](fan-out.md#a-guest-counts-its-own-votes), a save through a guest took no more hops than one at a home.
 
-FAILOVER
+In `failover` the two do not differ. In one run of staying, the worst save was 103 ms when a rack was killed and 235 ms when one was paused, and watchers waited 1,690 ms. Steering's two runs had 121 to 163, 190 to 196 and 1,670 to 1,697.
 
 ## What it costs
 
