@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import org.quillhouse.node.http.Clocks;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.http.Request;
 import org.quillhouse.node.http.Response;
@@ -64,11 +65,13 @@ public final class RevocationRoutes {
       throw Problem.notNow("This node is starting.");
     }
     List<String> names = members.stream().map(Member::name).toList();
-    Instant second = Instant.ofEpochSecond(core.epochMillis() / 1000);
+    long slackMillis = Clocks.DIFFER_BY_AT_MOST.toMillis();
+    Instant second = Instant.ofEpochSecond((core.epochMillis() + slackMillis) / 1000);
     Set<String> holders =
         revocations.revoke(user, second.getEpochSecond(), it -> it.containsAll(names), PATIENCE);
-    // A token tells only the second of its issue, and one made after this answer must be good.
-    Thread.sleep(Math.max(0, second.toEpochMilli() + 1000 - core.epochMillis()));
+    // A token tells only the second of its issue, by its issuer's clock. One made before the
+    // request must be void, and one made after this answer good.
+    Thread.sleep(Math.max(0, second.toEpochMilli() + 1000 + slackMillis - core.epochMillis()));
     if (members.stream()
             .filter(it -> holders.contains(it.name()))
             .map(Member::rack)

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import org.quillhouse.node.http.Clocks;
 import org.quillhouse.node.http.Hatch;
 import org.quillhouse.node.http.Press;
 import org.quillhouse.node.http.Problem;
@@ -124,9 +125,15 @@ public final class SignOffRoutes {
     if (!Objects.requireNonNull(request.pass()).role().includes(Role.EDITOR)) {
       if (signOffs.summaryOf(statement).withdrawn()) {
         throw new Problem(410, "This sign-off was withdrawn while under embargo.");
-      } else if (statement.isEmbargoedAt(clock.instant())) {
+      }
+      Instant now = clock.instant();
+      if (statement.isEmbargoedAt(now.plus(Clocks.DIFFER_BY_AT_MOST))) {
         throw new Problem(
             403, "This is embargoed until " + statement.embargo().orElseThrow() + ".");
+      } else if (statement.isEmbargoedAt(now)) {
+        // A node whose clock is ahead may have listed it in the feed already.
+        Thread.sleep(Clocks.DIFFER_BY_AT_MOST);
+        return copyFor(request);
       }
     }
     Words words = statement.words();
