@@ -60,5 +60,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | An editor could sign off words that no screen had shown: Ben's "guilty" without the "not" that he typed it after. | A version that lacks what its own edits refer to was refused only as a side effect of rebuilding the story from it, and that went when stories were kept between reads. | Reading; `ProofTest` |
 | A build that was copied to a machine with an older processor could have crashed its node. | JDK 25 runs the machine code in an ahead-of-time cache without checking the processor. A node loaded 933 such pieces; it now loads none, and starts as fast (797 and 783 ms, one run each). | Reading, and others' reports of the crash; not reproduced |
 | With 1,500 typists in one story, its homes stood still for 20 s, and so did the stories that shared two of them. | A node that was behind compared every author after every message, and so fell further behind: see [overload.md](overload.md). | `bench overload` at full size |
-| A token issued just after a revocation was turned down. By the same path, one issued just before it could have stayed good. | The node compared its own clock with the issuer's, to the millisecond. On one machine they are the same clock. It now allows 250 ms either way. | The fault run on separate machines |
+| Four tokens that were issued just before their revocation stayed good, and many issued just after one were turned down. | The node compared its own clock with the issuer's, to the millisecond. On one machine they are the same clock. It now allows 250 ms either way. | The fault run on separate machines |
 | A wire system was refused the words of an item that the feed had just listed. | The embargo had ended by one node's clock and not yet by the next's, which now waits that moment out. | The same |

@@ -18,7 +18,9 @@ Each figure is one run from a fresh clone, pinned to two cores of a 32-core mach
 | The web suite | 344, on two other cores | 393 | |
 | In all | 26 minutes, before the web suite | 47 minutes | not run |
 
-The failure had nothing to do with the cores. The fault run still gave `put` an option that had just gone (aecaeca), and a node that had been away
+**The whole suite passed on two cores at cb5f7b0, in 28.5 minutes** from a fresh clone, with the rest of the machine nearly idle. On 24 cores it takes a little over 6.
+
+The earlier failure had nothing to do with the cores. The fault run still gave `put` an option that had just gone (aecaeca), and a node that had been away
 answered a revoked token with 404 (77ff448).
 
 ## What was tried
