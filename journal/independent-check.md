@@ -2,6 +2,49 @@
 
 By someone who wrote none of the product or its tests. It repeats [the check of a75ed88](fault-runs.md#an-independent-check-of-a75ed88).
 
+The commit checked is **1f364de**. Each run was made once. No saved edit was lost and no answer was wrong. **The five seconds were missed at full size, and that is not mended.**
+
+## The fault run at full size
+
+30 nodes and 4,200 laptops on one virtual machine of 32 cores, without TLS: `faults --hot-characters 100000 --seconds 3 --faults …`. 29 of the 33 kinds got a verdict.
+
+| Faults | Saved edits checked | Verdict |
+| --- | --: | --- |
+| `kill`, `pause`, `rack-loss`, `blackout`, `failed-disks`, `back-to-front`, `forgery`, `crowded-gap`, `laptops-offline`, `dead-node`, `node-swapped`, `wiped-disk`, `old-disk`, `lone-witness`, `old-witness`, `two-disks-lost`, `failed-disk`, `rolling-restart`, `laptops-killed`, `laptops-restored` | 1,816,897 | held |
+| `none` | 60,490 | held |
+| `node-cut`, `keeper-cut-off`, `long-rack-cut`, `desk-cut`, `one-way-cut`, `partial-cut`, `three-way-cut`, `power-cut` | 2,080,079 | **FIVE_SECONDS broken** for 31 stories; all else held |
+| `keeper-cuts` | | **No verdict**: stopped at 574 s, in the seventh of its ten cuts, with no incident until then |
+| `rack-power-cut`, `laptops-power-cut`, `mixed` | | **Not run**, for want of time |
+
+- **The miss.** The verdict prints eight cases, all after `desk-cut`: a few laptops of each story still differed 5.0 to 5.8 s into the quiet. Some of the 31 may be from `power-cut`.
+  The machine was short of processor: that run kept 22 cores busy on average, its host withheld a tenth of their time, and with only one node cut off the median save took 2 s.
+  So 4,200 laptops reconnecting on the nodes' own cores may be the cause. That is a guess, and the record was not kept.
+- **Where it held, the five seconds are not always proved**, since the run could not look at every story in time. Rounds that are not in this table were seen to match by 4.8 s.
+
+| Round | Last seen to differ, s | All seen to match by, s | Stories seen to match by 5 s |
+| --- | --: | --: | --: |
+| `desk-cut` | **5.8** | 8.5 | 8% |
+| `power-cut` | **5.0** | 13.4 | 4% |
+| `keeper-cut-off` | 3.1 | 8.5 | 16% |
+| `old-witness`; `lone-witness` | 3.0; 3.0 | 7.9; 6.9 | 26%; 42% |
+| `long-rack-cut` | 2.0 | 6.8 | 32% |
+| `three-way-cut`; `node-cut` | 3.4; 3.0 | 6.1; 5.5 | 47%; 70% |
+| `failed-disks` | 3.0 | 5.9 | 56% |
+
+- **Slow, within its limits.** `keeper-cut-off` took 434 s, and its worst save 20 s. In `keeper-cuts` the uncut nodes took 20 to 54 s to be in Helix for good, where the run allows 60.
+- With a hot story of 100,000 characters, `laptops-offline` makes 8,000 edits and not 40,000. Nothing here had TLS, or the default 500,000.
+
+## A second driver
+
+Nine nodes and 110 laptops, on 16 cores of a shared machine, with the shipped options. Two runs, of 25 rounds each: kills, pauses of one home and of two, a lost rack, wiped and rolled-back
+disks (also of the only witness that answers), killed and offline laptops, and a blackout with `inspect`. About 40 people typed into one gap throughout. Each run also merged 40,000 offline edits
+with two million characters while a home was killed, and twice had twelve laptops paste 9 million characters each while a node, or two racks, were paused.
+
+**All held**: 307,697 saved edits and 11,513 reads. Copies matched within 1.3 s of every round. No flood drew a refusal, so that half of the overload promise was **not exercised**.
+
+A rehearsal on cb5f7b0, with the same product code, reported one split run. The checker was wrong: the two million characters had been put, on purpose, inside a paste that their author had seen.
+That one paste is now exempt from them. The checker caught each of four doctored records: a lost letter, a shredded run, an old read and an edit on one disk.
+
 ## What is promised, and what holds a record against it
 
 Numbers are those of [promises.md](../docs/promises.md). "Second driver" is a throwaway load and checker, written for this check from the commands, HTTP and JSON lines alone.
@@ -16,7 +59,7 @@ Numbers are those of [promises.md](../docs/promises.md). "Second driver" is a th
 | Whole runs (10) | Yes, where the record proves that the intruder had not seen the letter | Yes |
 | Own edits (11); fresh reads (12) | Yes | Yes, but not a first open |
 | Watchers' events (13); running (14); healing (15) | Yes; events on a sample of laptops | Only that no process dies |
-| Overload is delay or a retryable refusal (3, 17) | **No**: it never overloads a node | A flood of pastes |
+| Overload is delay or a retryable refusal (3, 17) | **No**: it never overloads a node | Only delay |
 | 40,000 offline edits against two million characters | **No**: its hot story is at most 500,000, and no node fails meanwhile | Yes, with a home killed in the merge |
 | Sign-offs, the feed, fields, `put`, revocation (18 to 22) | Yes, but no withdrawal under embargo | No |
 | Roles and TLS (16), bounds (17), sign-in (23), backup (24), search (25), the editor | **No.** Only tests with no desk's load. | No |
