@@ -191,6 +191,21 @@ succeeded. That is now allowed, only for a user with such a try, and is a stated
 and no process died unasked. The run then passed its limit of 15 minutes while it was checking, and the verdict was not kept, so nothing is known of the other promises. Looking at every copy took 3.4 to 18.8 s,
 so at this size it proves the five seconds for only some of the stories. The other eleven kinds were not reached. [A later check](independent-check.md) got a verdict for 29 of 33 kinds.
 
+## On separate machines, with real power cuts
+
+30 servers with TLS, and 4,200 laptops on 15 more machines. Each of those had its own stories, a hot one of 200,000 characters among them, and its own record. The laptops also forged, crowded a gap, were killed and went offline.
+
+| Commit | Faults | Saved edits | Verdict |
+| --- | --- | --: | --- |
+| 1f364de | Power cuts of a node, of a rack, of every laptop and of every server; a pause; a one-way cut; a rack cut off for 62 s; the desk cut off; a wiped keeper; an old disk; a node dead for 76 s | 2,916,658 | **SHUT_OUT and TRUE_SIGN_OFFS broken.** All else held, and copies matched within 2.6 s of every heal. |
+| e2c654c | The first 160 s of the same, with the same seeds: power cuts of a node and of a rack, the pause and the one-way cut. Then the wiped keeper. | 1,441,149 | Every promise held, within 2.2 s. |
+
+- **Clocks.** These were the first revocations and embargoes on machines with clocks of their own. At least four revoked tokens stayed good, many new ones were turned down, and two items that the feed had listed were refused as still embargoed. We
+  inferred the cause from the code and did not measure the clocks; with 250 ms of slack (e2c654c) none of 18,236 tries went wrong. No test on one machine covers it.
+- The first run's cut of every server's power fell while only two of the 15 loads were still typing. The others had stopped up to six seconds before, and none was running when the servers came back.
+- Its verdict took ten minutes, with one restart, because each load's nine wire systems read all 26,630 sign-offs, a page of about 40 at a time.
+- TWO_DISKS and HEALS are not checked in this mode.
+
 ## Planted bugs
 
 `trials/planted/run-faults` gives each the same rounds on 6 nodes with 120 laptops. With nothing planted, the ten that there were at first all held.
