@@ -43,6 +43,8 @@ with two million characters while a home was killed, and twice had twelve laptop
 
 **All held**: 307,697 saved edits and 11,513 reads. Copies matched within 1.3 s of every round. No flood drew a refusal, so that half of the overload promise was **not exercised**.
 
+One more run, of 13 rounds, was on 1ca442a, which has the later changes. All held: 100,414 saved edits, and copies matched within 0.4 s.
+
 A rehearsal on cb5f7b0, with the same product code, reported one split run. The checker was wrong: the two million characters had been put, on purpose, inside a paste that their author had seen.
 That one paste is now exempt from them. The checker caught each of four doctored records: a lost letter, a shredded run, an old read and an edit on one disk.
 
