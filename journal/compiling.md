@@ -33,5 +33,5 @@ Others that were tried, three runs each on a smaller desk unless it says otherwi
 
 ## Wrong guesses
 
-- That the time was in our own code. No method of a node had more than 2% of its thread; waking other threads had 17 to 20%.
+- That the time was in our own code. No method of a node had more than 4% of its thread. The kernel's locks, which we take to be the waking of other threads, had 17 to 20%.
 - That a longer warm-up would do. After 75 s the compilers were down to half a core, and the hot story was still seen at p99 262 ms: the machine was full anyway. See [fan-out.md](fan-out.md).

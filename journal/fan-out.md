@@ -40,7 +40,7 @@ usual save (44788b3). These are medians of each second's figure for the hot stor
 
 Our first choice was one and a half. On separate machines that had a seen p99 of 23.8 ms against 20.0 with none, so it became one (6f42cb6).
 
-Then three alternating runs showed the tuned code **no better than the baseline** at being seen: p50 10.7 to 11.8 ms against 9.9 to 11.2. Counting the readers of all busy stories had lengthened the rest on the nodes that steering had given a popular story, and the last
+Then three alternating runs showed the tuned code **no better than the baseline** at being seen: p50 10.7 to 11.8 ms against 9.9 to 11.2, and p99 36.2, 20.3 and 22.7 against 23.0, 20.9 and 23.3. Counting the readers of all busy stories had lengthened the rest on the nodes that steering had given a popular story, and the last
 watcher pays the longest rest. With the load now looked after, the rest for the crowd could shrink:
 
 | Separate machines: ms for each root of the crowd, to laptops and to guests | Saved p99 | Seen p50, p99 |

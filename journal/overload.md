@@ -3,7 +3,7 @@
 ## The problem
 
 `bench overload` had passed at a tenth of its size. Its first run at full size, with 1,500 typists in a story of 20M characters, collapsed. That story saved nothing for 20 s at a time, and recovered only when the typing stopped. The other
-stories' p99 was 11.7 s, since 3 in 100 of them have two homes in common with it. Nothing was lost, and nothing was refused.
+stories' p99 was 11.7 s, presumably because about 3 in 100 of them have two homes in common with it. Nothing was lost, and nothing was refused.
 
 ## What it was
 
