@@ -33,7 +33,7 @@ paths:
       tags: [stories]
       summary: The saved text, with all that was acknowledged before the request.
       parameters:
-        - { name: copy, in: query, description: "For admins: this node's own copy as it stands.", schema: { const: local } }
+        - { name: copy, in: query, description: "For admins: this node's own copy as it stands. The header `Unchanged-Since` gives a time since which it has been the same.", schema: { const: local } }
       responses:
         "200": { $ref: "#/components/responses/Text" }
         "404": { $ref: "#/components/responses/NotFound" }

@@ -1,5 +1,6 @@
 package org.quillhouse.laptop;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -105,6 +106,11 @@ public final class Story implements AutoCloseable {
   /// Whether it has caught up with a node, and is getting each edit as it is saved.
   public boolean isLive() {
     return laptop.call(story::isLive);
+  }
+
+  /// Since when this copy has had the same text and fields.
+  public Instant unchangedSince() {
+    return Instant.ofEpochMilli(laptop.call(story::unchangedSinceMillis));
   }
 
   /// Which edits this copy has. Copies with equal versions have equal texts.

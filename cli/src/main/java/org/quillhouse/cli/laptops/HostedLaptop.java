@@ -129,7 +129,8 @@ final class HostedLaptop implements LaptopListener {
         .reply()
         .put("length", story.length())
         .put("sha256", digest.sha256())
-        .put("unsaved", story.unsaved());
+        .put("unsaved", story.unsaved())
+        .put("unchangedSince", story.unchangedSince().toString());
   }
 
   private void close(Story story) {

@@ -1,5 +1,6 @@
 package org.quillhouse.node.http;
 
+import java.time.Instant;
 import java.util.List;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
@@ -44,9 +45,16 @@ public final class StoryRoutes {
       }
     }
     Press.Reader<Response> text = (replica, version) -> Response.text(replica.textAt(version));
-    return local
-        ? press.local(story, text).orElseThrow(() -> Problem.notFound("This node holds no copy."))
-        : press.saved(story, text).orElseThrow(() -> Problem.notFound("There is no such story."));
+    if (!local) {
+      return press
+          .saved(story, text)
+          .orElseThrow(() -> Problem.notFound("There is no such story."));
+    }
+    Response copy =
+        press.local(story, text).orElseThrow(() -> Problem.notFound("This node holds no copy."));
+    // Asked second, so that it is never older than the text.
+    long sinceMillis = core.ask(() -> node.unchangedSinceMillis(story));
+    return copy.with("Unchanged-Since", Instant.ofEpochMilli(sinceMillis).toString());
   }
 
   private Response homes(Request request) throws InterruptedException, CoreBusyException {

@@ -42,6 +42,7 @@ final class Copy {
   private @Nullable Watcher watcher;
   private byte @Nullable [] whereabouts;
   private boolean loaded;
+  private long unchangedSinceMillis;
 
   Copy(Premises premises, Owner owner, String story) {
     this.premises = premises;
@@ -72,8 +73,13 @@ final class Copy {
     return ledger.unsavedCount() > 0 || (link != null && link.unacknowledgedBytes() > 0);
   }
 
+  long unchangedSinceMillis() {
+    return unchangedSinceMillis;
+  }
+
   void onLoaded() {
     loaded = true;
+    noteChange();
     if (ledger.unsavedCount() > 0) {
       premises.shelf().markUnsaved(story);
     }
@@ -112,6 +118,7 @@ final class Copy {
   }
 
   private long keepAndSend(List<? extends Edit> parts) {
+    noteChange();
     if (link != null) {
       link.offerSoon(parts.getFirst().author(), parts.getFirst().number());
     } else {
@@ -181,11 +188,22 @@ final class Copy {
     settle();
   }
 
+  /// Quicker than [#apply], for a copy that nobody watches.
+  void applyPage(byte[] batch) {
+    long weight = replica.history().weight();
+    stored.applyPage(batch);
+    if (replica.history().weight() != weight) {
+      noteChange();
+    }
+  }
+
   void apply(List<Edit> edits) {
     Watcher listener = watcher;
+    boolean changed = false;
     for (Edit edit : edits) {
       Admission admission = listener == null ? replica.apply(edit) : replica.apply(edit, listener);
       if (admission instanceof Admission.Applied(Edit part)) {
+        changed |= !(part instanceof Edit.SignOff);
         if (listener != null) {
           listener.onApplied(part);
         }
@@ -193,5 +211,12 @@ final class Copy {
         throw new MalformedException("a node sent an edit that does not apply: " + admission);
       }
     }
+    if (changed) {
+      noteChange();
+    }
+  }
+
+  private void noteChange() {
+    unchangedSinceMillis = premises.clock().epochMillis();
   }
 }

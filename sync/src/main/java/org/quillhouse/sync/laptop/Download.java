@@ -44,7 +44,7 @@ final class Download {
     bytes += chunk.batch().length;
     if (waiting.isEmpty() && !copy.isWatched()) {
       askForMore();
-      copy.stored().applyPage(chunk.batch());
+      copy.applyPage(chunk.batch());
       copy.stored().replica().history().expect(chunk.remainingWeight());
       return;
     }

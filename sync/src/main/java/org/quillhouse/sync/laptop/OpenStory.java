@@ -70,6 +70,11 @@ public final class OpenStory {
     return open().isLive();
   }
 
+  /// A time of day since which this copy has had the same text and fields.
+  public long unchangedSinceMillis() {
+    return open().unchangedSinceMillis();
+  }
+
   /// Takes the place of any watcher before.
   public void watch(@Nullable Watcher watcher) {
     open().watch(watcher);

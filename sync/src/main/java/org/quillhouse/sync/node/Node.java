@@ -63,6 +63,7 @@ public final class Node {
   final ShardTable shards;
   final Stories stories;
   final Copier copier;
+  final LastChanges lastChanges;
   private final Reads reads;
   private final Clerk clerk;
   private final Charter charter;
@@ -92,6 +93,7 @@ public final class Node {
     shards = new ShardTable(this);
     stories = new Stories(this);
     copier = new Copier(this);
+    lastChanges = new LastChanges(clock);
     reads = new Reads(this);
     clerk = new Clerk(this);
   }
@@ -137,6 +139,11 @@ public final class Node {
   /// Gives this node's own copy as it stands, asking nobody.
   public void readLocal(String story, Consumer<Reading> asker) {
     reads.local(story, asker);
+  }
+
+  /// A time of day since which this node's copy has had the same text and fields.
+  public long unchangedSinceMillis(String story) {
+    return lastChanges.of(story);
   }
 
   /// Adds a sign-off to a story, and says whether it is saved. If not, it still may become so. The

@@ -154,6 +154,9 @@ final class Story implements Copy.Listener {
   @Override
   public void onApplied(Edit edit) {
     progressed.add(edit.author());
+    if (!(edit instanceof Edit.SignOff)) {
+      node.lastChanges.note(id);
+    }
     if (log != null) {
       log.append(edit);
     }
@@ -179,6 +182,7 @@ final class Story implements Copy.Listener {
     Author author = edits.getFirst().author();
     LOG.log(Level.ERROR, "Story {0}: {1} gave one id two contents; one is set aside", id, author);
     node.meters.count(Meter.DISPUTES_TOTAL);
+    node.lastChanges.note(id);
     contentSetAside = true;
     tally.clear();
     if (log != null) {

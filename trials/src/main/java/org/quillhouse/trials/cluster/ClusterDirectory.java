@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -33,7 +35,11 @@ public class ClusterDirectory implements AutoCloseable {
   public record Node(String name, String rack, String url, Path config, Path data) {}
 
   /// An HTTP answer. Status 0 means that none came, and the body then says why.
-  public record Answer(int status, String body) {}
+  public record Answer(int status, String body, HttpHeaders headers) {
+    public Answer(int status, String body) {
+      this(status, body, HttpHeaders.of(Map.of(), (_, _) -> true));
+    }
+  }
 
   private final Path dir;
   private final @Nullable Path ca;
@@ -108,7 +114,8 @@ public class ClusterDirectory implements AutoCloseable {
     var request = unsigned.header("Authorization", "Bearer " + token).build();
     return http.sendAsync(request, HttpResponse.BodyHandlers.ofString(UTF_8))
         .orTimeout(2 * HTTP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-        .thenApply(response -> new Answer(response.statusCode(), response.body()))
+        .thenApply(
+            response -> new Answer(response.statusCode(), response.body(), response.headers()))
         .exceptionally(failure -> new Answer(0, failure.toString()));
   }
 

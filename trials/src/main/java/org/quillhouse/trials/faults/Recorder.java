@@ -79,6 +79,11 @@ final class Recorder implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
   }
 
+  /// A time of day, on the record's clock.
+  long microsAt(Instant time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, time) - startEpochMicros;
+  }
+
   void sleepUntil(long micros) {
     while (nowMicros() < micros) {
       LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(micros - nowMicros()));

@@ -1,5 +1,6 @@
 package org.quillhouse.trials.faults;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
@@ -20,17 +22,21 @@ import org.quillhouse.trials.faults.check.Entry;
 import org.quillhouse.trials.faults.check.Sha256;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Once faults are healed and the desk is quiet, looks at every copy of each story until they
-/// match.
+/// Once faults are healed and the desk is quiet, waits five seconds and then looks at every copy of
+/// each story, again and again until they match.
 ///
 /// It asks each home for its own copy and each laptop for its digest, neither of which starts any
-/// repair. The stories edited last go first, and one that differs is looked at again on time, ahead
-/// of those not yet seen. Only after all that does it read the saved texts, as one more copy each.
+/// repair. Each says when it last changed, so it does not matter how long the looking takes. Only
+/// after all that does it read the saved texts, as one more copy each.
 final class RollCall {
-  /// When a story that does not match yet is looked at again, from the start of the quiet.
-  private static final double[] AGAIN_SECONDS = {1, 2, 3, 4, 5, 6, 8, 10, 15, 20, 30, 45, 60};
+  /// @param changedMicros null if the holder has no copy, or gave none
+  private record Copy(String digest, @Nullable Long changedMicros) {}
 
-  private static final double FIRST_SECONDS = 0.5;
+  private static final double FIRST_SECONDS = 5;
+
+  /// When a story that does not match yet is looked at again, from the start of the quiet.
+  private static final double[] AGAIN_SECONDS = {6, 8, 10, 15, 20, 30, 45, 60};
+
   private static final int STORIES_AT_ONCE = 64;
   private static final int PATIENCE_SECONDS = 20;
 
@@ -111,9 +117,9 @@ final class RollCall {
   private boolean look(Story story) {
     long sentMicros = recorder.nowMicros();
     boolean saved = story.isSaved();
-    Map<String, CompletableFuture<String>> asked = new TreeMap<>();
+    Map<String, CompletableFuture<Copy>> asked = new TreeMap<>();
     for (Journalist journalist : openOn.getOrDefault(story, List.of())) {
-      asked.put(journalist.seat().laptop(), digest(journalist, story));
+      asked.put(journalist.seat().laptop(), copyOn(journalist, story));
     }
     Node node = nextNode();
     String path = "/api/stories/" + story.id();
@@ -124,14 +130,23 @@ final class RollCall {
             home.asString(),
             cluster
                 .get(cluster.node(home.asString()), path + "/text?copy=local")
-                .thenApply(answer -> digest(answer.status(), answer.body())));
+                .thenApply(this::copyIn));
       }
     } else {
-      asked.put(node.name(), CompletableFuture.completedFuture("no homes: " + homes.status()));
+      asked.put(
+          node.name(),
+          CompletableFuture.completedFuture(new Copy("no homes: " + homes.status(), null)));
     }
     Map<String, String> copies = new TreeMap<>();
-    asked.forEach((holder, copy) -> copies.put(holder, copy.join()));
-    var look = new Entry.Look(story.id(), sentMicros, recorder.nowMicros(), copies);
+    Map<String, Long> changedMicros = new TreeMap<>();
+    asked.forEach((holder, answer) -> {
+      Copy copy = answer.join();
+      copies.put(holder, copy.digest());
+      if (copy.changedMicros() != null) {
+        changedMicros.put(holder, copy.changedMicros());
+      }
+    });
+    var look = new Entry.Look(story.id(), sentMicros, recorder.nowMicros(), copies, changedMicros);
     if (saved && agree(copies)) {
       matched.put(story, look);
       return true;
@@ -167,11 +182,29 @@ final class RollCall {
     return copies.values().stream().distinct().count() == 1;
   }
 
-  private static CompletableFuture<String> digest(Journalist journalist, Story story) {
+  private CompletableFuture<Copy> copyOn(Journalist journalist, Story story) {
     return journalist
         .send("digest", "story", story.id())
         .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-        .handle((reply, _) -> reply == null ? "no reply" : reply.path("sha256").asString("error"));
+        .handle((reply, _) ->
+            reply == null || reply.has("error")
+                ? new Copy(reply == null ? "no reply" : "error", null)
+                : new Copy(
+                    reply.path("sha256").asString(),
+                    micros(reply.path("unchangedSince").asString())));
+  }
+
+  private Copy copyIn(Answer answer) {
+    return new Copy(
+        digest(answer.status(), answer.body()),
+        answer.status() == 200
+            ? micros(answer.headers().firstValue("Unchanged-Since").orElseThrow())
+            : null);
+  }
+
+  /// Holders count whole milliseconds, so this is the end of that one.
+  private long micros(String time) {
+    return recorder.microsAt(Instant.parse(time).plusMillis(1));
   }
 
   /// A story that has no edit yet is no story to a node, and an empty one to a laptop.

@@ -43,7 +43,7 @@ public final class Checker {
       case Entry.Quiet start -> quiet = new QuietSpell(costs.currentFault(), start.atMicros());
       case Entry.Look look -> quietSpell().add(look);
       case Entry.Settled _ -> {
-        costs.settled(quietSpell().check(findings));
+        costs.settled(quietSpell().check(this::story, findings));
         laptops.values().forEach(LaptopHistory::settled);
         quiet = null;
       }

@@ -75,7 +75,14 @@ public sealed interface Entry {
   record Quiet(long atMicros) implements Entry {}
 
   /// The SHA-256 of every copy of a story, by holder, or else what kept the holder from giving it.
-  record Look(String story, long sentMicros, long answeredMicros, Map<String, String> copies)
+  ///
+  /// @param changedMicros when each copy last changed, by its holder's word
+  record Look(
+      String story,
+      long sentMicros,
+      long answeredMicros,
+      Map<String, String> copies,
+      Map<String, Long> changedMicros)
       implements Entry {}
 
   /// The wait that [Quiet] began is over.

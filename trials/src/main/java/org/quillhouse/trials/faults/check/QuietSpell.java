@@ -5,23 +5,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /// The looks at every copy after one healing, and whether the copies matched in time.
 ///
-/// A story's last look shows the text on which it settled. A look that began five seconds or more
-/// into the quiet and shows any other breaks the promise.
+/// A story's last look shows the text on which it settled. The promise is broken if any copy came
+/// to that text later than five seconds into the quiet, or a look that began then shows another. A
+/// holder's word for when its copy changed is not taken if the story was edited after that.
 final class QuietSpell {
   private static final long LIMIT_MICROS = 5_000_000;
+  private static final long CLOCKS_DIFFER_MICROS = 250_000;
   private static final int HOLDERS_NAMED = 4;
 
   private final String fault;
   private final long startMicros;
   private final Map<String, List<Entry.Look>> looks = new LinkedHashMap<>();
 
-  /// Between which two times after the start the last copy came to match.
-  ///
-  /// @param provenShare the share of the stories that were seen to match within the limit
-  record Outcome(long lastDifferedMicros, long allMatchedMicros, double provenShare) {}
+  /// How long after the start the last copy came to match, and whose it was.
+  record Outcome(long matchedMicros, String lastHolder, int lateStories, int stories) {}
 
   QuietSpell(String fault, long startMicros) {
     this.fault = fault;
@@ -32,42 +33,74 @@ final class QuietSpell {
     looks.computeIfAbsent(look.story(), _ -> new ArrayList<>()).add(look);
   }
 
-  Outcome check(Findings findings) {
-    long differedMicros = 0;
-    long matchedMicros = 0;
-    int proven = 0;
+  Outcome check(Function<String, StoryHistory> stories, Findings findings) {
+    var latest = Map.entry("", startMicros);
+    int lateStories = 0;
     for (List<Entry.Look> ofStory : looks.values()) {
       Entry.Look last = ofStory.getLast();
       findings.checked(Promise.SAME_TEXT, last.copies().size());
       findings.checked(Promise.FIVE_SECONDS, last.copies().size());
       String settled =
           last.copies().values().stream().filter(Sha256::isDigest).findAny().orElse("");
-      Entry.Look wrong = null;
-      Entry.Look right = null;
-      for (Entry.Look look : ofStory) {
-        if (!look.copies().values().stream().allMatch(settled::equals)) {
-          wrong = look;
-          right = null;
-        } else if (right == null) {
-          right = look;
-        }
+      if (!allAre(settled, last)) {
+        findings.broken(Promise.SAME_TEXT, describe(last));
+        latest = Map.entry("", Edit.NEVER);
+        continue;
       }
-      matchedMicros =
-          Math.max(
-              matchedMicros, right == null ? Edit.NEVER : right.answeredMicros() - startMicros);
-      if (right != null && right.answeredMicros() - startMicros <= LIMIT_MICROS) {
-        proven++;
+      var changes = new ArrayList<>(last.changedMicros().entrySet());
+      changes.sort(Map.Entry.<String, Long>comparingByValue().reversed());
+      if (!changes.isEmpty()) {
+        checkWord(changes.getLast(), stories.apply(last.story()), findings);
+        latest = changes.getFirst().getValue() > latest.getValue() ? changes.getFirst() : latest;
       }
-      if (wrong != null) {
-        differedMicros = Math.max(differedMicros, wrong.sentMicros() - startMicros);
-        if (right == null) {
-          findings.broken(Promise.SAME_TEXT, describe(wrong));
-        } else if (wrong.sentMicros() - startMicros >= LIMIT_MICROS) {
-          findings.broken(Promise.FIVE_SECONDS, describe(wrong));
-        }
+      changes.removeIf(change -> change.getValue() - startMicros <= LIMIT_MICROS);
+      List<Entry.Look> wrong =
+          ofStory.stream()
+              .filter(
+                  look -> look.sentMicros() - startMicros >= LIMIT_MICROS && !allAre(settled, look))
+              .toList();
+      if (!changes.isEmpty() || !wrong.isEmpty()) {
+        lateStories++;
+        findings.broken(
+            Promise.FIVE_SECONDS,
+            changes.isEmpty() ? describe(wrong.getLast()) : describe(last, changes));
       }
     }
-    return new Outcome(differedMicros, matchedMicros, (double) proven / looks.size());
+    long matchedMicros =
+        latest.getValue() == Edit.NEVER ? Edit.NEVER : latest.getValue() - startMicros;
+    return new Outcome(matchedMicros, latest.getKey(), lateStories, looks.size());
+  }
+
+  private static boolean allAre(String digest, Entry.Look look) {
+    return look.copies().values().stream().allMatch(digest::equals);
+  }
+
+  private static void checkWord(
+      Map.Entry<String, Long> change, StoryHistory story, Findings findings) {
+    story.edits.stream()
+        .filter(edit -> edit.savedMicros != Edit.NEVER)
+        .filter(edit -> edit.sentMicros > change.getValue() + CLOCKS_DIFFER_MICROS)
+        .findFirst()
+        .ifPresent(edit ->
+            findings.broken(
+                Promise.FIVE_SECONDS,
+                "%s: %s says that its copy last changed at %s, before %s"
+                    .formatted(story.id, change.getKey(), Edit.time(change.getValue()), edit)));
+  }
+
+  private String describe(Entry.Look look, List<Map.Entry<String, Long>> late) {
+    return "%s: %d of %d copies changed too late in the quiet after %s (from %s): %s"
+        .formatted(
+            look.story(),
+            late.size(),
+            look.changedMicros().size(),
+            fault,
+            Edit.time(startMicros),
+            late.stream()
+                .limit(HOLDERS_NAMED)
+                .map(
+                    change -> change.getKey() + " at " + Edit.time(change.getValue() - startMicros))
+                .toList());
   }
 
   private String describe(Entry.Look look) {

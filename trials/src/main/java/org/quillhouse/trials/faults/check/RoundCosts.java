@@ -69,7 +69,7 @@ final class RoundCosts {
                 "worst ms",
                 "refusals",
                 "reads answered",
-                "copies matched"));
+                "copies matched, and the last"));
     for (Round round : rounds.values()) {
       long[] waits =
           round.edits.stream()
@@ -92,15 +92,13 @@ final class RoundCosts {
   }
 
   private static String matched(QuietSpell.Outcome quiet) {
-    if (quiet.allMatchedMicros() == Edit.NEVER) {
+    if (quiet.matchedMicros() == Edit.NEVER) {
       return "never";
     }
-    String times =
-        "between %.1f and %.1f s"
-            .formatted(quiet.lastDifferedMicros() / 1e6, quiet.allMatchedMicros() / 1e6);
-    return quiet.provenShare() == 1
-        ? times
-        : times + " (%d%% seen to by 5 s)".formatted((int) (100 * quiet.provenShare()));
+    String time = "%.1f s %s".formatted(quiet.matchedMicros() / 1e6, quiet.lastHolder());
+    return quiet.lateStories() == 0
+        ? time
+        : time + " (%,d of %,d stories late)".formatted(quiet.lateStories(), quiet.stories());
   }
 
   private static String millis(long[] sortedMicros, double share) {

@@ -243,6 +243,27 @@ class CheckerTest {
   }
 
   @Test
+  void aLateLookShowsWhetherTheCopiesMatchedInTime() {
+    assertThat(abc().quiet().after(9).lookAtUnchanged(4.1, "abc", "abc").settled().endingAs("abc"))
+        .isEmpty();
+    assertThat(abc().quiet().after(9).lookAtUnchanged(3.9, "abc", "abc").settled().endingAs("abc"))
+        .containsExactly(FIVE_SECONDS);
+    assertThat(abc().quiet().after(9).lookAtUnchanged(10, "abc", "abc").settled().endingAs("abc"))
+        .as("a copy that has an edit, and says that it is older")
+        .containsExactly(FIVE_SECONDS);
+    assertThat(
+            abc()
+                .quiet()
+                .after(5)
+                .look("abc", "ab")
+                .lookAtUnchanged(1, "abc", "abc")
+                .settled()
+                .endingAs("abc"))
+        .as("a copy that was seen to differ, whatever it says")
+        .containsExactly(FIVE_SECONDS);
+  }
+
+  @Test
   void eventsThatDoNotRebuildTheTextAreCaught() {
     assertThat(abc().shows("ben", "").hears("ben", 0, 0, "abc").shows("ben", "abc").endingAs("abc"))
         .isEmpty();

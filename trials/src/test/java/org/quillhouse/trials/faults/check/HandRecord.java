@@ -125,9 +125,19 @@ final class HandRecord {
   }
 
   HandRecord look(String... texts) {
+    return lookAtUnchanged(0, texts);
+  }
+
+  /// The last of the copies says that it changed this long ago.
+  HandRecord lookAtUnchanged(double seconds, String... texts) {
+    var changed = Map.of("n" + texts.length, nowMicros - (long) (seconds * 1e6));
     return add(
         new Entry.Look(
-            STORY, tick(), tick(), byNode(List.of(texts).stream().map(Sha256::of).toList())));
+            STORY,
+            tick(),
+            tick(),
+            byNode(List.of(texts).stream().map(Sha256::of).toList()),
+            changed));
   }
 
   HandRecord settled() {
