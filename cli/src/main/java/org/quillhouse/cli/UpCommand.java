@@ -80,11 +80,12 @@ final class UpCommand implements Callable<Integer> {
         System.err.println("Open this link to sign in. Ctrl-C stops the cluster.");
         System.out.println(link(folder, nodes.getFirst()));
         watch();
+        Thread.currentThread().join();
+        return 0;
       } finally {
         stopAll();
       }
     }
-    throw new SetupException("every node has stopped");
   }
 
   private List<Member> wantedNodes() {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -70,6 +71,22 @@ final class UpTest {
       Launcher.kill(again);
       eventually(() -> assertThat(cluster.nodes()).noneMatch(cluster::isReady));
     }
+  }
+
+  @Test
+  void itStaysUntilItIsStoppedEvenIfEveryNodeIsKilled() throws Exception {
+    Process up = up();
+    assertThat(up.inputReader(UTF_8).readLine()).contains("#token=");
+
+    nodes().forEach(ProcessHandle::destroyForcibly);
+    eventually(() ->
+        assertThat(dir.resolve("up.log"))
+            .content()
+            .contains("n1 has stopped", "n2 has stopped", "n3 has stopped"));
+
+    assertThat(up.waitFor(1, TimeUnit.SECONDS)).isFalse();
+    up.toHandle().destroy();
+    assertThat(up.waitFor()).isZero();
   }
 
   @Test
