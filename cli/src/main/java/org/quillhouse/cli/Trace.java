@@ -37,8 +37,9 @@ public record Trace(List<Transaction> transactions, String endContent) {
       for (JsonNode transaction : root.required("txns")) {
         transactions.add(transaction(transaction, transactions.size()));
       }
+      String start = root.path("startContent").asString("");
       return new Trace(
-          root.has("numAgents") ? transactions : List.of(joined(transactions)),
+          root.has("numAgents") ? transactions : List.of(joined(start, transactions)),
           root.path("endContent").asString(""));
     } catch (IOException | JacksonException | IllegalArgumentException e) {
       throw new SetupException("cannot read " + file.getFileName() + " as a trace", e);
@@ -95,9 +96,13 @@ public record Trace(List<Transaction> transactions, String endContent) {
     return new Transaction(json.path("agent").asInt(0), parents, patches);
   }
 
-  private static Transaction joined(List<Transaction> sequence) {
-    return new Transaction(
-        0, List.of(), sequence.stream().flatMap(each -> each.patches().stream()).toList());
+  private static Transaction joined(String start, List<Transaction> sequence) {
+    var patches = new ArrayList<Patch>();
+    if (!start.isEmpty()) {
+      patches.add(new Patch(0, 0, start));
+    }
+    sequence.forEach(each -> patches.addAll(each.patches()));
+    return new Transaction(0, List.of(), patches);
   }
 
   private static Patch patch(JsonNode json) {

@@ -49,6 +49,13 @@ class ReplayTest {
     assertThat(out.toString()).startsWith("{\"length\":3,\"sha256\":\"" + abc + "\",\"millis\":");
   }
 
+  @Test
+  void aSequentialTraceBeginsWithItsStartContent() throws IOException {
+    replay("{\"startContent\": \"ac\", \"txns\": [{\"patches\": [[1, 0, \"b\"]]}]}");
+
+    assertThat(out.toString()).startsWith("{\"length\":3,\"sha256\":\"ba7816bf");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
