@@ -46,6 +46,10 @@ record Target(String story, LaptopOptions options, @Nullable Path ca) {
   }
 
   static Target at(List<String> servers, @Nullable Path ca, String story, String token) {
+    if (ca != null) {
+      // Netty would say what is wrong with it in a stack trace.
+      Pem.certificates(ca);
+    }
     return new Target(story, LaptopOptions.of(token, servers).onlyThose(), ca);
   }
 

@@ -6,10 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.FolderOption;
 import org.quillhouse.cli.Lifetime;
-import org.quillhouse.laptop.TokenUser;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Names;
-import org.quillhouse.sync.laptop.LaptopException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -58,9 +56,8 @@ final class TargetOptions {
     String token = System.getenv().getOrDefault(TOKEN, "").strip();
     require(!token.isEmpty(), "--server needs a token in " + TOKEN);
     try {
-      TokenUser.of(token);
       return Target.at(servers, ca, story, token);
-    } catch (IllegalArgumentException | LaptopException e) {
+    } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
     }
   }

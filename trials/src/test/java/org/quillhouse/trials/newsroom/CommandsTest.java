@@ -91,8 +91,11 @@ final class CommandsTest {
     assertFails(run("token --dir DIR --user ana"), "holds no cluster");
     run("init --dir DIR " + THREE).orThrow();
 
+    // Through a shell, since this JVM's own locale may be unable to spell the name.
+    String script = "LC_ALL=C \"$0\" token --dir \"$1\" --user $'zo\\xc3\\xab' ana --user ben";
+    String launcher = Launcher.root().resolve("quillhouse").toString();
     var claims =
-        run("token --dir DIR --user zoe ana --user ben")
+        Launcher.run(new ProcessBuilder("bash", "-c", script, launcher, dir.toString()))
             .orThrow()
             .lines()
             .map(token ->
@@ -100,8 +103,36 @@ final class CommandsTest {
             .map(JsonMapper.shared()::readTree)
             .toList();
 
-    assertThat(claims).map(c -> c.get("sub").asString()).containsExactly("zoe", "ana", "ben");
+    assertThat(claims).map(c -> c.get("sub").asString()).containsExactly("zoë", "ana", "ben");
     assertThat(claims).map(c -> c.get("role").asString()).containsOnly("editor");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Xmx48m", "-XX:+UseSerialGC", "-Xmx1g\n-Xms1g"})
+  void anOperatorsJvmOptionsWinOverOurs(String options) {
+    for (String command : List.of("node", "laptops")) {
+      var help = Launcher.quillhouse(List.of(options), List.of(command, "--help"));
+      assertThat(Launcher.run(help).orThrow()).startsWith("Usage");
+    }
+  }
+
+  @Test
+  void whatTheJvmItselfSaysIsNotAResult() {
+    var result = Launcher.run(Launcher.quillhouse(List.of("-Xmx1k"), List.of("laptops")));
+
+    assertThat(result.stdout()).isEmpty();
+    assertThat(result.stderr()).contains("heap");
+  }
+
+  @Test
+  void aScriptThatCannotReadItsAuthoritySaysSoInOneLine() {
+    for (String command : List.of("cat", "put", "tail")) {
+      var arguments =
+          List.of(command, "rates", "--server", "https://127.0.0.1:1", "--ca", "absent");
+      var script = Launcher.quillhouse(List.of(Launcher.QUICK_START), arguments);
+      script.environment().put("QUILLHOUSE_TOKEN", "a.b.c");
+      assertFails(Launcher.run(script), "absent does not exist");
+    }
   }
 
   @Test
