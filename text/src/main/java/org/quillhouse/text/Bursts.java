@@ -102,10 +102,6 @@ final class Bursts {
     return new Stamp(seconds, List.of(saw));
   }
 
-  long epochSeconds(int burst) {
-    return burst == NONE ? 0 : firstSeconds + stamps.readerAt(burst).readSigned();
-  }
-
   int lamport(int burst) {
     if (burst == NONE) {
       return 0;

@@ -210,13 +210,6 @@ public final class History implements Known {
     return new Edit.Field(author, count(author), stamp, name, value);
   }
 
-  /// When the burst that holds `step` began, by its author's clock.
-  public long epochSecondsOf(Id step) {
-    checkKnown(step);
-    AuthorLog log = logs.of(step.author());
-    return bursts.epochSeconds(log.burst(log.spanOf(step.number())));
-  }
-
   /// Whether `later`'s author had seen the burst of `earlier` begin, on beginning `later`'s burst.
   public boolean hadSeen(Id later, Id earlier) {
     checkKnown(later);
@@ -224,11 +217,6 @@ public final class History implements Known {
     return later.author().equals(earlier.author())
         ? later.number() > earlier.number()
         : bursts.leadsTo(later, earlier);
-  }
-
-  /// Whether two authors took these steps each without having seen the other's burst.
-  public boolean areConcurrent(Id one, Id other) {
-    return !one.equals(other) && !hadSeen(one, other) && !hadSeen(other, one);
   }
 
   int spanCount() {

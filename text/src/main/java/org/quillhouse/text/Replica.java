@@ -204,26 +204,6 @@ public final class Replica {
     return caret.left() == null ? 0 : order.positionAfter(order.key(caret.left()));
   }
 
-  /// The offset of `position` in `text()` as a Java string. O(pieces before it).
-  public int utf16OffsetOf(int position) {
-    checkRange(0, position);
-    var units = new int[1];
-    forEachVisible(
-        0, position, (log, from, to) -> units[0] += log.characters.utf16Length(from, to));
-    return units[0];
-  }
-
-  /// The position of an offset in `text()`, which must not split a surrogate pair. O(offset).
-  public int positionOfUtf16(int offset) {
-    checkArgument(offset >= 0, "the offset is negative");
-    String start = text(0, Math.min(offset, length()));
-    checkArgument(offset <= start.length(), "the offset is past the end");
-    checkArgument(
-        offset == start.length() || !Character.isLowSurrogate(start.charAt(offset)),
-        "the offset splits a character");
-    return start.codePointCount(0, offset);
-  }
-
   /// Checks the order against the history, for tests. O(story).
   public void checkInvariants() {
     order.pieces().checkInvariants();

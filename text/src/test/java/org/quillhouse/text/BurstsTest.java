@@ -25,9 +25,10 @@ class BurstsTest {
     Id cysFix = first(cy.receive(ana).type(0, "“"));
     History history = ana.receive(ben).receive(cy).replica.history();
 
-    assertThat(history.areConcurrent(anasFix, bensFix)).isTrue();
-    assertThat(history.areConcurrent(bensFix, cysFix)).isTrue();
-    assertThat(history.areConcurrent(anasFix, cysFix)).isFalse();
+    for (Id other : List.of(anasFix, cysFix)) {
+      assertThat(history.hadSeen(bensFix, other)).isFalse();
+      assertThat(history.hadSeen(other, bensFix)).isFalse();
+    }
     assertThat(history.hadSeen(cysFix, anasFix)).isTrue();
   }
 

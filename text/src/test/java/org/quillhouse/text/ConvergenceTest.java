@@ -182,8 +182,6 @@ class ConvergenceTest {
     int length = person.replica.length();
     int at = List.of(0, length, random.nextInt(length + 1)).get(random.nextInt(3));
     int offset = expected.offsetByCodePoints(0, at);
-    assertThat(person.replica.utf16OffsetOf(at)).isEqualTo(offset);
-    assertThat(person.replica.positionOfUtf16(offset)).isEqualTo(at);
     if (at < length && random.nextInt(3) == 0) {
       int to = Math.min(length, at + 1 + random.nextInt(5));
       int end = expected.offsetByCodePoints(0, to);

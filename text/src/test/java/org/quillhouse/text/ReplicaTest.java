@@ -79,7 +79,8 @@ class ReplicaTest {
 
     assertThat(ana.replica.idsBetween(9, 19))
         .containsExactly(new IdRange(ana.author, 0, 4), new IdRange(ben.author, 0, 6));
-    assertThat(ana.replica.history().epochSecondsOf(ana.replica.idAt(15))).isEqualTo(ben.clock);
+    assertThat(ana.replica.history().editsOf(ben.author, 0, 1).getFirst().stamp())
+        .returns(ben.clock, Stamp::epochSeconds);
   }
 
   @Test
@@ -107,8 +108,6 @@ class ReplicaTest {
             () -> ana.delete(9, 11),
             () -> ana.replica.text(0, Integer.MAX_VALUE),
             () -> ana.replica.idAt(Integer.MAX_VALUE),
-            () -> ana.replica.positionOfUtf16(1),
-            () -> ana.replica.positionOfUtf16(12),
             () -> ana.setField("", "x"));
 
     mistakes.forEach(mistake -> assertThatIllegalArgumentException().isThrownBy(mistake::run));
