@@ -162,6 +162,31 @@ test("an input method keeps its word while a colleague types on the same line", 
   await ben.shows("URGENT Tokyo: 東京");
 });
 
+test("retyping part of an embargo does not lift it, and emptying it does", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  const embargoOf = ({ page }: typeof ana) => page.getByLabel("Embargo");
+  await embargoOf(ana).fill("2031-05-01T06:00");
+
+  await embargoOf(ana).focus();
+  await ana.press("ArrowRight", 2);
+  await ana.type("20");
+  await ana.press("ArrowRight");
+  await ana.press("Backspace");
+  await ana.editor.focus();
+  await ana.type("Done");
+  await ben.shows("Done");
+  expect(await embargoOf(ben).inputValue()).toBe("2031-05-01T06:00");
+  expect(await embargoOf(ana).inputValue()).toBe("2031-05-01T06:00");
+
+  await embargoOf(ana).focus();
+  for (let part = 0; part < 6; part++) {
+    await ana.press("Backspace");
+    await ana.press("ArrowRight");
+  }
+  await ana.editor.focus();
+  await expect.poll(() => embargoOf(ben).inputValue()).toBe("");
+});
+
 test("a story's fields replicate, and a reader can change nothing", async () => {
   const [ana, rui] = await Promise.all([
     arrive("ana", 0, { timezoneId: "Europe/London" }),

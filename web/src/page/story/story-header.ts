@@ -7,10 +7,12 @@ type Control = HTMLInputElement | HTMLTextAreaElement | HTMLSelectElement;
 /** The story's fields. Each key is an edit at once, so the save state covers them as well. */
 export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
   const field = (name: FieldName, control: Control, form = AS_TYPED) => {
-    // A half-typed date need not come back from its stored form as it was typed.
+    // A date need not come back from its stored form as it was typed.
     let typed: string | undefined;
+    // Half of a date reads as none, or as the year 2. Either would lift the embargo for everybody.
+    let unfinished = false;
     const show = () => {
-      if (story.field(name) === typed) return;
+      if (unfinished || story.field(name) === typed) return;
       typed = undefined;
       showKeepingCaret(control, form.shown(story.field(name)));
     };
@@ -21,10 +23,21 @@ export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
     );
     if (readOnly && "placeholder" in control)
       control.placeholder = control.placeholder.replace(/^Add .*/, "None");
-    control.addEventListener("input", () => {
+    const store = () => {
+      unfinished = control.validity.badInput || control.validity.rangeUnderflow;
+      if (unfinished) return;
       typed = form.stored(control.value.toWellFormed());
       story.setField(name, typed);
       control.dataset.value = control.value;
+    };
+    control.addEventListener("input", store);
+    control.addEventListener("blur", () => {
+      // Emptying the last part of a date sends no input event.
+      if (unfinished) store();
+      if (!unfinished) return;
+      unfinished = false;
+      typed = undefined;
+      show();
     });
     story.onFields(show);
     show();
@@ -47,7 +60,11 @@ export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
   const urgencies = [["", "Not set"] as const, ...URGENCIES].map(([value, label]) =>
     element("option", { value }, label),
   );
-  const embargo = element("input", { type: "datetime-local", max: "9999-12-31T23:59" });
+  const embargo = element("input", {
+    type: "datetime-local",
+    min: "1970-01-02T00:00",
+    max: "9999-12-31T23:59",
+  });
 
   return element(
     "section",
