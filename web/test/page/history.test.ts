@@ -32,13 +32,17 @@ function written(turns: { at: number; cut: number; text: string }[]) {
     replica.insert(author, from, text, 60 * turn);
     return replica.text();
   });
-  const story = {
+  const story = storyOf(replica);
+  return { story, drafts, timeline: new Timeline(story) };
+}
+
+function storyOf(replica: Replica) {
+  return {
     length: replica.length,
     pieces: replica.stretches.bind(replica),
     positionOf: replica.positionOf.bind(replica),
     fieldChanges: replica.fieldChanges.bind(replica),
   };
-  return { story, drafts, timeline: new Timeline(story) };
 }
 
 function textOf(runs: Run[], without?: Run["change"]): string {
@@ -56,6 +60,21 @@ test("each revision shows the story as it was before and after", () => {
       });
     }),
   );
+});
+
+test("each put of a script is a revision, however soon the next follows", () => {
+  const replica = new Replica();
+  const put = (nonce: string) => Author.of("robot", nonce.padStart(16, "0"));
+  replica.insert(put("1"), 0, "12 seats", 0);
+  replica.delete(put("2"), 0, 2, 1);
+  replica.insert(put("2"), 0, "14", 1);
+
+  const timeline = new Timeline(storyOf(replica));
+
+  expect([0, 1].map((index) => textOf(timeline.runsAt(index), "cut"))).toEqual([
+    "12 seats",
+    "14 seats",
+  ]);
 });
 
 test("a restored passage reads as it was selected, and nothing outside it changes", () => {

@@ -6,6 +6,7 @@ import { avatar } from "../avatar";
 import { openDialog } from "../dialog";
 import { Galley } from "../editor/galley";
 import { button, element, fill, say } from "../element";
+import { FIELD_LABELS, inWords } from "../fields";
 import { inColourOf } from "../hues";
 import { iconButton } from "../icons";
 import { figure, moment } from "../phrases";
@@ -110,7 +111,13 @@ class HistoryDialog {
     fill(
       this.#fields,
       ...[...revision.fields].map(([name, value]) =>
-        element("li", {}, element("span", { class: "eyebrow" }, name), " ", value || "(cleared)"),
+        element(
+          "li",
+          {},
+          element("span", { class: "eyebrow" }, FIELD_LABELS[name]),
+          " ",
+          inWords(name, value) || "(cleared)",
+        ),
       ),
     );
     this.#markInList();

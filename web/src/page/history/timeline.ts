@@ -1,7 +1,7 @@
-import type { Piece, Stamp, Story } from "../../laptop";
+import type { FieldName, Piece, Stamp, Story } from "../../laptop";
 import { FIELD_LABELS } from "../fields";
 
-/** A user's bursts are one revision until a pause this long, or for this long in all. */
+/** An author's bursts are one revision until a pause this long, or for this long in all. */
 const PAUSE_MILLIS = 30_000;
 const LONGEST_MILLIS = 180_000;
 /** A burst that deletes this much begins a revision, so that what it deleted can be seen whole. */
@@ -17,7 +17,7 @@ export interface Revision {
   /** In UTF-16 units. */
   added: number;
   cut: number;
-  readonly fields: Map<string, string>;
+  readonly fields: Map<FieldName, string>;
 }
 
 /** Consecutive characters of one author, as a revision shows them. */
@@ -62,7 +62,9 @@ export class Timeline {
     const indexes = this.#group([...bursts.values()].sort((a, b) => a.stamp.burst - b.stamp.burst));
     const indexOf = ({ burst }: Stamp) => indexes.get(burst) as number;
     const revision = (index: number) => this.revisions[index] as Revision;
-    for (const { name, value, set } of fieldChanges) revision(indexOf(set)).fields.set(name, value);
+    for (const { name, value, set } of fieldChanges) {
+      revision(indexOf(set)).fields.set(name as FieldName, value);
+    }
     this.#lives = pieces
       .map(({ piece, text }) => {
         const died = Math.min(...piece.deleted.map(indexOf));
@@ -90,19 +92,20 @@ export class Timeline {
   /** Makes the revisions, and says which one each burst is in. */
   #group(bursts: { stamp: Stamp; cut: number }[]): Map<number, number> {
     const indexes = new Map<number, number>();
-    let previousMillis = 0;
+    let previous: Stamp | undefined;
     for (const { stamp, cut } of bursts) {
       const { author, timeMillis } = stamp;
       const last = this.revisions.at(-1);
       if (
-        last?.user !== author.user ||
+        !last ||
+        previous?.author !== author ||
         cut >= LARGE_CUT ||
-        Math.abs(timeMillis - previousMillis) > PAUSE_MILLIS ||
+        Math.abs(timeMillis - previous.timeMillis) > PAUSE_MILLIS ||
         Math.abs(timeMillis - last.timeMillis) > LONGEST_MILLIS
       ) {
         this.revisions.push({ user: author.user, timeMillis, added: 0, cut: 0, fields: new Map() });
       }
-      previousMillis = timeMillis;
+      previous = stamp;
       indexes.set(stamp.burst, this.revisions.length - 1);
     }
     return indexes;
