@@ -3,6 +3,8 @@ import type { Notice, Notices } from "./notices";
 import { sentence } from "./phrases";
 import { askToSignInAgain } from "./sign-in";
 
+const KEEP_WRITING = " You can keep writing: your edits wait on this laptop.";
+
 /** Takes up a new token. Another user has other storage, and another role other controls. */
 export function renewOrSwitchUser(laptop: Laptop, token: string): void {
   const { role } = laptop;
@@ -41,7 +43,7 @@ export function reportLaptopTrouble(
         : {
             alarm: true,
             title: "You are signed out.",
-            detail: `${sentence(rejection)} You can keep writing: your edits wait on this laptop.`,
+            detail: sentence(rejection) + (laptop.role === "reader" ? "" : KEEP_WRITING),
             actions: { "Sign in again": signIn, ...rescue },
           },
     );

@@ -9,7 +9,7 @@ import { passThroughSignIn, SIGN_IN_PATH } from "./provider";
 import { askToSignIn } from "./sign-in";
 import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
-import { currentToken, keepToken, onNewToken } from "./token";
+import { currentToken, onNewToken, signOut } from "./token";
 
 /** Each address is a page load of its own, so nothing on a page ever has to be taken down. */
 async function start(): Promise<void> {
@@ -32,10 +32,6 @@ async function start(): Promise<void> {
 
 function showFailure(failure: unknown): void {
   console.error(failure);
-  const signOut = () => {
-    keepToken(undefined);
-    location.reload();
-  };
   document.body.replaceChildren(
     masthead(),
     element(

@@ -41,7 +41,7 @@ function withProvider(form: HTMLElement, signIn: () => void): HTMLElement {
 }
 
 /** Fills the page with a request to sign in, until the user has. */
-export function askToSignIn(): Promise<string> {
+export function askToSignIn(heading = "Sign in to the desk"): Promise<string> {
   return new Promise((resolve) => {
     onNewToken(resolve);
     document.body.replaceChildren(
@@ -49,7 +49,7 @@ export function askToSignIn(): Promise<string> {
       element(
         "main",
         { class: "message" },
-        element("h1", {}, "Sign in to the desk"),
+        element("h1", {}, heading),
         withProvider(
           element(
             "div",

@@ -19,8 +19,13 @@ export function currentToken(): string | undefined {
   return takeFromAddress() ?? recall("token");
 }
 
-export function keepToken(token: string | undefined): void {
+export function keepToken(token: string): void {
   remember("token", token);
+}
+
+export function signOut(): void {
+  remember("token", undefined);
+  location.reload();
 }
 
 /** Hears of a sign-in link followed in this tab or another. */

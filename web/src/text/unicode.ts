@@ -19,7 +19,7 @@ export function offsetBy(text: string, offset: number, count: number): number {
   return at;
 }
 
-export function unitsOf(codePoint: number): number {
+function unitsOf(codePoint: number): number {
   return codePoint > 0xffff ? 2 : 1;
 }
 

@@ -1,6 +1,20 @@
 import axe from "axe-core";
 import { expect, test } from "vitest";
-import { arrive, cluster, Machine } from "./support/newsroom";
+import { arrive, cluster, expectRefusal, Machine, tokenOf } from "./support/newsroom";
+
+test("somebody who is not an admin is told so, and can sign in as one", async () => {
+  const machine = await Machine.start();
+  const { page } = await machine.visit(`${cluster.node(0).url}/cluster#token=${tokenOf("ana")}`);
+  await page.getByRole("heading", { name: "This page is for admins" }).waitFor();
+  expectRefusal(403);
+
+  await page
+    .getByLabel("Sign-in link or token")
+    .fill(cluster.tokens(["root"], "--role", "admin").join());
+  await page.keyboard.press("Enter");
+
+  await page.getByText("Shards with three copies").waitFor();
+});
 
 test("an admin sees saves being timed, and a node go and come back", async () => {
   const ana = await arrive("ana");

@@ -31,12 +31,11 @@ export async function showCluster(token: string): Promise<void> {
   let seen: { atMillis: number; status: Status }[] = [];
   for (;;) {
     const answer = await ask(token);
-    if (answer === 401) {
-      token = await askToSignIn();
+    if (answer === 401 || answer === 403) {
+      token = await askToSignIn(answer === 403 ? "This page is for admins" : undefined);
       document.body.replaceChildren(...page);
       continue;
     }
-    if (answer === 403) return say(verdict, "This page is for admins.");
     if (typeof answer === "number") {
       const last = seen.at(-1);
       freshness.dataset.kind = "failed";

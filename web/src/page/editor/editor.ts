@@ -23,12 +23,7 @@ export interface EditorOptions {
 
 /** Puts CodeMirror, set up for prose and bound to the story, inside `host`, under its children. */
 export function mountEditor(host: HTMLElement, story: Story, options: EditorOptions): EditorView {
-  // In a shadow root CodeMirror builds its style sheet through the CSSOM. Anywhere else it writes
-  // a <style> element, which the content security policy forbids.
-  const root = host.attachShadow({ mode: "open" });
-  const sheet = new CSSStyleSheet();
-  sheet.replaceSync(styles);
-  root.adoptedStyleSheets = [sheet];
+  const root = shadowRootOf(host, styles);
 
   const binding = new Binding(story, options.onRefused);
   const view = new EditorView({
@@ -44,6 +39,18 @@ export function mountEditor(host: HTMLElement, story: Story, options: EditorOpti
   story.onChange((changes) => binding.receive(changes, view));
   story.here(0, 0);
   return view;
+}
+
+/**
+ * In a shadow root CodeMirror builds its style sheet through the CSSOM. Anywhere else it writes a
+ * style element, which the content security policy forbids.
+ */
+export function shadowRootOf(host: HTMLElement, css: string): ShadowRoot {
+  const root = host.attachShadow({ mode: "open" });
+  const sheet = new CSSStyleSheet();
+  sheet.replaceSync(css);
+  root.adoptedStyleSheets = [sheet];
+  return root;
 }
 
 function prose(readOnly: boolean): Extension {

@@ -2,7 +2,7 @@ import { standardKeymap } from "@codemirror/commands";
 import { EditorState, type Extension } from "@codemirror/state";
 import { EditorView, keymap } from "@codemirror/view";
 import { element } from "../element";
-import { SPECIAL_CHARACTERS } from "./editor";
+import { SPECIAL_CHARACTERS, shadowRootOf } from "./editor";
 import styles from "./galley.css?inline";
 import { steadiness } from "./steadiness";
 
@@ -14,10 +14,7 @@ export class Galley {
 
   constructor(label: string) {
     this.#label = label;
-    const root = this.element.attachShadow({ mode: "open" });
-    const sheet = new CSSStyleSheet();
-    sheet.replaceSync(styles);
-    root.adoptedStyleSheets = [sheet];
+    const root = shadowRootOf(this.element, styles);
     this.view = new EditorView({ root, parent: root });
   }
 

@@ -7,7 +7,7 @@ import { reportLaptopTrouble } from "../laptop-notices";
 import { masthead } from "../masthead";
 import { Notices } from "../notices";
 import { themeButton } from "../theme";
-import { keepToken } from "../token";
+import { signOut } from "../token";
 import { Desk } from "./desk";
 
 const FIRST_DIAL_MILLIS = 2_000;
@@ -25,8 +25,7 @@ export function showHome(laptop: Laptop): void {
 
   let dialling = true;
   const refresh = () => {
-    const absent = dialling ? ["busy", "Connecting"] : ["offline", "Offline"];
-    const [kind, words = ""] = laptop.node === undefined ? absent : ["saved", "Connected"];
+    const [kind, words] = linkState(laptop, dialling);
     link.dataset.kind = kind;
     say(link, words);
   };
@@ -57,11 +56,13 @@ export function showHome(laptop: Laptop): void {
   start.focus();
 }
 
+function linkState({ node, rejection }: Laptop, dialling: boolean): [string, string] {
+  if (rejection !== undefined) return ["failed", "Signed out"];
+  if (node !== undefined) return ["saved", "Connected"];
+  return dialling ? ["busy", "Connecting"] : ["offline", "Offline"];
+}
+
 function account(laptop: Laptop): Child[] {
-  const signOut = () => {
-    keepToken(undefined);
-    location.reload();
-  };
   return [
     laptop.role === "admin" && element("a", { class: "tool", href: "/cluster" }, "Cluster"),
     element("span", { class: "account" }, avatar(laptop.user), laptop.user),

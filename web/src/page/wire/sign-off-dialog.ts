@@ -65,6 +65,7 @@ export function askToSignOff(
   );
   const dialog: HTMLDialogElement = openDialog(copy ? "sign-off" : "brief", title, form);
   dialog.addEventListener("close", () => copy?.close());
+  if (!copy) reason.focus();
 
   // Once it may have reached the desk, only the very same request is sent again.
   let approval: Approval | undefined;

@@ -76,6 +76,11 @@ export async function savedText(id = story, node = 0): Promise<string> {
   return Buffer.from(await answer.arrayBuffer()).toString();
 }
 
+/** The browser logs an HTTP refusal as an error. This says that the test meant to get one. */
+export function expectRefusal(status: number): void {
+  expect(complaints.splice(0)).toEqual([expect.stringContaining(`status of ${status}`)]);
+}
+
 beforeEach(() => {
   story = randomUUID();
   complaints = [];
