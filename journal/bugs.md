@@ -62,3 +62,8 @@ Each bug in code that had been committed or was thought finished, in the order i
 | With 1,500 typists in one story, its homes stood still for 20 s, and so did the stories that shared two of them. | A node that was behind compared every author after every message, and so fell further behind: see [overload.md](overload.md). | `bench overload` at full size |
 | Four tokens that were issued just before their revocation stayed good, and many issued just after one were turned down. | The node compared its own clock with the issuer's, to the millisecond. On one machine they are the same clock. It now allows 250 ms either way. | The fault run on separate machines |
 | A wire system was refused the words of an item that the feed had just listed. | The embargo had ended by one node's clock and not yet by the next's, which now waits that moment out. | The same |
+| With no locale, as under cron, `token --user zoë` and `--user zoé` made tokens for one user. | The JVM read every byte beyond ASCII in its arguments as U+FFFD. The launcher now gives it UTF-8. | Trying the commands under `LC_ALL=C`; `CommandsTest` |
+| A node or a host of laptops would not start with `-Xmx48m`, nor a node with another collector, and said why on stdout. | The launcher's own options contradicted the operator's. | Trying them; `CommandsTest` |
+| Retyping the hour or the year of an embargo lifted it for everybody, for good if the typist then clicked elsewhere. | Each key was stored, and a browser gives half of a date as none, or as the year 2. | Reading, and then trying it; `together.test.ts` |
+| History did not show a figure that a script had put and then replaced within half a minute. | One user's bursts were one revision, in which it passed for a slip. A new author now begins a revision. | Using the page; `history.test.ts` |
+| `replay` passed over a trace's `startContent`, and `up` ended when all its nodes were killed. | No published trace has one; and nobody had killed all three. | Trying the commands; `ReplayTest`, `UpTest` |

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 /// roster.json     who has ever been in the cluster,
 /// zookeeper.told  and how far ZooKeeper had got
 /// zookeeper/      its member of ZooKeeper, if it runs one
+/// zookeeper.pem   with TLS: its key and certificate, as ZooKeeper wants them
 /// damaged-N/      a store that could not be trusted
 /// ```
 ///
