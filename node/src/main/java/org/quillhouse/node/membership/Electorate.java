@@ -12,6 +12,10 @@ import org.quillhouse.node.membership.Recollection.Part;
 /// themselves, and forget what the third has. So a member stays out until whoever it could help to
 /// elect has everything. It then copies that leader before it counts for a write or takes a client.
 ///
+/// Answers are old by the time they are read. So of two that are behind, the one that has more goes
+/// first, which no timing changes; and an empty member waits for any that lags, whatever it says
+/// that it is doing.
+///
 /// @param keepers the names of the nodes that should run a member
 /// @param answers by name, from the nodes that answered, the one that asks included
 record Electorate(List<String> keepers, Map<String, Recollection> answers) {
@@ -25,11 +29,12 @@ record Electorate(List<String> keepers, Map<String, Recollection> answers) {
     if (!isWhole() && !canDoWithoutTheRest(members, newestZxid)) {
       return false;
     }
+    long ownZxid = Objects.requireNonNull(members.remove(self)).heldZxid();
     // Two that are behind would be a majority, so only one at a time may be in.
-    return Objects.requireNonNull(members.remove(self)).heldZxid() == newestZxid
+    return ownZxid == newestZxid
         || members.entrySet().stream()
             .filter(other -> other.getValue().heldZxid() < newestZxid)
-            .noneMatch(other -> goesFirst(other.getKey(), other.getValue().part(), self));
+            .allMatch(other -> waitsFor(other.getKey(), other.getValue(), self, ownZxid));
   }
 
   /// Any majority has everything, unless a disk in it is lost or old. The nodes would remember.
@@ -39,8 +44,9 @@ record Electorate(List<String> keepers, Map<String, Recollection> answers) {
         && answers.values().stream().noneMatch(it -> it.toldZxid() > newestZxid);
   }
 
-  private static boolean goesFirst(String other, Part part, String self) {
-    return part == Part.VOTING || (part == Part.WAITING && other.compareTo(self) < 0);
+  private static boolean waitsFor(String name, Recollection other, String self, long ownZxid) {
+    return other.part() == Part.WAITING
+        && (other.heldZxid() == ownZxid ? name.compareTo(self) > 0 : other.heldZxid() < ownZxid);
   }
 
   private Map<String, Recollection> members() {

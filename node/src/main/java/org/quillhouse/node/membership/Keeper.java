@@ -88,21 +88,25 @@ final class Keeper implements Runnable {
       throws IOException, ConfigException, InterruptedException {
     long heldZxid = folder.lastZxid();
     recollection = recalling(Part.WAITING, heldZxid);
-    if (awaitAdmission(keepers) && keep(keepers, heldZxid) == Ending.EMPTY_IT) {
+    if (awaitAdmission(keepers, heldZxid) && keep(keepers, heldZxid) == Ending.EMPTY_IT) {
       folder.empty("cannot join the others");
     }
   }
 
   /// Returns false if the list of keepers changes first.
-  private boolean awaitAdmission(List<Member> keepers) throws InterruptedException {
+  private boolean awaitAdmission(List<Member> keepers, long heldZxid) throws InterruptedException {
     List<String> names = keepers.stream().map(Member::name).toList();
     long startNanos = System.nanoTime();
     boolean explained = false;
     while (roster.get().keepers().equals(keepers)) {
       boolean overdue = System.nanoTime() - startNanos > PATIENCE.toNanos();
-      var electorate = new Electorate(names, ask(overdue ? roster.get().members() : keepers));
-      if ((overdue || electorate.isWhole()) && electorate.admits(config.self().name())) {
-        return true;
+      if (isAdmitted(keepers, overdue)) {
+        // Another may have started meanwhile. Each says so before it asks again, so one will know.
+        recollection = recalling(Part.VOTING, heldZxid);
+        if (isAdmitted(keepers, overdue)) {
+          return true;
+        }
+        recollection = recalling(Part.WAITING, heldZxid);
       }
       if (overdue && !explained) {
         explained = true;
@@ -111,6 +115,14 @@ final class Keeper implements Runnable {
       Thread.sleep(overdue ? 1_000 : ASK_MILLIS);
     }
     return false;
+  }
+
+  private boolean isAdmitted(List<Member> keepers, boolean overdue) {
+    var electorate =
+        new Electorate(
+            keepers.stream().map(Member::name).toList(),
+            ask(overdue ? roster.get().members() : keepers));
+    return (overdue || electorate.isWhole()) && electorate.admits(config.self().name());
   }
 
   private Map<String, Recollection> ask(List<Member> nodes) {

@@ -112,10 +112,13 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
       super.setSecureCnxnFactory(port);
     }
 
-    /// `getLastLoggedZxid` would load the files on the asker's thread.
+    /// It counts what is logged and not yet applied, which a leader may have acknowledged. The
+    /// peer's own `getLastLoggedZxid` does not, and would load the files on the asker's thread.
     long lastZxid() {
       ZKDatabase data = getZkDb();
-      return data != null && data.isInitialized() ? data.getDataTreeLastProcessedZxid() : 0;
+      return data != null && data.isInitialized()
+          ? Math.max(data.getDataTreeLastProcessedZxid(), getTxnFactory().getLastLoggedZxid())
+          : 0;
     }
   }
 

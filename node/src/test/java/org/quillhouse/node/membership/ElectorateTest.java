@@ -15,8 +15,19 @@ final class ElectorateTest {
   @Test
   void anEmptyMemberWaitsForTheOneThatMayKnowMore() {
     assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(7)))).isEmpty();
-    assertThat(admitted(Map.of("a", waiting(LOST), "b", serving(8), "c", serving(9))))
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", serving(9), "c", serving(9))))
         .containsExactly("a");
+  }
+
+  @Test
+  void anEmptyMemberWaitsForOneThatLagsWhateverThatSaysItIsDoing() {
+    // It may have lost its leader and not know yet, or have been let in while "a" was down.
+    for (Part part : Part.values()) {
+      var lagging = new Recollection(0, part, 8);
+      assertThat(admitted(Map.of("a", waiting(LOST), "b", lagging, "c", serving(9))))
+          .as("while the other is " + part)
+          .doesNotContain("a");
+    }
   }
 
   @Test
@@ -34,6 +45,8 @@ final class ElectorateTest {
   @Test
   void twoMembersThatAreBehindAreNeverBothLetIn() {
     assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(3), "c", waiting(7))))
+        .containsExactly("b", "c");
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(LOST), "c", waiting(7))))
         .containsExactly("a", "c");
     var lagging = new Recollection(0, Part.VOTING, 3);
     assertThat(admitted(Map.of("a", waiting(LOST), "b", lagging, "c", waiting(7))))
