@@ -67,3 +67,5 @@ Each bug in code that had been committed or was thought finished, in the order i
 | Retyping the hour or the year of an embargo lifted it for everybody, for good if the typist then clicked elsewhere. | Each key was stored, and a browser gives half of a date as none, or as the year 2. | Reading, and then trying it; `together.test.ts` |
 | History did not show a figure that a script had put and then replaced within half a minute. | One user's bursts were one revision, in which it passed for a slip. A new author now begins a revision. | Using the page; `history.test.ts` |
 | `replay` passed over a trace's `startContent`, and `up` ended when all its nodes were killed. | No published trace has one; and nobody had killed all three. | Trying the commands; `ReplayTest`, `UpTest` |
+| An emptied member of ZooKeeper could vote beside one that lagged, and the two could forget what the third had. | Three races in asking who may vote: see [engine.md](engine.md#who-may-vote). | Reading; `ElectorateTest` |
+| A node took up to 50 s to be back in Helix when its member of ZooKeeper fell silent. | It waited for Helix to say goodbye to that member, twice if it ran the controller, before it tried another. | `keeper-cuts`, with Helix's log on |

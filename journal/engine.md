@@ -76,6 +76,17 @@ A member that starts asks the other keepers how far their disks go, and stays ou
 - **Two answer**, for three seconds. They go on only if neither is empty, and no node that can be reached was ever told of a later transaction. Each node keeps that
   number on disk. `init` marks the first members as new and not lost, so any two can found a cluster.
 
+The first version had three races, all found by reading, and none ever seen. Each let an empty member in beside one that lagged.
+
+| The race | Now |
+| --- | --- |
+| The laggard said that it was serving, having lost its leader without knowing yet. That was taken for harmless. | Any member that is behind keeps the empty one out. |
+| The laggard had been let in while the empty one was down, and had not said so yet. The empty one went first by its name. | The one that has more goes first, which no timing changes. A member also says that it is voting, and then asks again. |
+| The newest had logged a write that it had not applied, and reported too little. | It reports its log. |
+
+An *old* member that has more than the laggard still relies on being heard by it. To close that, the newest would have to hand out the one place, and remember that on disk.
+It stays [outside the promises](../docs/design.md#outside-the-promises).
+
 The price is that with one keeper dead and another wiped, moves wait until the dead one is back or retired. The limit is that of R11: an old disk goes
 unnoticed if a second member is dead, the third lags, and no node that remembers can be reached.
 
@@ -95,7 +106,16 @@ The logs showed what no check had. A member that was merely cut off **threw its 
 proof that ZooKeeper was working, and that node's thread was stuck on the dead connection. Now it takes a serving member with an older epoch, and the round checks for it.
 
 It did not happen in two more runs, one with TLS. The third did each kind of cut to all three members before the next kind, which hits more of their clients. Every promise held, and a new
-controller ran within 17 s. But in three of the nine cuts **one node took 50 s to be back in Helix**, twice ending in a timeout inside Helix's client. Why was not found. Only moves wait for it.
+controller ran within 17 s. But in three of the nine cuts **one node took 50 s to be back in Helix**, twice ending in a timeout inside Helix's client.
+
+Helix's own log showed why. The node noticed the silence within 7 s, and then said goodbye to the silent member before it tried another. That took a participant 10 s, and
+the controller 34 s more, since its client went on dialling. `HelixConnection` now leaves the goodbye to a thread of its own. The seconds until all others were in Helix for good,
+on nine nodes and 16 laptops, in one run each; the second was on far busier cores:
+
+| | Cut off from everybody | Deafened | Cut from its fellows |
+| --- | --- | --- | --- |
+| Before | 18.7, 19.2, 15.6 | 17.0, **50.1**, **48.9** | 12.5, **49.5**, **51.6** |
+| After | 20.3, 14.5, 11.8 | 13.9, 10.4, 13.5 | 11.7, 10.0, 11.9 |
 
 ## What it costs
 

@@ -4,15 +4,14 @@ import static org.quillhouse.node.membership.HelixLayout.CLUSTER;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.apache.helix.HelixDataAccessor;
-import org.apache.helix.HelixManager;
 import org.apache.helix.InstanceType;
 import org.apache.helix.NotificationContext;
 import org.apache.helix.PropertyKey;
 import org.apache.helix.PropertyPathBuilder;
 import org.apache.helix.api.listeners.IdealStateChangeListener;
-import org.apache.helix.manager.zk.ZKHelixManager;
 import org.apache.helix.model.IdealState;
 import org.apache.helix.model.ParticipantHistory;
 import org.apache.zookeeper.KeeperException;
@@ -25,7 +24,7 @@ final class Participant implements IdealStateChangeListener, AutoCloseable {
   private final String self;
   private final Session session;
   private final Runnable onChange;
-  private @Nullable HelixManager helix;
+  private @Nullable HelixConnection helix;
   private volatile List<List<String>> assignment = List.of();
 
   Participant(String self, Session session, Runnable onChange) {
@@ -51,14 +50,10 @@ final class Participant implements IdealStateChangeListener, AutoCloseable {
       // This process holds the data folder's lock, so an earlier presence is its own. Helix would
       // sleep until that expired.
       remove(session, self);
-      helix = new ZKHelixManager(CLUSTER, self, InstanceType.PARTICIPANT, "" + session.server());
-      helix.connect();
-      helix.addIdealStateChangeListener(this);
+      helix = new HelixConnection(self, InstanceType.PARTICIPANT, session);
+      helix.await().addIdealStateChangeListener(this);
     }
-    if (helix != null && !helix.isConnected()) {
-      throw new IllegalStateException("Helix lost its connection");
-    }
-    return helix != null;
+    return helix != null && helix.await().isConnected();
   }
 
   /// For each shard, the nodes that should be its homes. Empty until Helix has said.
@@ -81,11 +76,11 @@ final class Participant implements IdealStateChangeListener, AutoCloseable {
 
   /// Makes sure that Helix still has this node as alive. The controller can stamp a node as offline
   /// just as it joins, and would then count the wait after its next death from that stamp.
-  void checkPresence() {
+  void checkPresence() throws ExecutionException, InterruptedException {
     if (helix == null) {
       return;
     }
-    HelixDataAccessor data = helix.getHelixDataAccessor();
+    HelixDataAccessor data = helix.await().getHelixDataAccessor();
     if (data.getPropertyStat(data.keyBuilder().liveInstance(self)) == null) {
       throw new IllegalStateException("Helix no longer has this node as alive");
     }
@@ -100,7 +95,7 @@ final class Participant implements IdealStateChangeListener, AutoCloseable {
   @Override
   public void close() {
     if (helix != null) {
-      helix.disconnect();
+      helix.close();
     }
   }
 }

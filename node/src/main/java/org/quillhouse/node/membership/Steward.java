@@ -5,12 +5,10 @@ import static org.quillhouse.node.membership.HelixLayout.CLUSTER;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.helix.HelixAdmin;
-import org.apache.helix.HelixManager;
 import org.apache.helix.InstanceType;
 import org.apache.helix.PropertyPathBuilder;
 import org.apache.helix.constants.InstanceConstants.InstanceOperation;
 import org.apache.helix.manager.zk.ZKHelixAdmin;
-import org.apache.helix.manager.zk.ZKHelixManager;
 import org.apache.helix.model.HelixConfigScope.ConfigScopeProperty;
 import org.apache.helix.model.builder.HelixConfigScopeBuilder;
 import org.apache.zookeeper.CreateMode;
@@ -32,7 +30,7 @@ final class Steward implements AutoCloseable {
   private final Session session;
   private boolean inOffice;
   private @Nullable Roster followed;
-  private @Nullable HelixManager controller;
+  private @Nullable HelixConnection controller;
 
   Steward(NodeConfig config, Session session) {
     this.config = config;
@@ -57,14 +55,11 @@ final class Steward implements AutoCloseable {
     if (controller == null) {
       // Only now, so that it never sees half of the nodes and gives them everything.
       session.delete(PropertyPathBuilder.controllerLeader(CLUSTER));
-      controller =
-          new ZKHelixManager(
-              CLUSTER, config.self().name(), InstanceType.CONTROLLER, "" + session.server());
-      controller.connect();
+      controller = new HelixConnection(config.self().name(), InstanceType.CONTROLLER, session);
+      controller.await();
       LOG.info("This node now runs the cluster's controller");
-    } else if (!controller.isConnected()) {
-      throw new IllegalStateException("the controller lost its connection");
     }
+    controller.await();
   }
 
   private boolean takeOffice() throws KeeperException, InterruptedException {
@@ -134,7 +129,7 @@ final class Steward implements AutoCloseable {
   @Override
   public void close() {
     if (controller != null) {
-      controller.disconnect();
+      controller.close();
     }
   }
 }
