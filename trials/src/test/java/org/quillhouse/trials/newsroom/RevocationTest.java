@@ -3,14 +3,21 @@ package org.quillhouse.trials.newsroom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.newsroom.Eventually.eventually;
 
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.ClusterSecret;
+import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.sync.Role;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -18,6 +25,8 @@ import tools.jackson.databind.JsonNode;
 
 @Timeout(300)
 class RevocationTest {
+  private static final Duration CLOCK_ERROR = Duration.ofMillis(249);
+
   @TempDir Path scratch;
 
   /// ZooKeeper's members are n1 to n3, and two of them never start.
@@ -83,6 +92,34 @@ class RevocationTest {
 
       assertThat(List.of(read.join().status(), signing.join().status())).isSubsetOf(0, 401, 503);
       assertThat(desk.signOffs(away, "verdict")).isEmpty();
+    }
+  }
+
+  /// A token tells only its second, so clocks matter when a revocation comes at the end of one.
+  @Test
+  void tokensFromBeforeARevocationAreVoidAndLaterOnesGoodThoughClocksDiffer()
+      throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      Node node = cluster.node("n1");
+      ClusterSecret secret = new ClusterFolder(cluster.dir()).secret();
+      var ahead = new Tokens(secret, InstantSource.offset(InstantSource.system(), CLOCK_ERROR));
+      var behind =
+          new Tokens(secret, InstantSource.offset(InstantSource.system(), CLOCK_ERROR.negated()));
+      for (String user : List.of("mallory", "trudy", "oscar")) {
+        Thread.sleep(Math.floorMod(780 - System.currentTimeMillis(), 1000));
+        String before = ahead.issue(user, Role.READER, Duration.ofHours(1));
+        var order = BodyPublishers.ofString("{\"user\":\"" + user + "\"}");
+        WireDesk.json(
+            WireDesk.firstAnswer(() ->
+                cluster
+                    .send(
+                        cluster.request(node, "/api/revocations").POST(order), cluster.adminToken())
+                    .join()));
+        String after = behind.issue(user, Role.READER, Duration.ofHours(1));
+
+        assertThat(firstAnswer(cluster, node, "none", before)).isEqualTo(401);
+        assertThat(firstAnswer(cluster, node, "none", after)).isEqualTo(404);
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import com.networknt.schema.SpecificationVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -234,6 +235,18 @@ final class SignOffTest {
     String hold = desk.sign(one, "obit", request("hold").put("follows", obituary));
     assertThat(desk.poll(other).toString()).contains(hold).doesNotContain("SECRET");
     assertThat(desk.fetch(other, "obit", obituary, "ninjs").status()).isEqualTo(410);
+  }
+
+  /// A node whose clock is a little ahead has listed it by then.
+  @Test
+  void wordsAskedForJustBeforeTheirEmbargoEndsAreGivenWhenItHas() throws InterruptedException {
+    Instant embargo = Instant.now().plusSeconds(3);
+    Story story = desk.write("skew", "Down", Map.of("embargo", embargo.toString()));
+    String id = desk.sign(one, "skew", release(story));
+    Thread.sleep(Duration.between(Instant.now(), embargo.minusMillis(240)));
+
+    assertThat(desk.fetch(one, "skew", id, "text").body()).isEqualTo("Down");
+    assertThat(Instant.now()).isAfter(embargo);
   }
 
   @Test
