@@ -74,6 +74,10 @@ final class Desk implements AutoCloseable {
     return robots;
   }
 
+  Annex annex() {
+    return new Annex(cluster, recorder, dir.resolve(stories.newId("annex")));
+  }
+
   int groupCount() {
     return shape.processes();
   }

@@ -6,11 +6,17 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.check.Entry;
 import org.quillhouse.trials.faults.check.Promise;
 
 /// What befalls nodes' disks: they fail, are lost, or go back in time.
 final class DiskFaults {
   private static final int QUIET_SECONDS = 5;
+
+  /// A node gives a write a minute, and its leaving three seconds.
+  private static final int STUCK_SECONDS = 75;
+
+  private static final String LEFT = "Left the cluster";
 
   private final Scene scene;
   private final Machines machines;
@@ -30,6 +36,34 @@ final class DiskFaults {
     scene.letRun(0.25);
     machines.failDisks(one);
     scene.letRun(1);
+    machines.kill(one);
+    machines.startAndAwait(one);
+    scene.letRun(1);
+  }
+
+  /// No write ever ends, so the node must take itself out of Helix and stop (R4).
+  void stick(Node victim) {
+    List<Node> one = List.of(victim);
+    scene.letRun(0.25);
+    String leftBefore = machines.lastLogged(victim, LEFT);
+    machines.stallDisk(victim);
+    try {
+      long deadlineMicros = recorder.after(STUCK_SECONDS);
+      while (machines.lastLogged(victim, LEFT).equals(leftBefore)) {
+        if (recorder.nowMicros() > deadlineMicros) {
+          recorder.incident(Promise.HEALS, victim.name() + " stayed in Helix with a stuck disk");
+          break;
+        }
+        recorder.sleep(0.2);
+      }
+    } finally {
+      // A process cannot end while it waits for the disk.
+      machines.releaseDisk(victim);
+    }
+    recorder.add(new Entry.Checked(Promise.HEALS, 1));
+    if (!machines.awaitExit(victim)) {
+      recorder.incident(Promise.HEALS, victim.name() + " went on after its disk was stuck");
+    }
     machines.kill(one);
     machines.startAndAwait(one);
     scene.letRun(1);

@@ -36,7 +36,10 @@ enum Fault {
   DESK_CUT(Kind.PACKETS),
   MIXED(Kind.PACKETS),
   KEEPER_CUTS(Kind.PACKETS),
-  KEEPER_CUT_OFF(Kind.MOVES);
+  KEEPER_CUT_OFF(Kind.MOVES),
+  STUCK_DISK(Kind.POWER),
+  LONG_MERGE(Kind.PROCESSES),
+  FLOOD(Kind.PROCESSES);
 
   private enum Kind {
     PROCESSES,

@@ -173,7 +173,8 @@ public final class FaultsCommand implements Callable<Integer> {
       return new ArrayList<>(chosen);
     }
     var all = new ArrayList<>(List.of(Fault.values()));
-    Collections.shuffle(all.subList(1, all.size()), new Random(shape.seed));
+    // The last few leave much text behind, which would weigh on every later round.
+    Collections.shuffle(all.subList(1, all.indexOf(Fault.STUCK_DISK)), new Random(shape.seed));
     return all;
   }
 

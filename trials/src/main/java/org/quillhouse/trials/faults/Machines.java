@@ -23,6 +23,7 @@ import org.quillhouse.trials.faults.check.Promise;
 /// calls it.
 final class Machines {
   private static final int LISTEN_TIMEOUT_SECONDS = 60;
+  private static final int EXIT_TIMEOUT_SECONDS = 10;
 
   private final LocalCluster cluster;
   private final @Nullable Network network;
@@ -168,6 +169,27 @@ final class Machines {
               new ProcessBuilder("prlimit", "--fsize=1", "--pid=" + cluster.process(node).pid()))
           .orThrow();
     }
+  }
+
+  /// Makes every write wait until [#releaseDisk].
+  void stallDisk(Node node) {
+    note("stall the disk of", List.of(node));
+    withFailedDisks.add(node);
+    volumes.stall(folder(node));
+  }
+
+  void releaseDisk(Node node) {
+    note("release the disk of", List.of(node));
+    volumes.release(folder(node));
+  }
+
+  /// Returns whether the node soon stops by itself.
+  boolean awaitExit(Node node) {
+    long deadlineMicros = recorder.after(EXIT_TIMEOUT_SECONDS);
+    while (cluster.isRunning(node) && recorder.nowMicros() < deadlineMicros) {
+      recorder.sleep(0.1);
+    }
+    return !cluster.isRunning(node);
   }
 
   /// Runs `quillhouse cluster` with these arguments, to its end. Any thread may call it.

@@ -62,6 +62,7 @@ final class Saboteur {
       case LAPTOPS_KILLED, LAPTOPS_RESTORED, LAPTOPS_OFFLINE, CROWDED_GAP, BACK_TO_FRONT, FORGERY ->
           new LaptopFaults(scene).inflict(fault);
       case FAILED_DISK -> new DiskFaults(scene, machines).fail(victim);
+      case STUCK_DISK -> new DiskFaults(scene, machines).stick(victim);
       case WIPED_DISK -> new DiskFaults(scene, machines).wipe(victim);
       case OLD_DISK -> new DiskFaults(scene, machines).rollBack(victim);
       case LONE_WITNESS -> new DiskFaults(scene, machines).wipeAWitness(victim, racks);
@@ -94,6 +95,8 @@ final class Saboteur {
       case MIXED -> mix();
       case KEEPER_CUTS -> new KeeperCuts(scene, machines).run();
       case KEEPER_CUT_OFF -> new Moves(scene, machines).cutOffTheController();
+      case LONG_MERGE -> new LongMerge(scene, machines).run();
+      case FLOOD -> new Flood(scene, machines).run(victim, racks);
     }
   }
 

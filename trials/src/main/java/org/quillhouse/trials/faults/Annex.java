@@ -1,0 +1,187 @@
+package org.quillhouse.trials.faults;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Laptops;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.faults.check.Entry;
+import org.quillhouse.trials.faults.check.Promise;
+import org.quillhouse.trials.faults.check.Sha256;
+import tools.jackson.databind.JsonNode;
+
+/// Laptops beside the desk, for stories with more characters than the checker could follow.
+///
+/// Only their refusals go on record. Whoever types here does it so that the text can be worked out
+/// beforehand, and every copy is held against that. One thread calls it.
+final class Annex implements AutoCloseable {
+  private static final int PATIENCE_SECONDS = 120;
+  private static final int STORIES_AT_ONCE = 8;
+
+  private record Copy(String laptop, String story) {}
+
+  private final ClusterDirectory cluster;
+  private final Recorder recorder;
+  private final Laptops laptops;
+  private final List<Copy> open = new ArrayList<>();
+  private final List<CompletableFuture<JsonNode>> unanswered = new ArrayList<>();
+  private final Map<Copy, Long> edits = new ConcurrentHashMap<>();
+  private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
+
+  Annex(ClusterDirectory cluster, Recorder recorder, Path dir) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    var jvmOptions = List.of("-Xmx2g", Launcher.inheritedJvmOptions());
+    laptops = new Laptops(dir, cluster.ca(), jvmOptions, this::onEvent);
+  }
+
+  /// Starts a laptop that uses only these nodes, and the first if it can.
+  void start(String laptop, List<Node> nodes) {
+    List<String> urls = nodes.stream().map(Node::url).toList();
+    String token = cluster.token(laptop, "reporter");
+    call(laptop, "start", "token", token, "servers", urls, "only", true);
+  }
+
+  void open(String laptop, String story) {
+    call(laptop, "open", "story", story);
+    open.add(new Copy(laptop, story));
+  }
+
+  void call(String laptop, String action, Object... fields) {
+    laptops.call(laptop, action, fields);
+  }
+
+  /// Does not wait for the reply.
+  void type(String laptop, String story, int at, String text) {
+    edit(laptop, story, laptops.send(laptop, "type", "story", story, "at", at, "text", text));
+  }
+
+  void delete(String laptop, String story, int at) {
+    edit(laptop, story, laptops.send(laptop, "delete", "story", story, "at", at, "count", 1));
+  }
+
+  void awaitReplies() {
+    for (CompletableFuture<JsonNode> reply : unanswered) {
+      if (reply.join().has("error")) {
+        throw new IllegalStateException("an edit got " + reply.join());
+      }
+    }
+    unanswered.clear();
+  }
+
+  long saved(String laptop, String story) {
+    return laptops.savedEdit(laptop, story);
+  }
+
+  /// How many there have been, by reason.
+  Map<String, Integer> refusals() {
+    return new TreeMap<>(refusals);
+  }
+
+  void awaitSaved() {
+    awaitReplies();
+    await(
+        Promise.NO_SILENT_LOSS,
+        "every edit to be saved",
+        () ->
+            edits.entrySet().stream()
+                .allMatch(it -> saved(it.getKey().laptop(), it.getKey().story()) == it.getValue()));
+  }
+
+  /// Ends the run if it does not happen in time.
+  void await(Promise promise, String what, BooleanSupplier happened) {
+    long deadlineMicros = recorder.after(PATIENCE_SECONDS);
+    while (!happened.getAsBoolean()) {
+      if (recorder.nowMicros() > deadlineMicros) {
+        recorder.incident(promise, "waited " + PATIENCE_SECONDS + " s for " + what);
+        throw new IllegalStateException("it is no use without " + what);
+      }
+      recorder.sleep(0.005);
+    }
+  }
+
+  /// Waits until all is saved, and stops the laptops before it reads the servers.
+  ///
+  /// @param flaws for each story, what is wrong with a text
+  void check(Map<String, Function<String, Optional<String>>> flaws) {
+    awaitSaved();
+    Map<String, String> shown = new TreeMap<>();
+    for (String story : flaws.keySet()) {
+      await(
+          Promise.SAME_TEXT, "the laptops to match in " + story, () -> digests(story).size() == 1);
+      shown.put(story, digests(story).getFirst());
+    }
+    laptops.kill();
+    Together.forEach(
+        flaws.entrySet(),
+        STORIES_AT_ONCE,
+        story ->
+            checkServers(story.getKey(), story.getValue(), shown.getOrDefault(story.getKey(), "")));
+    int count = edits.values().stream().mapToInt(Long::intValue).sum();
+    recorder.add(new Entry.Checked(Promise.NO_SILENT_LOSS, count));
+    recorder.add(new Entry.Checked(Promise.EXACTLY_ONCE, count));
+    recorder.add(new Entry.Checked(Promise.SAME_TEXT, open.size() + 3 * flaws.size()));
+  }
+
+  @Override
+  public void close() {
+    laptops.kill();
+  }
+
+  private void edit(String laptop, String story, CompletableFuture<JsonNode> reply) {
+    edits.merge(new Copy(laptop, story), 1L, Long::sum);
+    unanswered.add(reply);
+  }
+
+  private void checkServers(String story, Function<String, Optional<String>> flaw, String shown) {
+    List<Node> homes = cluster.homes(story);
+    String text = savedText(homes.getFirst(), story);
+    flaw.apply(text).ifPresent(it -> recorder.incident(Promise.EXACTLY_ONCE, story + ": " + it));
+    if (!Sha256.of(text).equals(shown)) {
+      recorder.incident(Promise.SAME_TEXT, story + ": the laptops show other than the saved text");
+    }
+    for (Node home : homes) {
+      await(
+          Promise.SAME_TEXT,
+          home.name() + " to match in " + story,
+          () -> cluster.localText(home, story).body().equals(text));
+    }
+  }
+
+  private List<String> digests(String story) {
+    return open.stream()
+        .filter(copy -> copy.story().equals(story))
+        .map(
+            copy -> laptops.call(copy.laptop(), "digest", "story", story).path("sha256").asString())
+        .distinct()
+        .toList();
+  }
+
+  private String savedText(Node node, String story) {
+    long deadlineMicros = recorder.after(PATIENCE_SECONDS);
+    Answer answer = cluster.text(node, story);
+    while ((answer.status() == 0 || answer.status() == 503)
+        && recorder.nowMicros() < deadlineMicros) {
+      recorder.sleep(0.2);
+      answer = cluster.text(node, story);
+    }
+    return answer.body();
+  }
+
+  private void onEvent(JsonNode event) {
+    if (event.path("event").asString().equals("refused")) {
+      recorder.add(new Entry.Event(recorder.nowMicros(), event));
+      refusals.merge(event.path("reason").asString(), 1, Integer::sum);
+    }
+  }
+}

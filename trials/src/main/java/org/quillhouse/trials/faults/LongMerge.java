@@ -1,0 +1,135 @@
+package org.quillhouse.trials.faults;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.check.Promise;
+
+/// A reporter returns with 40,000 edits to a story that has gained two million characters, and the
+/// home that takes them dies in the middle.
+///
+/// The story begins as a row of marks. After each, the desk types five bursts and the reporter a
+/// letter; the reporter also adds a second letter, or deletes the mark. So the text is known, but
+/// for which of the two runs comes first after each mark.
+final class LongMerge {
+  private static final int MARKS = 20_000;
+  private static final int BURSTS = 5;
+  private static final int BURST_CHARACTERS = 20;
+
+  private final Scene scene;
+  private final Machines machines;
+  private final String story;
+  private final String editor;
+  private final String reporter;
+
+  /// What the editor types at the end during the merge.
+  private final StringBuilder tail = new StringBuilder("\n");
+
+  LongMerge(Scene scene, Machines machines) {
+    this.scene = scene;
+    this.machines = machines;
+    story = scene.desk().stories().newId("trial");
+    editor = scene.desk().stories().newId("editor");
+    reporter = scene.desk().stories().newId("reporter");
+  }
+
+  void run() {
+    List<Node> homes = machines.cluster().homes(story);
+    List<Node> victim = homes.subList(0, 1);
+    try (Annex annex = scene.desk().annex()) {
+      annex.start(editor, homes.reversed());
+      annex.open(editor, story);
+      annex.type(editor, story, 0, join(MARKS, LongMerge::mark) + tail);
+      annex.awaitSaved();
+      annex.start(reporter, homes);
+      annex.open(reporter, story);
+      annex.call(reporter, "offline");
+      writeAtTheDesk(annex);
+      writeOnTheTrain(annex);
+
+      annex.call(reporter, "online");
+      annex.await(Promise.NO_SILENT_LOSS, "the merge to begin", () -> typeOnUntilSaved(annex, 1));
+      machines.kill(victim);
+      long saved = annex.saved(reporter, story);
+      scene.recorder().note("%,d of the reporter's edits were saved by then".formatted(saved));
+      if (saved == 2 * MARKS) {
+        System.out.println("NOT TESTED, for want of a quicker kill: a death in long-merge");
+      }
+      annex.await(Promise.NO_SILENT_LOSS, "the merge", () -> typeOnUntilSaved(annex, 2 * MARKS));
+      scene.recorder().note("all are saved");
+      machines.startAndAwait(victim);
+      annex.check(Map.of(story, this::flawIn));
+    }
+  }
+
+  /// Both work from the end to the start, so that no edit moves the next one's position.
+  private void writeAtTheDesk(Annex annex) {
+    for (int burst = 0; burst < BURSTS; burst++) {
+      for (int i = MARKS - 1; i >= 0; i--) {
+        annex.type(editor, story, (i + 1) * (1 + burst * BURST_CHARACTERS), burst(i, burst));
+      }
+      annex.awaitSaved();
+    }
+  }
+
+  private void writeOnTheTrain(Annex annex) {
+    for (int i = MARKS - 1; i >= 0; i--) {
+      annex.type(reporter, story, i + 1, letter(i, 0));
+      if (keepsItsMark(i)) {
+        annex.type(reporter, story, i + 2, letter(i, 1));
+      } else {
+        annex.delete(reporter, story, i);
+      }
+    }
+    annex.awaitReplies();
+  }
+
+  private boolean typeOnUntilSaved(Annex annex, int edits) {
+    String word = tail.length() + " ";
+    annex.type(editor, story, -1, word);
+    tail.append(word);
+    return annex.saved(reporter, story) >= edits;
+  }
+
+  private Optional<String> flawIn(String text) {
+    int at = 0;
+    for (int i = 0; i < MARKS; i++) {
+      int gap = i;
+      String mark = keepsItsMark(i) ? mark(i) : "";
+      String desks = join(BURSTS, burst -> burst(gap, burst));
+      String reporters = join(keepsItsMark(i) ? 2 : 1, letter -> letter(gap, letter));
+      if (!text.startsWith(mark + desks + reporters, at)
+          && !text.startsWith(mark + reporters + desks, at)) {
+        return Optional.of("it goes wrong at mark " + i);
+      }
+      at += mark.length() + desks.length() + reporters.length();
+    }
+    return text.substring(at).contentEquals(tail)
+        ? Optional.empty()
+        : Optional.of("it goes wrong after the last mark");
+  }
+
+  private static boolean keepsItsMark(int gap) {
+    return gap % 2 == 0;
+  }
+
+  private static String mark(int gap) {
+    return Character.toString(0x4E00 + gap);
+  }
+
+  private static String letter(int gap, int number) {
+    return Character.toString(0x2_0000 + 2 * gap + number);
+  }
+
+  private static String burst(int gap, int number) {
+    return "gap %06d, burst %d ".formatted(gap, number);
+  }
+
+  private static String join(int count, IntFunction<String> part) {
+    return IntStream.range(0, count).mapToObj(part).collect(Collectors.joining());
+  }
+}
