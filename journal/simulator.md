@@ -39,7 +39,8 @@ if together they come to more than one seed in 500, plus five.
 | A second vote on a forgery | A rolled-back home has not been found out, has taken other content for a forged step that it and another node had, and has restarted or gone without hearing a node. | The run ends |
 | A laptop that knows no living node | No list of members that reached it, and that it had time to store, names one. No seed has needed this yet, so `ReplacedNodesTest` stages it. | It is given one, and held to every promise |
 
-What a [lost vote](lost-votes.md) allows is counted too, as `allowed`. It has no cap, since one theme brings it about on purpose.
+What a [lost vote](lost-votes.md) allows is counted too, as `allowed`. One theme brings it about on purpose, so it has a wider cap: one use in 25 seeds, plus 15. It is allowed only for a forger
+who has had two contents on disk, and whose steps were lost with a home of that story while not both other homes had them. At first any lost disk in the run would do, for every forger and story.
 
 The first was once any read of any story, from a rollback and half a second of any silence until the disk was made good. That covered part of 5% of all runs.
 

@@ -17,8 +17,19 @@ final class Campaign {
   private static final int SPARE_EXCUSES = 5;
   private static final String EXCUSED = "excused: ";
 
-  /// What the design allows after a fault that runs bring about on purpose, so it has no cap.
+  /// What the design allows after a fault that runs bring about on purpose. It has a cap of its
+  /// own.
   static final String ALLOWED = "allowed: ";
+
+  private static final int SEEDS_PER_ALLOWANCE = 25;
+  private static final int SPARE_ALLOWANCES = 15;
+
+  /// How often the oracle was lenient in one way, and how often it may be.
+  record Cap(String what, long used, long most) {
+    boolean isExceeded() {
+      return used > most;
+    }
+  }
 
   private final Map<Long, Simulation.Outcome> failures = new TreeMap<>();
   private final Map<String, Long> seedsWith = new TreeMap<>();
@@ -68,17 +79,6 @@ final class Campaign {
     return new TreeMap<>(seedsWith);
   }
 
-  synchronized long mostExcused() {
-    return seeds / SEEDS_PER_EXCUSE + SPARE_EXCUSES;
-  }
-
-  /// For each excuse that was used, in how many seeds.
-  synchronized Map<String, Long> excuses() {
-    Map<String, Long> excuses = seedsWith();
-    excuses.keySet().removeIf(what -> !what.startsWith(EXCUSED));
-    return excuses;
-  }
-
   /// For each excuse that was used and each thing that was allowed, in how many seeds.
   synchronized Map<String, Long> leniencies() {
     Map<String, Long> leniencies = seedsWith();
@@ -86,12 +86,10 @@ final class Campaign {
     return leniencies;
   }
 
-  synchronized long excused() {
-    return excuses().values().stream().mapToLong(Long::longValue).sum();
-  }
-
-  synchronized boolean excusesTooMuch() {
-    return excused() > mostExcused();
+  synchronized List<Cap> caps() {
+    return List.of(
+        new Cap("excused", uses(EXCUSED), seeds / SEEDS_PER_EXCUSE + SPARE_EXCUSES),
+        new Cap("allowed", uses(ALLOWED), seeds / SEEDS_PER_ALLOWANCE + SPARE_ALLOWANCES));
   }
 
   synchronized String summary() {
@@ -103,6 +101,13 @@ final class Campaign {
         steps,
         micros / 3.6e9,
         fingerprint);
+  }
+
+  private synchronized long uses(String prefix) {
+    return seedsWith.entrySet().stream()
+        .filter(each -> each.getKey().startsWith(prefix))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   private synchronized boolean hasFailedEnough() {

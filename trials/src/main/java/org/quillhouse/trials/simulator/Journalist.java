@@ -305,9 +305,7 @@ final class Journalist {
       Violation.unless(
           retryable
               || reason.contains("revoked")
-              || (world.mix.hasForgers()
-                  && reason.contains("in doubt")
-                  && world.oracle.lostVotes.explainStranding(story)),
+              || world.oracle.lostVotes.explainStranding(story, reason),
           () -> host + " is refused for good: " + reason);
     }
   }

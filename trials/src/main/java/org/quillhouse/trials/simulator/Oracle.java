@@ -32,10 +32,10 @@ final class Oracle {
 
   private boolean twoDisksAreLost;
 
-  Oracle(List<String> stories, Sightings sightings) {
-    this.sightings = sightings;
-    lostVotes = new LostVotes(scripts.values(), sightings);
-    stories.forEach(story -> scripts.put(story, new Script(story)));
+  Oracle(World world) {
+    sightings = world.sightings;
+    lostVotes = new LostVotes(scripts.values(), world);
+    world.mix.stories().forEach(story -> scripts.put(story, new Script(story)));
   }
 
   Script script(String story) {
@@ -49,7 +49,7 @@ final class Oracle {
   void onDiskLost(Platter disk) {
     disks.remove(disk);
     lost = disk;
-    lostVotes.onDiskLost();
+    lostVotes.onDiskLost(disk);
   }
 
   /// Until they are made good, one copy must do.

@@ -232,7 +232,7 @@ final class Server {
   private void onJoined(Placement placement) {
     neverFit.add(placement.shard());
     givenUp.remove(placement.shard());
-    world.oracle.lostVotes.onMoved(placement.shard());
+    world.oracle.lostVotes.onMoved(placement);
   }
 
   private void checkBound(Node node, Meter meter, long most) {

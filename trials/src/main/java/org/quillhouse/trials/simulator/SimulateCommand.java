@@ -65,16 +65,19 @@ public final class SimulateCommand implements Callable<Integer> {
     campaign.run(first, endless ? Long.MAX_VALUE : seeds, threads);
     (sightings ? campaign.seedsWith() : campaign.leniencies())
         .forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
-    System.out.printf(
-        "%,d excused, which is %s the cap of %,d%n",
-        campaign.excused(), campaign.excusesTooMuch() ? "OVER" : "within", campaign.mostExcused());
+    for (Campaign.Cap cap : campaign.caps()) {
+      System.out.printf(
+          "%,d %s, which is %s the cap of %,d%n",
+          cap.used(), cap.what(), cap.isExceeded() ? "OVER" : "within", cap.most());
+    }
     System.out.printf(
         "%s; %.0f s on %d threads%n",
         campaign.summary(), (System.nanoTime() - startNanos) / 1e9, threads);
     if (!campaign.failures().isEmpty()) {
       System.out.println("The first to fail: " + campaign.failures().getFirst().report());
     }
-    return campaign.failures().isEmpty() && !campaign.excusesTooMuch();
+    return campaign.failures().isEmpty()
+        && campaign.caps().stream().noneMatch(Campaign.Cap::isExceeded);
   }
 
   private void onOutcome(Simulation.Outcome outcome) {

@@ -159,7 +159,7 @@ final class Simulation {
           .filter(node -> node.meter(Meter.LAPTOPS_STRANDED) > 0)
           .ifPresent(node ->
               world.mix.stories().stream()
-                  .filter(world.oracle.lostVotes::mayTouch)
+                  .filter(world.oracle.lostVotes::hasDoubt)
                   .forEach(story -> desk.forEach(person -> node.believe(story, person.user))));
     }
   }

@@ -15,7 +15,7 @@ final class World {
     this.dice = dice;
     this.time = time;
     wires = new Wires(time, dice.fork());
-    oracle = new Oracle(mix.stories(), sightings);
+    oracle = new Oracle(this);
     cluster = new Cluster(this);
   }
 

@@ -28,7 +28,7 @@ class SimulationTest {
     campaign.run(0, SEEDS, CORES);
 
     assertThat(campaign.failures()).map(Simulation.Outcome::report).isEmpty();
-    assertThat(campaign.excusesTooMuch()).as("too many of %s", campaign.excuses()).isFalse();
+    assertThat(campaign.caps()).as("%s", campaign.leniencies()).noneMatch(Campaign.Cap::isExceeded);
     // A run that passes shows nothing about the paths that it never took.
     assertThat(campaign.seedsWith())
         .containsKeys(
