@@ -6,6 +6,7 @@ import type { Clock, Story } from "../../../src/laptop";
 import { systemClock } from "../../../src/laptop/clock";
 import { Cluster } from "../../browser/support/cluster";
 import { JavaLaptop } from "../../browser/support/java-laptop";
+import { HeldClock } from "../support/held-clock";
 import { Line, Machine, unsignedToken } from "../support/machine";
 
 const { dir, tokens } = inject("cluster");
@@ -38,14 +39,13 @@ async function typing(machine: Machine, line?: Line, clock?: Clock) {
 }
 
 /** Behind a load balancer no laptop is steered to a home, so each dial is a sign of distrust. */
-async function typingBehindDoor(clock?: Clock) {
+async function typingBehindDoor(real = systemClock) {
   const line = new Line((url) => (url === DOOR ? cluster.node(0).url : url));
-  const started = performance.now();
+  // A laptop is right to distrust a node that takes 150 ms, as one on a busy machine may.
+  const clock = new HeldClock(real, 149);
   const typed = await typing(new Machine(tokens.ana, DOOR), line, clock);
-  // A laptop waits 150 ms at least before each further dial, so only a slow start can earn one.
-  const earned = Math.floor((performance.now() - started) / 150);
-  expect(line.dialled.length).toBeLessThanOrEqual(1 + earned);
-  return { ...typed, dials: line.dialled.length };
+  clock.release();
+  return typed;
 }
 
 test("a TypeScript laptop and a Java laptop that type at once end with the same story", async () => {
@@ -327,7 +327,7 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
     ...systemClock,
     schedule: (millis, task) => systemClock.schedule(millis > 0 ? 60_000 : 0, task),
   };
-  const { tab, editor, dials } = await typingBehindDoor(sleepy);
+  const { tab, editor } = await typingBehindDoor(sleepy);
   const ben = await (await machineOf("ben", 1).tab()).open(id);
   await saved(ben);
 
@@ -337,16 +337,16 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
   }
 
   await until(() => expect(editor.shown).toBe("Markets fall sharply today"));
-  expect(tab.line.dialled).toHaveLength(dials);
+  expect(tab.line.dialled).toHaveLength(1);
 });
 
 test("a tab that stands still does not blame its node", async () => {
-  const { tab, editor, dials } = await typingBehindDoor();
+  const { tab, editor } = await typingBehindDoor();
 
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4_000);
   await sleep(1_000);
 
-  expect([tab.line.dialled.length, editor.story.live]).toEqual([dials, true]);
+  expect([tab.line.dialled.length, editor.story.live]).toEqual([1, true]);
 });
 
 test("others see a selection, then the caret that follows typing, and then that it has gone", async () => {
