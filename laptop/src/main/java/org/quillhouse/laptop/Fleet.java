@@ -6,12 +6,14 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.LaptopListener;
@@ -28,8 +30,9 @@ public final class Fleet implements AutoCloseable {
 
   private final Dialler dialler;
   private final EventLoopGroup loops;
+  private final Seating<EventLoop> seating;
   private final ThreadPoolExecutor disk;
-  private final Set<Laptop> running = ConcurrentHashMap.newKeySet();
+  private final Map<Laptop, Seating<EventLoop>.Seat> running = new ConcurrentHashMap<>();
 
   /// A fleet that trusts the system's certificate authorities.
   public Fleet() {
@@ -48,6 +51,7 @@ public final class Fleet implements AutoCloseable {
     dialler = new Dialler(ca);
     var threads = new DefaultThreadFactory("laptops", /* daemon= */ true);
     loops = new MultiThreadIoEventLoopGroup(eventLoops, threads, Dialler.ioHandlers());
+    seating = new Seating<>(Stream.generate(loops::next).limit(eventLoops).toList());
     // Each laptop has at most one task in this queue.
     disk =
         new ThreadPoolExecutor(
@@ -67,13 +71,15 @@ public final class Fleet implements AutoCloseable {
   public CompletableFuture<Laptop> start(
       Path folder, LaptopOptions options, LaptopListener listener) {
     var started = new CompletableFuture<Laptop>();
-    EventLoop loop = loops.next();
+    Seating<EventLoop>.Seat seat = seating.take(options.servers().getFirst());
     disk.execute(() -> {
       try {
-        var laptop = new Laptop(this, loop, folder, FolderLock.take(folder), options, listener);
-        running.add(laptop);
-        loop.execute(() -> laptop.start(started));
+        var laptop =
+            new Laptop(this, seat.loop(), folder, FolderLock.take(folder), options, listener);
+        running.put(laptop, seat);
+        seat.loop().execute(() -> laptop.start(started));
       } catch (IOException e) {
+        seat.leave();
         started.completeExceptionally(
             new LaptopException("cannot use " + folder + ": " + e.getMessage()));
       }
@@ -84,7 +90,8 @@ public final class Fleet implements AutoCloseable {
   /// Stops every laptop, and waits until their edits are on disk.
   @Override
   public void close() {
-    CompletableFuture.allOf(running.stream().map(Laptop::stop).toArray(CompletableFuture[]::new))
+    CompletableFuture.allOf(
+            running.keySet().stream().map(Laptop::stop).toArray(CompletableFuture[]::new))
         .join();
     disk.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
@@ -103,6 +110,6 @@ public final class Fleet implements AutoCloseable {
   }
 
   void forget(Laptop laptop) {
-    running.remove(laptop);
+    Objects.requireNonNull(running.remove(laptop)).leave();
   }
 }
