@@ -51,10 +51,11 @@ public final class Node {
   final Supervisor supervisor;
   final Meters meters = new Meters();
   final Allowances allowances = new Allowances();
-  final Tempo tempoForLaptops = new Tempo(1);
+  private final SaveTime saveTime = new SaveTime();
+  final Tempo tempoForLaptops = new Tempo(1, saveTime);
 
   /// Quicker, because a guest's acknowledgements wait for this rest, and its readers for both.
-  final Tempo tempoForNodes = new Tempo(0.5);
+  final Tempo tempoForNodes = new Tempo(0.5, saveTime);
 
   final Memory memory;
   final GroupCommit commit;
@@ -270,8 +271,7 @@ public final class Node {
 
   void onLaptopsEditSaved(long arrivedMillis) {
     long now = clock.nowMillis();
-    tempoForLaptops.onSaved(now, now - arrivedMillis);
-    tempoForNodes.onSaved(now, now - arrivedMillis);
+    saveTime.onSaved(now, now - arrivedMillis);
     supervisor.onSaved(now - arrivedMillis);
   }
 
@@ -298,6 +298,7 @@ public final class Node {
     clock.schedule(TICK_MILLIS, this::tick);
 
     allowances.tick(elapsedMillis);
+    saveTime.tick();
     tempoForLaptops.tick();
     tempoForNodes.tick();
     sessions.tick(elapsedMillis);

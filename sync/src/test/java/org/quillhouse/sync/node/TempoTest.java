@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class TempoTest {
   private static final int CROWD = 45;
 
-  private final Tempo tempo = new Tempo(1);
+  private final SaveTime saveTime = new SaveTime();
+  private final Tempo tempo = new Tempo(1, saveTime);
   private final long quickRest = tempo.restMillis(CROWD);
 
   @Test
@@ -28,7 +29,7 @@ class TempoTest {
   @Test
   void oneReportersBacklogDoesNotSlowTheCrowd() {
     for (int edit = 0; edit < 40_000; edit++) {
-      tempo.onSaved(1_000, 130);
+      saveTime.onSaved(1_000, 130);
     }
     assertThat(tempo.restMillis(CROWD)).isEqualTo(quickRest);
   }
@@ -37,14 +38,14 @@ class TempoTest {
   void aSlowSpellIsForgottenOnANodeWhereNobodyTypesAnyMore() {
     saveEachMillisecond(20);
     for (int tick = 0; tick < 30_000 / Node.TICK_MILLIS; tick++) {
-      tempo.tick();
+      saveTime.tick();
     }
     assertThat(tempo.restMillis(CROWD)).isEqualTo(quickRest);
   }
 
   private void saveEachMillisecond(int waitedMillis) {
     for (int now = 1; now <= 1_000; now++) {
-      tempo.onSaved(now, waitedMillis);
+      saveTime.onSaved(now, waitedMillis);
     }
   }
 }
