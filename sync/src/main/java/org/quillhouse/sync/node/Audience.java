@@ -26,8 +26,8 @@ final class Audience {
 
   Audience(Story story, Node node) {
     this.story = story;
-    this.toNodes = new FanOut(node, node.tempoForNodes);
-    this.toLaptops = new FanOut(node, node.tempoForLaptops);
+    this.toNodes = new FanOut(node, node.tempoForNodes, new Rota(story, node)::next);
+    this.toLaptops = new FanOut(node, node.tempoForLaptops, () -> _ -> true);
   }
 
   Collection<Link> nodes() {

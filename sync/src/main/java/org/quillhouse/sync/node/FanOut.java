@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.text.AuthorTable;
 import org.quillhouse.text.Batch;
@@ -15,6 +17,7 @@ import org.quillhouse.text.Edit;
 final class FanOut {
   private final Node node;
   private final Tempo tempo;
+  private final Supplier<Predicate<Link>> rota;
   private final Set<Link> readers = new LinkedHashSet<>();
   private final List<Edit> unsent = new ArrayList<>();
   private final Alarm sending;
@@ -22,7 +25,9 @@ final class FanOut {
   private long restUntilMillis;
   private long countedInRound;
 
-  FanOut(Node node, Tempo tempo) {
+  /// @param rota says, for each send, whom it is hurried to
+  FanOut(Node node, Tempo tempo, Supplier<Predicate<Link>> rota) {
+    this.rota = rota;
     this.tempo = tempo;
     this.node = node;
     this.sending = new Alarm(node.clock, this::send);
@@ -51,11 +56,12 @@ final class FanOut {
   }
 
   private void send() {
+    Predicate<Link> isItsTurn = rota.get();
     var slow = new LinkedHashSet<Link>();
     for (List<Edit> part : Batches.cut(unsent)) {
       byte[] batch = Batch.encode(part, authors);
       for (Link reader : readers) {
-        if (!slow.contains(reader) && !reader.deliver(batch)) {
+        if (!slow.contains(reader) && !reader.deliver(batch, isItsTurn)) {
           slow.add(reader);
         }
       }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
@@ -146,11 +147,11 @@ final class Link {
   }
 
   /// Sends live edits, or returns false if the reader is too far behind to be sent more.
-  boolean deliver(byte[] batch) {
+  boolean deliver(byte[] batch, Predicate<Link> isItsTurn) {
     if (session.isBehind()) {
       return false;
     }
-    session.send(new Reply.Edits(id, batch), isAwaited());
+    session.send(new Reply.Edits(id, batch), isAwaited() && isItsTurn.test(this));
     return true;
   }
 

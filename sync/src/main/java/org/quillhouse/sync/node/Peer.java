@@ -48,6 +48,7 @@ final class Peer {
   private final Set<Upstream> upstreams = new LinkedHashSet<>();
   private final Map<Integer, Upstream> links = new HashMap<>();
   private @Nullable String url;
+  private String rack = "";
   private @Nullable Connection connection;
   private int connectionNumber;
   private boolean pickedUp;
@@ -114,6 +115,14 @@ final class Peer {
 
   boolean hasHadItsSay() {
     return hasGreeted || isSilent();
+  }
+
+  String rack() {
+    return rack;
+  }
+
+  void setRack(String latest) {
+    rack = latest;
   }
 
   void setUrl(@Nullable String latest) {

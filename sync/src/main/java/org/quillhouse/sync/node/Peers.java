@@ -83,9 +83,12 @@ final class Peers {
   private void use(List<Member> latest) {
     members = with(latest, self);
     var urls = new LinkedHashMap<String, String>();
-    members.forEach(member -> urls.put(member.name(), member.url()));
-    urls.remove(self.name());
-    urls.keySet().forEach(this::get);
+    for (Member member : members) {
+      if (!member.name().equals(self.name())) {
+        urls.put(member.name(), member.url());
+        get(member.name()).setRack(member.rack());
+      }
+    }
     List.copyOf(peers.values()).forEach(peer -> peer.setUrl(urls.get(peer.name)));
   }
 

@@ -63,6 +63,11 @@ final class Upstream {
     return vouches;
   }
 
+  /// Whether it vouches for the story, and answers.
+  boolean isSound() {
+    return vouches && peer.isAnswering();
+  }
+
   /// How many had the story open on the peer when it last reported.
   int laptops() {
     return laptops;

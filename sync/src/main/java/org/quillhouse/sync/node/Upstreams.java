@@ -116,11 +116,20 @@ final class Upstreams {
         .filter(former -> !copiedFrom().containsKey(former));
   }
 
-  /// The link to `home`, if that vouches for the story and answers.
+  /// The link to `home`, if that is sound.
   Optional<Upstream> ifSound(String home) {
-    return links.stream()
-        .filter(link -> link.peer.name.equals(home) && link.vouches() && link.peer.isAnswering())
-        .findFirst();
+    return links.stream().filter(link -> link.peer.name.equals(home) && link.isSound()).findFirst();
+  }
+
+  /// Where the sound homes are, this node aside.
+  List<String> soundRacks() {
+    var racks = new ArrayList<String>(links.size());
+    for (Upstream link : links) {
+      if (link.isSound()) {
+        racks.add(link.peer.rack());
+      }
+    }
+    return racks;
   }
 
   /// Returns the number of a probe that goes to every home after this call.
@@ -221,7 +230,7 @@ final class Upstreams {
     int homes = story.voice.vouches() && !node.commit.isStuck() ? 1 : 0;
     long silentMillis = 0;
     for (Upstream link : links) {
-      if (link.vouches() && link.peer.isAnswering()) {
+      if (link.isSound()) {
         homes++;
       } else if (link.vouches()) {
         silentMillis = Math.max(silentMillis, link.peer.silentMillis());
