@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,8 +34,9 @@ final class Rehearsal implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     // A build must end, with or without this.
     CompletableFuture.delayedExecutor(5, TimeUnit.MINUTES).execute(() -> System.exit(1));
-    Path draft = cache.resolveSibling(cache.getFileName() + ".draft");
-    List<String> takingNotes = List.of("env", "QUILLHOUSE_JAVA_OPTS=-XX:AOTCacheOutput=" + draft);
+    // Not beside the cache: options are cut at spaces, which the repository's path may have.
+    Path notes = Path.of(System.getProperty("java.io.tmpdir"), UUID.randomUUID() + ".aot");
+    List<String> takingNotes = List.of("env", "QUILLHOUSE_JAVA_OPTS=-XX:AOTCacheOutput=" + notes);
     var options =
         LocalCluster.of(3)
             .tls()
@@ -69,6 +71,8 @@ final class Rehearsal implements Callable<Integer> {
       cluster.kill(others);
       cluster.stop(returning);
     }
+    Path draft = cache.resolveSibling(cache.getFileName() + ".draft");
+    Files.move(notes, draft, StandardCopyOption.REPLACE_EXISTING);
     Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
     return 0;
   }
