@@ -8,6 +8,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -60,6 +61,7 @@ record Target(String story, LaptopOptions options, @Nullable Path ca) {
   /// Asks each server in turn for `/api/stories/STORY/what`, until one says more than "not now".
   Optional<Answer> ask(String what) throws InterruptedException {
     var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    int distrusted = 0;
     try (var http = (ca == null ? builder : builder.sslContext(Pem.trusting(ca))).build()) {
       for (String server : options.servers()) {
         var request =
@@ -72,8 +74,11 @@ record Target(String story, LaptopOptions options, @Nullable Path ca) {
           if (answer.statusCode() < 500) {
             return Optional.of(new Answer(answer.statusCode(), answer.body()));
           }
-        } catch (IOException _) {
-          // Any other node will do.
+        } catch (IOException e) {
+          // Any other node will do, but waiting will not make a certificate good.
+          if (isDistrust(e) && ++distrusted == options.servers().size()) {
+            throw new SetupException("cannot trust " + server + "; see --ca", e);
+          }
         }
       }
     }
@@ -86,5 +91,10 @@ record Target(String story, LaptopOptions options, @Nullable Path ca) {
     if (answer.isPresent() && answer.get().status() == 401) {
       throw answer.get().asFailure();
     }
+  }
+
+  private static boolean isDistrust(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof CertificateException || isDistrust(failure.getCause()));
   }
 }

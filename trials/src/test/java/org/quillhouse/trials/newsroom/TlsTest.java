@@ -48,6 +48,10 @@ final class TlsTest {
               .isThrownBy(() -> untrusting.send(request, HttpResponse.BodyHandlers.discarding()));
         }
       }
+      var cat = Launcher.quillhouse(List.of(), List.of("cat", "source", "--server", "" + n1));
+      cat.environment().put("QUILLHOUSE_TOKEN", cluster.adminToken());
+      assertFails(Launcher.run(cat), "cannot trust", "--ca");
+
       var sockets = Pem.trusting(cluster.dir().resolve("ca.pem")).getSocketFactory();
       try (var anonymous = sockets.createSocket(n1.getHost(), n1.getPort() + 1)) {
         anonymous.setSoTimeout(60_000);
