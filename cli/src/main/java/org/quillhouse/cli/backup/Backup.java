@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import org.quillhouse.cli.AdminClient;
 import org.quillhouse.cli.FolderOption;
 import org.quillhouse.cli.Lifetime;
+import org.quillhouse.cli.Plurals;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.backup.Parcel;
 import org.quillhouse.node.config.SetupException;
@@ -70,7 +71,8 @@ public final class Backup implements Callable<Integer> {
         }
       }
       System.out.printf(
-          "%s has %d stories, with all that was saved before %s.%n", path, file.finish(), began);
+          "%s has %s, with all that was saved before %s.%n",
+          path, Plurals.stories(file.finish()), began);
       return 0;
     } catch (IOException e) {
       throw new SetupException("cannot write " + path, e);

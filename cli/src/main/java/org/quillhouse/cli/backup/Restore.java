@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.quillhouse.cli.Plurals;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.DurableFiles;
@@ -55,7 +56,7 @@ public final class Restore implements Runnable {
       for (ClusterFile.Entry node : nodes) {
         DurableFiles.move(hidden(node), Path.of(node.config()));
       }
-      System.out.printf("Restored %d stories onto %d nodes.%n", stories, nodes.size());
+      System.out.printf("Restored %s onto %d nodes.%n", Plurals.stories(stories), nodes.size());
     } catch (IOException | MalformedException e) {
       throw new SetupException("cannot restore " + path, e);
     } finally {

@@ -3,6 +3,7 @@ package org.quillhouse.cli.cluster;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.quillhouse.cli.FolderOption;
+import org.quillhouse.cli.Plurals;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Placement;
 import picocli.CommandLine.Command;
@@ -36,13 +37,14 @@ final class Recover implements Callable<Integer> {
           stranded.stream().filter(it -> it.names().stream().allMatch(first::answers)).toList();
       rebuild(lost, nodes, progress);
       if (!lost.isEmpty()) {
-        spec.commandLine().getOut().println("Rebuilt " + lost.size() + " shards.");
+        spec.commandLine().getOut().println("Rebuilt " + Plurals.shards(lost.size()) + ".");
       }
       if (lost.size() < stranded.size()) {
         throw new SetupException(
-            "%d shards cannot be rebuilt until you start %s, with an empty disk if need be"
+            "%s cannot be rebuilt until you start %s, with an empty disk if need be"
                 .formatted(
-                    stranded.size() - lost.size(), String.join(", ", first.silentHomes(stranded))));
+                    Plurals.shards(stranded.size() - lost.size()),
+                    String.join(", ", first.silentHomes(stranded))));
       }
       if (stranded.isEmpty()) {
         spec.commandLine().getOut().println("No shard has lost two disks.");

@@ -3,6 +3,7 @@ package org.quillhouse.cli.cluster;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.quillhouse.cli.FolderOption;
+import org.quillhouse.cli.Plurals;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.membership.Roster;
@@ -100,12 +101,12 @@ final class Retire implements Callable<Integer> {
       long stored = survey.shardsStoredBy(name);
       if (!moving.isEmpty()) {
         progress.sayAndPause(
-            "%s has %d shards to hand over%s"
-                .formatted(name, moving.size(), survey.obstacle(moving, name)));
+            "%s has %s to hand over%s"
+                .formatted(name, Plurals.shards(moving.size()), survey.obstacle(moving, name)));
       } else if (stored > 0) {
         progress.sayAndPause(
-            "%s keeps %d shards until their homes confirm that they have everything"
-                .formatted(name, stored));
+            "%s keeps %s until the new homes confirm that they have everything"
+                .formatted(name, Plurals.shards(stored)));
       } else {
         return;
       }
