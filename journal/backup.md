@@ -61,3 +61,6 @@ One claim and one look is not enough to agree: whoever sees two claims cannot te
 The price is that a put's new words are in the history twice, once packed, and that it uses two of its user's 10,000 authors.
 `AttemptTest` runs tries that stall and die, with edits that are saved long after and reads that take time. It fails within six seeds if one round is
 taken for enough, or one read; both were planted to see that.
+
+Two *users* who put the same words at once still get them twice, and we leave it so. Turns shared between users would have one finish another's plan, under that user's name, which R9 forbids; or
+wait for a user who may never come back. And nothing can tell a feed's second copy from a second source that agrees with the first. The copies of a feed should share a user.

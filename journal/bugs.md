@@ -69,3 +69,6 @@ Each bug in code that had been committed or was thought finished, in the order i
 | `replay` passed over a trace's `startContent`, and `up` ended when all its nodes were killed. | No published trace has one; and nobody had killed all three. | Trying the commands; `ReplayTest`, `UpTest` |
 | An emptied member of ZooKeeper could vote beside one that lagged, and the two could forget what the third had. | Three races in asking who may vote: see [engine.md](engine.md#who-may-vote). | Reading; `ElectorateTest` |
 | A node took up to 50 s to be back in Helix when its member of ZooKeeper fell silent. | It waited for Helix to say goodbye to that member, twice if it ran the controller, before it tried another. | `keeper-cuts`, with Helix's log on |
+| A new build deleted any that was two days old, also from under a running node. | Nothing said that one was in use. A node now holds a lock on its build. | Reading the launcher beside the guide to upgrades |
+| In a folder with an accent and no locale the build failed. In one with a space, the rehearsal failed and left 10 MB outside it. | Maven could not spell the path; and JVM options are cut at spaces. | A fresh clone in `sp ace/qh é` |
+| `cat` without `--ca` tried for a minute, and then blamed the time. | A certificate that it could not trust counted as a node that was down. | Following the operations guide; `TlsTest` |
