@@ -1,5 +1,7 @@
 package org.quillhouse.node.desk;
 
+import java.util.Objects;
+
 /// Which stories somebody wants to see. The answer is always the latest of them.
 ///
 /// @param words all must occur, and those in quotation marks together; empty for any story
@@ -15,6 +17,7 @@ record Question(String words, String writer, int limit) {
     if (limit < 1 || limit > MAX_LIMIT) {
       throw new IllegalArgumentException("The limit is from 1 to " + MAX_LIMIT + ".");
     }
+    Objects.requireNonNull(writer);
     words = words.strip();
   }
 
