@@ -17,8 +17,8 @@ import java.util.function.Supplier;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Connection;
 
-/// The one thread on which the core runs. The sockets to other nodes are on it too, so a keystroke
-/// crosses no thread between nodes.
+/// The one thread on which the core runs. The sockets to other nodes are on it too, and those of
+/// the first [Lane], so a keystroke seldom crosses a thread but for the disk's.
 ///
 /// Each turn reads the sockets that are ready, takes what other threads have sent and the timers
 /// that are due, gives laptops' messages their share ([Intake]), runs the tasks scheduled with no

@@ -7,14 +7,16 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/// One of the few threads that carry laptops and HTTP, so that TLS and a fan-out to a thousand
-/// sockets never hold up the core. It owns its [Visit]s, and the sums of what they hold.
+/// One of the few loops that carry laptops and HTTP. It owns its [Visit]s, and the sums of what
+/// they hold. The first is the core's own, since waking a thread costs more than a keystroke does.
+/// The others are threads, so that a fan-out to a thousand sockets never holds up the core.
 ///
-/// Called on its own thread, except for [#adopt], [#stop] and the figures.
+/// Called on its loop, except for [#adopt], [#stop] and the figures.
 final class Lane {
   /// Small reads, and few in a row, so that one busy socket neither hogs the lane nor overshoots
   /// its window by much.
@@ -35,19 +37,28 @@ final class Lane {
   private final AtomicLong unsentBytes = new AtomicLong();
 
   /// @param limits this lane's share
-  Lane(CoreLoop core, PublicPort.Plan plan, PortLimits limits) {
+  static Lane onTheCore(CoreLoop core, PublicPort.Plan plan, PortLimits limits) {
+    return new Lane(core.eventLoop(), core::guard, core, plan, limits);
+  }
+
+  /// @param limits this lane's share
+  static Lane onANewThread(CoreLoop core, PublicPort.Plan plan, PortLimits limits) {
     EventLoop loop =
         new SingleThreadIoEventLoop(null, new DefaultThreadFactory("lane"), Transport.handlers());
+    // Half a batch would leave gaps in other laptops' streams, so here too a failure stops the
+    // node.
+    return new Lane(loop, batch -> loop.execute(() -> core.guard(batch)), core, plan, limits);
+  }
+
+  private Lane(
+      EventLoop loop, Executor fromCore, CoreLoop core, PublicPort.Plan plan, PortLimits limits) {
     this.loop = loop;
     this.core = core;
     this.plan = plan;
     this.limits = limits;
     this.strangers = new Strangers<>(limits.strangers(), visit -> visit.dismiss(Dismissal.CROWDED));
     this.toCore = new Handover(core, handover -> loop.execute(handover::flush));
-    // Half a batch would leave gaps in other laptops' streams, so here too a failure stops the
-    // node.
-    this.fromCore =
-        new Handover(batch -> loop.execute(() -> core.guard(batch)), core::flushThisTurn);
+    this.fromCore = new Handover(fromCore, core::flushThisTurn);
   }
 
   EventLoop eventLoop() {
@@ -59,8 +70,11 @@ final class Lane {
     loop.execute(() -> welcome(socket));
   }
 
+  /// The core's own lane ends with the core.
   void stop() {
-    loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    if (loop != core.eventLoop()) {
+      loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    }
   }
 
   int connections() {

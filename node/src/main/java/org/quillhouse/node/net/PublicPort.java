@@ -19,11 +19,14 @@ public final class PublicPort {
   private static final int MAX_LANES = 4;
 
   /// A lane is filled to this before the next is used, since each costs the core a wake-up.
-  private static final int LIGHT_LOAD = 128;
+  static final int LIGHT_LOAD = 128;
+
+  private static final Comparator<Lane> EMPTIEST_FIRST = Comparator.comparingInt(Lane::connections);
 
   private final List<Lane> lanes;
   private final Dismissals dismissals;
   private final int maxConnections;
+  private final int laptopsEach;
 
   /// What to do with each visitor.
   ///
@@ -39,20 +42,24 @@ public final class PublicPort {
     this(
         core,
         plan,
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LANES),
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2 + 1, 1, MAX_LANES),
         PortLimits.ofThisProcess());
   }
 
   PublicPort(CoreLoop core, Plan plan, int laneCount, PortLimits limits) {
     PortLimits share = limits.sharedBy(laneCount);
     maxConnections = limits.connections();
-    lanes = Stream.generate(() -> new Lane(core, plan, share)).limit(laneCount).toList();
+    laptopsEach = share.laptops();
+    lanes =
+        Stream.iterate(Lane.onTheCore(core, plan, share), _ -> Lane.onANewThread(core, plan, share))
+            .limit(laneCount)
+            .toList();
     dismissals = plan.dismissals();
   }
 
   /// Blocks until it has the port, and throws if it cannot have it.
   public void listen(Address address) {
-    Transport.listen(lanes.getFirst().eventLoop(), address, address.port(), this::onAccepted);
+    Transport.listen(lanes.getLast().eventLoop(), address, address.port(), this::onAccepted);
     lanes.forEach(Lane::startKeepingTime);
   }
 
@@ -89,7 +96,16 @@ public final class PublicPort {
     lanes.stream()
         .filter(lane -> lane.connections() < lightLoad)
         .findFirst()
-        .orElseGet(() -> Collections.min(lanes, Comparator.comparingInt(Lane::connections)))
+        .orElseGet(this::emptiest)
         .adopt(socket);
+  }
+
+  /// Spares the core, until the other lanes have their share of laptops.
+  private Lane emptiest() {
+    return lanes.stream()
+        .skip(1)
+        .filter(lane -> lane.connections() < laptopsEach)
+        .min(EMPTIEST_FIRST)
+        .orElseGet(() -> Collections.min(lanes, EMPTIEST_FIRST));
   }
 }

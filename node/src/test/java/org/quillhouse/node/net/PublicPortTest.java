@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.Configs;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.http.Response;
@@ -32,6 +34,8 @@ import org.quillhouse.sync.Receiver;
 
 /// The lanes and the core's loop on real sockets, with a test in the place of the core's decisions.
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@ParameterizedClass(name = "after {0} others")
+@ValueSource(ints = {0, PublicPort.LIGHT_LOAD})
 final class PublicPortTest {
   private final List<Throwable> broken = new CopyOnWriteArrayList<>();
   private final CoreLoop core = new CoreLoop(broken::add);
@@ -42,15 +46,18 @@ final class PublicPortTest {
   private final PublicPort port;
   private volatile Receiver receiver = ear;
 
-  PublicPortTest(@TempDir Path dir) {
+  /// @param others who came first, and may have filled the core's own lane
+  PublicPortTest(int others, @TempDir Path dir) throws IOException {
     config = Configs.found(dir, false).getFirst();
     var echo =
         Route.open("/echo/{word}", request -> Response.text("<" + request.name("word") + ">"));
     var router = new Router(List.of(echo), new Tokens(config.secret(), InstantSource.system()));
-    port =
-        new PublicPort(
-            core, new PublicPort.Plan(null, router::serve, this::accept, new Dismissals()));
+    var plan = new PublicPort.Plan(null, router::serve, this::accept, new Dismissals());
+    port = new PublicPort(core, plan, 2, PortLimits.ofThisProcess());
     port.listen(config.address());
+    for (int i = 0; i < others; i++) {
+      sockets.add(new Socket(config.address().host(), config.address().port()));
+    }
   }
 
   @AfterEach
