@@ -4,20 +4,34 @@ import java.util.Arrays;
 
 /// Which leaf of the [PieceTree] holds each character.
 ///
-/// Each block of 256 steps has a short sorted array with an entry for each of its pieces. So every
-/// operation is O(1), however often a long paste has been cut, at four bytes a piece.
+/// Each block of 256 steps has a short sorted list with an entry for each of its pieces. So every
+/// operation is O(1), however often a long paste has been cut, at about six bytes a piece. The
+/// lists lie in a few large arrays, for the reasons that [TreeNodes] do.
 final class LeafIndex {
-  private static final int[][] NO_BLOCKS = {};
+  private static final int[] NO_BLOCKS = {};
+  private static final int NO_LIST = 0;
+  private static final int SLAB_BITS = 12;
+  private static final int SLAB_INTS = 1 << SLAB_BITS;
+  private static final int COUNT_BITS = 16;
 
-  /// By author and block: the number of entries, then each as a leaf above an offset in the block.
-  private int[][][] blocks = {};
+  /// By author and block, the address of its list.
+  private int[][] lists = {};
 
   /// By author, the leaf of step 0 again. A crowd that floods one gap has little else, and reaching
-  /// each one's block costs two more cache misses.
+  /// each one's list costs two more cache misses.
   private int[] firstLeaves = {};
 
+  /// A list takes a power of two ints. The first is that power above the number of entries, and
+  /// each entry is a leaf above an offset in the block. Only the first slab is ever short.
+  private int[][] slabs = {new int[8]};
+
+  private int used = NO_LIST + 1;
+
+  /// By power, the last list that was outgrown. Each starts with the address of the one before.
+  private final int[] outgrown = new int[Piece.BLOCK_BITS + 2];
+
   /// Files the pieces of a whole tree, in any order. Each is first `mark`ed and then `put`, so
-  /// every block is made once, and an entry's place in it is a count of bits.
+  /// every list is made once, and an entry's place in it is a count of bits.
   final class Filling {
     private static final int WORDS = (1 << Piece.BLOCK_BITS) / Long.SIZE;
 
@@ -35,32 +49,32 @@ final class LeafIndex {
     }
 
     void makeBlocks() {
-      blocks = new int[starts.length][][];
+      lists = new int[starts.length][];
       firstLeaves = new int[starts.length];
-      for (int author = 0; author < starts.length; author++) {
-        blocks[author] = new int[starts[author].length / WORDS][];
-        for (int number = 0; number < blocks[author].length; number++) {
-          int count = marked(starts[author], number * WORDS, (number + 1) * WORDS);
-          blocks[author][number] = new int[count + 3];
-          blocks[author][number][0] = count;
-        }
-      }
+      Arrays.setAll(lists, author -> listsFor(starts[author]));
     }
 
     void put(long key, int leaf) {
       long[] bits = starts[Piece.author(key)];
       int word = Piece.step(key) / Long.SIZE;
-      int before =
-          marked(bits, word - word % WORDS, word) + Long.bitCount(bits[word] & ~(-1L << key));
-      set(block(key), before + 1, key, leaf);
+      int before = Long.bitCount(bits[word] & ~(-1L << key));
+      // With no branch, since none could be predicted.
+      for (int i = 0; i < WORDS - 1; i++) {
+        before += Long.bitCount(bits[(word & -WORDS) + i]) & ((i - word % WORDS) >> 31);
+      }
+      set(listOf(key) + 1 + before, key, leaf);
     }
 
-    private static int marked(long[] bits, int fromWord, int toWord) {
-      int count = 0;
-      for (int word = fromWord; word < toWord; word++) {
-        count += Long.bitCount(bits[word]);
+    private int[] listsFor(long[] bits) {
+      var addresses = new int[bits.length / WORDS];
+      for (int block = 0; block < addresses.length; block++) {
+        int count = 0;
+        for (int i = 0; i < WORDS; i++) {
+          count += Long.bitCount(bits[block * WORDS + i]);
+        }
+        addresses[block] = count == 0 ? NO_LIST : newList(count, count);
       }
-      return count;
+      return addresses;
     }
   }
 
@@ -68,72 +82,136 @@ final class LeafIndex {
     if (Piece.step(key) == 0) {
       return firstLeaves[Piece.author(key)];
     }
-    int[] block = block(key);
-    return block[entryFor(block, key)] >>> Piece.BLOCK_BITS;
+    int entry = entryFor(key);
+    return slab(entry)[offset(entry)] >>> Piece.BLOCK_BITS;
   }
 
   /// Records a new piece that starts at `key`.
   void add(long key, int leaf) {
-    int[] block = blockWithRoom(key);
-    int at = ++block[0];
-    for (; at > 1 && Piece.offset(block[at - 1]) > Piece.offset(key); at--) {
-      block[at] = block[at - 1];
-    }
-    set(block, at, key, leaf);
+    int list = listWithRoom(key);
+    int before = entriesUpTo(list, key);
+    int at = list + 1 + before;
+    System.arraycopy(slab(at), offset(at), slab(at), offset(at) + 1, count(list) - before);
+    slab(list)[offset(list)]++;
+    set(at, key, leaf);
   }
 
   void move(long key, int leaf) {
-    int[] block = block(key);
-    set(block, entryFor(block, key), key, leaf);
+    set(entryFor(key), key, leaf);
   }
 
   /// Forgets the piece at `key`, which has joined the one numbered before it.
   void remove(long key) {
-    int[] block = block(key);
-    int at = entryFor(block, key);
-    System.arraycopy(block, at + 1, block, at, block[0]-- - at);
+    int list = listOf(key);
+    int at = entryFor(key);
+    System.arraycopy(slab(at), offset(at) + 1, slab(at), offset(at), list + count(list) - at);
+    slab(list)[offset(list)]--;
   }
 
-  private int[] block(long key) {
-    return blocks[Piece.author(key)][Piece.step(key) >>> Piece.BLOCK_BITS];
+  private int listOf(long key) {
+    return lists[Piece.author(key)][Piece.step(key) >>> Piece.BLOCK_BITS];
   }
 
-  private int[] blockWithRoom(long key) {
+  private int entryFor(long key) {
+    int list = listOf(key);
+    return list + entriesUpTo(list, key);
+  }
+
+  /// How many of the list's pieces start at or before `key`.
+  private int entriesUpTo(int list, long key) {
+    int[] slab = slab(list);
+    int head = offset(list);
+    int count = count(list);
+    // Pieces are spread about evenly, so this guess saves reading the list from its start.
+    int entries = (count * Piece.offset(key)) >>> Piece.BLOCK_BITS;
+    while (entries < count && Piece.offset(slab[head + entries + 1]) <= Piece.offset(key)) {
+      entries++;
+    }
+    while (entries > 0 && Piece.offset(slab[head + entries]) > Piece.offset(key)) {
+      entries--;
+    }
+    return entries;
+  }
+
+  private int listWithRoom(long key) {
     int author = Piece.author(key);
-    int number = Piece.step(key) >>> Piece.BLOCK_BITS;
-    if (author >= blocks.length) {
-      int before = blocks.length;
-      blocks = Arrays.copyOf(blocks, author + author / 2 + 1);
-      firstLeaves = Arrays.copyOf(firstLeaves, blocks.length);
-      Arrays.fill(blocks, before, blocks.length, NO_BLOCKS);
+    int block = Piece.step(key) >>> Piece.BLOCK_BITS;
+    if (author >= lists.length) {
+      int before = lists.length;
+      lists = Arrays.copyOf(lists, author + author / 2 + 1);
+      firstLeaves = Arrays.copyOf(firstLeaves, lists.length);
+      Arrays.fill(lists, before, lists.length, NO_BLOCKS);
     }
-    if (number >= blocks[author].length) {
-      blocks[author] = Arrays.copyOf(blocks[author], number + number / 2 + 1);
+    if (block >= lists[author].length) {
+      lists[author] = Arrays.copyOf(lists[author], block + block / 2 + 1);
     }
-    int[] block = blocks[author][number];
-    if (block == null || block[0] + 1 == block.length) {
-      block = block == null ? new int[3] : Arrays.copyOf(block, block.length + 8);
-      blocks[author][number] = block;
+    int list = lists[author][block];
+    if (list == NO_LIST) {
+      lists[author][block] = newList(0, 2);
+    } else if (count(list) + 1 == 1 << power(list)) {
+      lists[author][block] = enlarged(list);
     }
-    return block;
+    return lists[author][block];
   }
 
-  private static int entryFor(int[] block, long key) {
-    // Pieces are spread about evenly, so this guess saves reading the block from its end.
-    int at = 1 + ((block[0] * Piece.offset(key)) >>> Piece.BLOCK_BITS);
-    while (at < block[0] && Piece.offset(block[at + 1]) <= Piece.offset(key)) {
-      at++;
-    }
-    while (Piece.offset(block[at]) > Piece.offset(key)) {
-      at--;
-    }
-    return at;
+  private int enlarged(int list) {
+    int count = count(list);
+    int power = power(list);
+    int larger = newList(count, count + 1);
+    System.arraycopy(slab(list), offset(list) + 1, slab(larger), offset(larger) + 1, count);
+    slab(list)[offset(list)] = outgrown[power];
+    outgrown[power] = list;
+    return larger;
   }
 
-  private void set(int[] block, int at, long key, int leaf) {
-    block[at] = (leaf << Piece.BLOCK_BITS) | Piece.offset(key);
+  /// A list that claims `count` entries, and has room for `room`.
+  private int newList(int count, int room) {
+    int power = Integer.SIZE - Integer.numberOfLeadingZeros(room);
+    int list = outgrown[power];
+    if (list == NO_LIST) {
+      list = takeRoom(1 << power);
+    } else {
+      outgrown[power] = slab(list)[offset(list)];
+    }
+    slab(list)[offset(list)] = (power << COUNT_BITS) | count;
+    return list;
+  }
+
+  private int takeRoom(int ints) {
+    int address = offset(used) + ints > SLAB_INTS ? used - offset(used) + SLAB_INTS : used;
+    used = address + ints;
+    int number = address >>> SLAB_BITS;
+    if (number == slabs.length) {
+      slabs = Arrays.copyOf(slabs, 2 * number);
+    }
+    if (offset(address) == 0) {
+      slabs[number] = new int[SLAB_INTS];
+    } else if (number == 0 && used > slabs[0].length) {
+      slabs[0] = Arrays.copyOf(slabs[0], Math.min(2 * used, SLAB_INTS));
+    }
+    return address;
+  }
+
+  private void set(int entry, long key, int leaf) {
+    slab(entry)[offset(entry)] = (leaf << Piece.BLOCK_BITS) | Piece.offset(key);
     if (Piece.step(key) == 0) {
       firstLeaves[Piece.author(key)] = leaf;
     }
+  }
+
+  private int count(int list) {
+    return slab(list)[offset(list)] & ((1 << COUNT_BITS) - 1);
+  }
+
+  private int power(int list) {
+    return slab(list)[offset(list)] >>> COUNT_BITS;
+  }
+
+  private int[] slab(int address) {
+    return slabs[address >>> SLAB_BITS];
+  }
+
+  private static int offset(int address) {
+    return address & (SLAB_INTS - 1);
   }
 }

@@ -1,11 +1,15 @@
 package org.quillhouse.text;
 
 import static org.quillhouse.text.Checks.checkState;
+import static org.quillhouse.text.TreeNodes.NONE;
+import static org.quillhouse.text.TreeNodes.SLOTS;
+import static org.quillhouse.text.TreeNodes.high;
+import static org.quillhouse.text.TreeNodes.node;
+import static org.quillhouse.text.TreeNodes.pair;
+import static org.quillhouse.text.TreeNodes.place;
+import static org.quillhouse.text.TreeNodes.slot;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-
-/// All of a story's [Piece]s, markers included, in the order of the text: a B+ tree.
+/// All of a story's [Piece]s, markers included, in the order of the text: a B+ tree of [TreeNodes].
 ///
 /// Each piece carries two *depths*: the numbers of right and of left edges between the root of the
 /// Fugue tree and its first character. Along a piece the first rises by one and the second stays.
@@ -24,85 +28,13 @@ final class PieceTree {
 
   static final int LEFT = 1;
 
-  private static final int SLOT_BITS = 6;
-  private static final int LEAF_SLOTS = 1 << SLOT_BITS;
-  private static final int BRANCH_SLOTS = 32;
+  /// A tree that is built at once leaves some room, so that the first edits split nothing.
+  private static final int APPENDED_SLOTS = SLOTS * 7 / 8;
 
-  /// A leaf's arrays grow by this many slots, so half-full leaves cost no more than they hold.
-  private static final int LEAF_GROWTH = 8;
-
-  /// A tree that is built at once leaves some room, so that the first edits copy no leaf.
-  private static final int APPENDED_LEAF_SLOTS = LEAF_SLOTS - LEAF_GROWTH;
-
-  private static final int APPENDED_BRANCH_SLOTS = BRANCH_SLOTS * 3 / 4;
-
-  private abstract static sealed class Node {
-    @Nullable Branch parent;
-    int slot;
-    int size;
-
-    /// Two for each slot: a piece's depths, or the least in a child.
-    int[] depths = {};
-
-    /// The visible length of the slots before `end`.
-    abstract int visibleBefore(int end);
-  }
-
-  private static final class Leaf extends Node {
-    final int number;
-    long[] pieces = {};
-    @Nullable Leaf previous;
-    @Nullable Leaf next;
-
-    Leaf(int number) {
-      this.number = number;
-    }
-
-    @Override
-    int visibleBefore(int end) {
-      int sum = 0;
-      for (int i = 0; i < end; i++) {
-        sum += Piece.visible(pieces[i]);
-      }
-      return sum;
-    }
-
-    void set(int slot, long piece, int rightDepth, int leftDepth) {
-      pieces[slot] = piece;
-      depths[2 * slot + RIGHT] = rightDepth;
-      depths[2 * slot + LEFT] = leftDepth;
-    }
-
-    /// Keeps the slots of `source` from `from` on, in arrays with room for `capacity`.
-    void take(Leaf source, int from, int capacity) {
-      pieces = Arrays.copyOfRange(source.pieces, from, from + capacity);
-      depths = Arrays.copyOfRange(source.depths, 2 * from, 2 * (from + capacity));
-    }
-  }
-
-  private static final class Branch extends Node {
-    final Node[] children = new Node[BRANCH_SLOTS];
-    final int[] visible = new int[BRANCH_SLOTS];
-
-    Branch() {
-      depths = new int[2 * BRANCH_SLOTS];
-    }
-
-    @Override
-    int visibleBefore(int end) {
-      int sum = 0;
-      for (int i = 0; i < end; i++) {
-        sum += visible[i];
-      }
-      return sum;
-    }
-  }
-
+  private final TreeNodes nodes = new TreeNodes();
   private final LeafIndex index = new LeafIndex();
-  private Leaf[] leaves = {new Leaf(0)};
-  private int leafCount = 1;
-  private Leaf lastLeaf = leaves[0];
-  private Node top = leaves[0];
+  private int lastLeaf = nodes.add(true);
+  private int top = lastLeaf;
   private int length;
 
   /// Typing stays in one spot, so a search by key first tries the last piece found.
@@ -115,7 +47,16 @@ final class PieceTree {
   private int cursorPosition;
 
   PieceTree() {
-    insert(lastLeaf, 0, Piece.of(Piece.ROOT, 1, true), 0, 0);
+    nodes.insert(0, Piece.of(Piece.ROOT, 1, true), 0);
+  }
+
+  /// The whole of `logs` in order, in O(spans).
+  static PieceTree of(AuthorLogs logs) {
+    var tree = new PieceTree();
+    TreeWalk.visit(logs, tree::append);
+    tree.fillIndex(logs);
+    tree.buildBranches();
+    return tree;
   }
 
   /// The number of visible characters.
@@ -124,20 +65,20 @@ final class PieceTree {
   }
 
   long piece(int place) {
-    return leaf(place).pieces[slot(place)];
+    return nodes.item(place);
   }
 
   /// The `RIGHT` or `LEFT` depth of the piece's first character.
   int depth(int place, int side) {
-    return leaf(place).depths[2 * slot(place) + side];
+    return TreeNodes.depth(nodes.depths(place), side);
   }
 
   int next(int place) {
-    Leaf leaf = leaf(place);
-    if (slot(place) + 1 < leaf.size) {
+    if (slot(place) + 1 < nodes.size(node(place))) {
       return place + 1;
     }
-    return leaf.next == null ? NOWHERE : place(leaf.next, 0);
+    int after = nodes.next(node(place));
+    return after == NONE ? NOWHERE : place(after, 0);
   }
 
   /// The first visible piece after `place`, of which there must be one. O(1) as a rule, and O(log
@@ -145,7 +86,7 @@ final class PieceTree {
   int nextVisible(int place) {
     int at = next(place);
     for (int steps = 0; Piece.isDeleted(piece(at)); steps++) {
-      at = steps < LEAF_SLOTS ? next(at) : find(keyAt(positionOf(at)));
+      at = steps < SLOTS ? next(at) : find(keyAt(positionOf(at)));
     }
     return at;
   }
@@ -154,26 +95,17 @@ final class PieceTree {
     if (slot(place) > 0) {
       return place - 1;
     }
-    Leaf before = leaf(place).previous;
-    return before == null ? NOWHERE : place(before, before.size - 1);
+    int before = nodes.previous(node(place));
+    return before == NONE ? NOWHERE : lastIn(before);
   }
 
   /// The place of the piece that holds `key`, which must be here.
   int find(long key) {
-    Leaf leaf = leaf(recentPlace);
-    if (slot(recentPlace) < leaf.size && Piece.contains(leaf.pieces[slot(recentPlace)], key)) {
+    if (slot(recentPlace) < nodes.size(node(recentPlace))
+        && Piece.contains(piece(recentPlace), key)) {
       return recentPlace;
     }
-    if (key == Piece.ROOT) {
-      return 0;
-    }
-    leaf = leaves[index.leafOf(key)];
-    long[] pieces = leaf.pieces;
-    int slot = 0;
-    while (!Piece.contains(pieces[slot], key)) {
-      slot++;
-    }
-    recentPlace = place(leaf, slot);
+    recentPlace = key == Piece.ROOT ? 0 : nodes.find(index.leafOf(key), key);
     return recentPlace;
   }
 
@@ -189,46 +121,47 @@ final class PieceTree {
 
   /// How many visible characters come before the piece at `place`.
   int positionOf(int place) {
-    Node node = leaf(place);
-    int position = node.visibleBefore(slot(place));
-    for (; node.parent != null; node = node.parent) {
-      position += node.parent.visibleBefore(node.slot);
+    int position = 0;
+    for (int at = place; at != NONE; at = nodes.above(node(at))) {
+      position += nodes.visibleBefore(node(at), slot(at));
     }
     return position;
   }
 
   /// The last piece of those from `place` on that, after the first, lie deeper than `rightDepth`.
   int lastDeeperThan(int place, int rightDepth) {
-    Node node = leaf(place);
-    int slot = scanOn(node, slot(place) + 1, rightDepth);
-    while (slot == node.size) {
-      if (node.parent == null) {
-        return place(lastLeaf, lastLeaf.size - 1);
+    int node = node(place);
+    int slot = nodes.scanOn(node, slot(place) + 1, rightDepth);
+    while (slot == NONE) {
+      int above = nodes.above(node);
+      if (above == NONE) {
+        return lastIn(lastLeaf);
       }
-      slot = scanOn(node.parent, node.slot + 1, rightDepth);
-      node = node.parent;
+      node = node(above);
+      slot = nodes.scanOn(node, slot(above) + 1, rightDepth);
     }
-    while (node instanceof Branch branch) {
-      node = branch.children[slot];
-      slot = scanOn(node, 0, rightDepth);
+    while (!nodes.isLeaf(node)) {
+      node = child(place(node, slot));
+      slot = nodes.scanOn(node, 0, rightDepth);
     }
-    return previous(place((Leaf) node, slot));
+    return previous(place(node, slot));
   }
 
   /// The nearest piece at or before `place` whose depth on `side` is at most `bound`. There is
   /// always one, since the root's are zero.
   int backTo(int place, int side, int bound) {
-    Node node = leaf(place);
-    int slot = scanBack(node, slot(place), side, bound);
-    while (slot < 0 && node.parent != null) {
-      slot = scanBack(node.parent, node.slot - 1, side, bound);
-      node = node.parent;
+    int node = node(place);
+    int slot = nodes.scanBack(node, slot(place), side, bound);
+    while (slot == NONE) {
+      int above = nodes.above(node);
+      node = node(above);
+      slot = nodes.scanBack(node, slot(above) - 1, side, bound);
     }
-    while (node instanceof Branch branch) {
-      node = branch.children[slot];
-      slot = scanBack(node, node.size - 1, side, bound);
+    while (!nodes.isLeaf(node)) {
+      node = child(place(node, slot));
+      slot = nodes.scanBack(node, nodes.size(node) - 1, side, bound);
     }
-    return place((Leaf) node, slot);
+    return place(node, slot);
   }
 
   /// Makes `key`, which is in the piece at `place`, the last of its piece. Returns its place.
@@ -241,10 +174,9 @@ final class PieceTree {
     int at = withRoom(place);
     int kept = (int) (key - Piece.first(piece)) + 1;
     long rest = Piece.of(key + 1, Piece.length(piece) - kept, Piece.isDeleted(piece));
-    Leaf leaf = leaf(at);
-    leaf.pieces[slot(at)] = Piece.of(Piece.first(piece), kept, Piece.isDeleted(piece));
-    insert(leaf, slot(at) + 1, rest, depth(at, RIGHT) + kept, depth(at, LEFT));
-    index.add(key + 1, leaf.number);
+    nodes.setItem(at, Piece.of(Piece.first(piece), kept, Piece.isDeleted(piece)));
+    nodes.insert(at + 1, rest, nodes.depths(at) + kept);
+    index.add(key + 1, node(at));
     return at;
   }
 
@@ -261,15 +193,14 @@ final class PieceTree {
       long key = first + done;
       int part = Math.min(count - done, Piece.roomInBlock(key));
       long piece = Piece.of(key, part, false);
-      if (isContinuedBy(leaf(at), slot(at), piece, rightDepth + done, leftDepth)) {
-        leaf(at).pieces[slot(at)] = joined(piece(at), piece);
-      } else {
+      long depths = pair(leftDepth, rightDepth + done);
+      if (!join(at, piece, depths)) {
         at = withRoom(at) + 1;
-        insert(leaf(at), slot(at), piece, rightDepth + done, leftDepth);
-        index.add(key, leaf(at).number);
-        lowerDepths(leaf(at), rightDepth + done, leftDepth);
+        nodes.insert(at, piece, depths);
+        index.add(key, node(at));
+        lowerDepths(node(at), depths);
       }
-      addVisible(leaf(at), part);
+      addVisible(node(at), part);
       done += part;
     }
     recentPlace = at;
@@ -279,107 +210,111 @@ final class PieceTree {
   void delete(int place) {
     // It may join the piece before.
     changing(place - 1);
-    Leaf leaf = leaf(place);
-    int slot = slot(place);
-    long piece = leaf.pieces[slot];
-    leaf.pieces[slot] = Piece.of(Piece.first(piece), Piece.length(piece), true);
-    addVisible(leaf, -Piece.length(piece));
-    joinWithNext(leaf, slot);
-    joinWithNext(leaf, slot - 1);
-  }
-
-  /// Adds a piece at the end of a new tree, which is of no other use until `finishAppending`.
-  void append(long piece, int rightDepth, int leftDepth) {
-    Leaf leaf = lastLeaf;
-    length += Piece.visible(piece);
-    if (isContinuedBy(leaf, leaf.size - 1, piece, rightDepth, leftDepth)) {
-      leaf.pieces[leaf.size - 1] = joined(leaf.pieces[leaf.size - 1], piece);
-      return;
+    long piece = piece(place);
+    nodes.setItem(place, Piece.of(Piece.first(piece), Piece.length(piece), true));
+    addVisible(node(place), -Piece.length(piece));
+    if (slot(place) + 1 < nodes.size(node(place))) {
+      joinToPrevious(place + 1);
     }
-    if (leaf.size == APPENDED_LEAF_SLOTS) {
-      leaf = newLeafAfter(leaf);
+    if (slot(place) > 0) {
+      joinToPrevious(place);
     }
-    if (leaf.size == leaf.pieces.length) {
-      leaf.take(leaf, 0, LEAF_SLOTS);
-    }
-    leaf.set(leaf.size++, piece, rightDepth, leftDepth);
-  }
-
-  /// Builds the index and the branches over the appended leaves, whose pieces are those of `logs`.
-  void finishAppending(AuthorLogs logs) {
-    LeafIndex.Filling filling = index.new Filling(logs);
-    for (int place = next(0); place != NOWHERE; place = next(place)) {
-      filling.mark(Piece.first(piece(place)));
-    }
-    filling.makeBlocks();
-    for (int place = next(0); place != NOWHERE; place = next(place)) {
-      filling.put(Piece.first(piece(place)), leaf(place).number);
-    }
-    Node[] level = Arrays.copyOf(leaves, leafCount, Node[].class);
-    while (level.length > 1) {
-      var above = new Branch[Math.ceilDiv(level.length, APPENDED_BRANCH_SLOTS)];
-      Arrays.setAll(above, _ -> new Branch());
-      for (int i = 0; i < level.length; i++) {
-        Branch branch = above[i / APPENDED_BRANCH_SLOTS];
-        setChild(branch, branch.size++, level[i]);
-      }
-      level = above;
-    }
-    top = level[0];
   }
 
   /// Checks every summary, link and index entry against the pieces. O(pieces).
   void checkInvariants() {
     checkNode(top);
-    checkState(top.visibleBefore(top.size) == length, "the length is wrong");
+    checkState((int) summary(top) == length, "the length is wrong");
     int before = NOWHERE;
     for (int place = 0; place != NOWHERE; before = place, place = next(place)) {
       checkState(previous(place) == before, "the leaves are not linked both ways");
       long piece = piece(place);
       if (place != 0) {
-        int leaf = leaf(place).number;
+        int leaf = node(place);
         checkState(index.leafOf(Piece.first(piece)) == leaf, "the index misses a piece's start");
         checkState(index.leafOf(Piece.last(piece)) == leaf, "the index misses a piece's end");
       }
     }
-    checkState(leaf(before) == lastLeaf, "the last leaf is wrong");
+    checkState(node(before) == lastLeaf, "the last leaf is wrong");
   }
 
-  private static void checkNode(Node node) {
-    if (node instanceof Branch branch) {
-      for (int slot = 0; slot < branch.size; slot++) {
-        Node child = branch.children[slot];
-        checkState(child.parent == branch && child.slot == slot, "a child is misfiled");
-        checkState(branch.visible[slot] == child.visibleBefore(child.size), "a length is wrong");
-        checkState(branch.depths[2 * slot + RIGHT] == least(child, RIGHT), "a depth is wrong");
-        checkState(branch.depths[2 * slot + LEFT] == least(child, LEFT), "a depth is wrong");
-        checkNode(child);
+  private void checkNode(int node) {
+    for (int place = place(node, 0); !nodes.isLeaf(node) && place <= lastIn(node); place++) {
+      int child = child(place);
+      checkState(nodes.above(child) == place, "a child is misfiled");
+      checkState(nodes.item(place) == summary(child), "a length is wrong");
+      checkState(nodes.depths(place) == nodes.leastDepths(child), "a depth is wrong");
+      checkNode(child);
+    }
+  }
+
+  /// Adds a piece at the end of a tree that has no index or branches yet.
+  private void append(long piece, int rightDepth, int leftDepth) {
+    length += Piece.visible(piece);
+    long depths = pair(leftDepth, rightDepth);
+    int last = lastIn(lastLeaf);
+    if (!join(last, piece, depths)) {
+      boolean isFull = slot(last) + 1 == APPENDED_SLOTS;
+      nodes.insert(isFull ? place(newLeafAfter(lastLeaf), 0) : last + 1, piece, depths);
+    }
+  }
+
+  private void fillIndex(AuthorLogs logs) {
+    LeafIndex.Filling filling = index.new Filling(logs);
+    for (int leaf = 0; leaf <= lastLeaf; leaf++) {
+      markPieces(leaf, filling);
+    }
+    filling.makeBlocks();
+    for (int leaf = 0; leaf <= lastLeaf; leaf++) {
+      putPieces(leaf, filling);
+    }
+  }
+
+  private void markPieces(int leaf, LeafIndex.Filling filling) {
+    for (int place = Math.max(1, place(leaf, 0)), last = lastIn(leaf); place <= last; place++) {
+      filling.mark(Piece.first(piece(place)));
+    }
+  }
+
+  private void putPieces(int leaf, LeafIndex.Filling filling) {
+    for (int place = Math.max(1, place(leaf, 0)), last = lastIn(leaf); place <= last; place++) {
+      filling.put(Piece.first(piece(place)), leaf);
+    }
+  }
+
+  /// Each level is a range of numbers, after that of the level below.
+  private void buildBranches() {
+    for (int from = 0, to = nodes.count(); to - from > 1; from = to, to = nodes.count()) {
+      for (int child = from; child < to; child++) {
+        int slot = (child - from) % APPENDED_SLOTS;
+        top = slot == 0 ? nodes.add(false) : top;
+        insertChild(place(top, slot), child);
       }
     }
   }
 
   /// Puts the cursor at the start of the leaf that holds `position`.
   private void descendTo(int position) {
-    Node node = top;
+    int node = top;
     int start = 0;
-    while (node instanceof Branch branch) {
-      int slot = 0;
-      for (; position - start >= branch.visible[slot]; slot++) {
-        start += branch.visible[slot];
+    while (!nodes.isLeaf(node)) {
+      int place = place(node, 0);
+      for (; position - start >= (int) nodes.item(place); place++) {
+        start += (int) nodes.item(place);
       }
-      node = branch.children[slot];
+      node = child(place);
     }
-    cursor = place((Leaf) node, 0);
+    cursor = place(node, 0);
     cursorPosition = start;
   }
 
   /// Moves the cursor on to the piece that holds `position`, if that is in the same leaf.
   private boolean advanceCursor(int position) {
-    Leaf leaf = leaf(cursor);
-    for (int slot = slot(cursor), start = cursorPosition; slot < leaf.size; slot++) {
-      int end = start + Piece.visible(leaf.pieces[slot]);
+    int start = cursorPosition;
+    for (int place = cursor, last = lastIn(node(cursor)); place <= last; place++) {
+      int end = start + Piece.visible(piece(place));
       if (position < end) {
-        cursor = place(leaf, slot);
+        cursor = place;
         cursorPosition = start;
         return true;
       }
@@ -390,184 +325,116 @@ final class PieceTree {
 
   /// Must be told of each piece that is about to change or get a new neighbour after it.
   private void changing(int place) {
-    if (place < cursor || place >>> SLOT_BITS != cursor >>> SLOT_BITS) {
+    if (place < cursor || node(place) != node(cursor)) {
       cursor = NOWHERE;
     }
   }
 
-  private void addVisible(Leaf leaf, int change) {
+  private void addVisible(int leaf, int change) {
     length += change;
-    for (Node node = leaf; node.parent != null; node = node.parent) {
-      node.parent.visible[node.slot] += change;
+    for (int at = nodes.above(leaf); at != NONE; at = nodes.above(node(at))) {
+      nodes.setItem(at, nodes.item(at) + change);
     }
   }
 
-  private static void lowerDepths(Leaf leaf, int rightDepth, int leftDepth) {
-    for (Node node = leaf; node.parent != null; node = node.parent) {
-      int[] least = node.parent.depths;
-      int at = 2 * node.slot;
-      if (least[at + RIGHT] <= rightDepth && least[at + LEFT] <= leftDepth) {
+  private void lowerDepths(int leaf, long depths) {
+    for (int at = nodes.above(leaf); at != NONE; at = nodes.above(node(at))) {
+      long least = TreeNodes.least(nodes.depths(at), depths);
+      if (least == nodes.depths(at)) {
         return;
       }
-      least[at + RIGHT] = Math.min(least[at + RIGHT], rightDepth);
-      least[at + LEFT] = Math.min(least[at + LEFT], leftDepth);
+      nodes.setDepths(at, least);
     }
   }
 
-  /// A neighbour that is one right edge deeper and no left edge deeper is a right child.
-  private static boolean isContinuedBy(
-      Leaf leaf, int slot, long following, int rightDepth, int leftDepth) {
-    long piece = leaf.pieces[slot];
-    return Piece.last(piece) + 1 == Piece.first(following)
-        && Piece.offset(Piece.first(following)) != 0
-        && Piece.isDeleted(piece) == Piece.isDeleted(following)
-        && leaf.depths[2 * slot + RIGHT] + Piece.length(piece) == rightDepth
-        && leaf.depths[2 * slot + LEFT] == leftDepth;
-  }
-
-  private static long joined(long piece, long following) {
-    int together = Piece.length(piece) + Piece.length(following);
-    return Piece.of(Piece.first(piece), together, Piece.isDeleted(piece));
-  }
-
-  private void joinWithNext(Leaf leaf, int slot) {
-    int next = slot + 1;
-    if (slot < 0 || next == leaf.size) {
-      return;
+  /// Lengthens the piece at `place` by `following` if that continues it, and says whether it did. A
+  /// neighbour that is one right edge deeper and no left edge deeper is a right child.
+  private boolean join(int place, long following, long depths) {
+    long piece = piece(place);
+    boolean continues =
+        Piece.last(piece) + 1 == Piece.first(following)
+            && Piece.offset(Piece.first(following)) != 0
+            && Piece.isDeleted(piece) == Piece.isDeleted(following)
+            && nodes.depths(place) + Piece.length(piece) == depths;
+    if (continues) {
+      int together = Piece.length(piece) + Piece.length(following);
+      nodes.setItem(place, Piece.of(Piece.first(piece), together, Piece.isDeleted(piece)));
     }
-    long following = leaf.pieces[next];
-    int[] depths = leaf.depths;
-    if (isContinuedBy(leaf, slot, following, depths[2 * next + RIGHT], depths[2 * next + LEFT])) {
-      leaf.pieces[slot] = joined(leaf.pieces[slot], following);
-      index.remove(Piece.first(following));
-      int moved = --leaf.size - next;
-      System.arraycopy(leaf.pieces, next + 1, leaf.pieces, next, moved);
-      System.arraycopy(depths, 2 * next + 2, depths, 2 * next, 2 * moved);
+    return continues;
+  }
+
+  private void joinToPrevious(int place) {
+    if (join(place - 1, piece(place), nodes.depths(place))) {
+      index.remove(Piece.first(piece(place)));
+      nodes.remove(place);
     }
   }
 
-  private static void insert(Leaf leaf, int slot, long piece, int rightDepth, int leftDepth) {
-    if (leaf.size == leaf.pieces.length) {
-      leaf.take(leaf, 0, leaf.size + LEAF_GROWTH);
-    }
-    int moved = leaf.size++ - slot;
-    System.arraycopy(leaf.pieces, slot, leaf.pieces, slot + 1, moved);
-    System.arraycopy(leaf.depths, 2 * slot, leaf.depths, 2 * slot + 2, 2 * moved);
-    leaf.set(slot, piece, rightDepth, leftDepth);
-  }
-
-  /// Splits the leaf of `place` if it is full, and returns where that piece is now.
+  /// Splits the node of `place` if it is full, and returns where that slot is now.
   private int withRoom(int place) {
-    Leaf leaf = leaf(place);
-    if (leaf.size < LEAF_SLOTS) {
-      return place;
-    }
+    return nodes.size(node(place)) < SLOTS ? place : split(place);
+  }
+
+  private int split(int place) {
     cursor = NOWHERE;
-    int half = LEAF_SLOTS / 2;
-    Leaf right = newLeafAfter(leaf);
-    right.take(leaf, half, half + LEAF_GROWTH);
-    leaf.take(leaf, 0, half + LEAF_GROWTH);
-    right.size = half;
-    leaf.size = half;
-    for (int slot = 0; slot < half; slot++) {
-      index.move(Piece.first(right.pieces[slot]), right.number);
+    int left = node(place);
+    int half = SLOTS / 2;
+    if (left == top) {
+      top = nodes.add(false);
+      insertChild(place(top, 0), left);
     }
-    adopt(leaf, right);
+    int above = withRoom(nodes.above(left));
+    boolean isLeaf = nodes.isLeaf(left);
+    int right = isLeaf ? newLeafAfter(left) : nodes.add(false);
+    nodes.moveRest(place(left, half), right);
+    if (isLeaf) {
+      for (int moved = place(right, 0), last = lastIn(right); moved <= last; moved++) {
+        index.move(Piece.first(piece(moved)), right);
+      }
+    } else {
+      refile(place(right, 0));
+    }
+    nodes.setItem(above, summary(left));
+    nodes.setDepths(above, nodes.leastDepths(left));
+    insertChild(above + 1, right);
     return slot(place) < half ? place : place(right, slot(place) - half);
   }
 
-  private Leaf newLeafAfter(Leaf leaf) {
-    var added = new Leaf(leafCount);
-    if (leafCount == leaves.length) {
-      leaves = Arrays.copyOf(leaves, 2 * leafCount);
-    }
-    leaves[leafCount++] = added;
-    added.previous = leaf;
-    added.next = leaf.next;
-    if (leaf.next == null) {
+  private int newLeafAfter(int leaf) {
+    int added = nodes.add(true);
+    int next = nodes.next(leaf);
+    nodes.setNeighbours(added, leaf, next);
+    nodes.setNeighbours(leaf, nodes.previous(leaf), added);
+    if (next == NONE) {
       lastLeaf = added;
     } else {
-      leaf.next.previous = added;
+      nodes.setNeighbours(next, added, nodes.next(next));
     }
-    leaf.next = added;
     return added;
   }
 
-  /// Files `right`, which has just been split from `left`, after it.
-  private void adopt(Node left, Node right) {
-    Branch parent = left.parent;
-    if (parent == null) {
-      parent = new Branch();
-      parent.size = 1;
-      top = parent;
-    }
-    for (int slot = parent.size++; slot > left.slot + 1; slot--) {
-      moveChild(parent, slot - 1, parent, slot);
-    }
-    setChild(parent, left.slot, left);
-    setChild(parent, left.slot + 1, right);
-    if (parent.size == BRANCH_SLOTS) {
-      var sibling = new Branch();
-      parent.size = BRANCH_SLOTS / 2;
-      for (; sibling.size < BRANCH_SLOTS / 2; sibling.size++) {
-        moveChild(parent, parent.size + sibling.size, sibling, sibling.size);
-      }
-      adopt(parent, sibling);
+  private void insertChild(int place, int child) {
+    nodes.insert(place, summary(child), nodes.leastDepths(child));
+    refile(place);
+  }
+
+  /// Tells a branch's children from `place` on where they now are.
+  private void refile(int place) {
+    for (int at = place, last = lastIn(node(place)); at <= last; at++) {
+      nodes.setAbove(child(at), at);
     }
   }
 
-  private static void setChild(Branch branch, int slot, Node child) {
-    link(branch, slot, child);
-    branch.visible[slot] = child.visibleBefore(child.size);
-    branch.depths[2 * slot + RIGHT] = least(child, RIGHT);
-    branch.depths[2 * slot + LEFT] = least(child, LEFT);
+  /// The item that stands for `node` in its parent.
+  private long summary(int node) {
+    return pair(node, nodes.visibleBefore(node, nodes.size(node)));
   }
 
-  private static void moveChild(Branch from, int fromSlot, Branch to, int toSlot) {
-    link(to, toSlot, from.children[fromSlot]);
-    to.visible[toSlot] = from.visible[fromSlot];
-    System.arraycopy(from.depths, 2 * fromSlot, to.depths, 2 * toSlot, 2);
+  private int child(int place) {
+    return high(nodes.item(place));
   }
 
-  private static void link(Branch branch, int slot, Node child) {
-    branch.children[slot] = child;
-    child.parent = branch;
-    child.slot = slot;
-  }
-
-  private static int least(Node node, int side) {
-    int least = Integer.MAX_VALUE;
-    for (int slot = 0; slot < node.size; slot++) {
-      least = Math.min(least, node.depths[2 * slot + side]);
-    }
-    return least;
-  }
-
-  private static int scanOn(Node node, int from, int rightDepth) {
-    int slot = from;
-    while (slot < node.size && node.depths[2 * slot + RIGHT] > rightDepth) {
-      slot++;
-    }
-    return slot;
-  }
-
-  private static int scanBack(Node node, int from, int side, int bound) {
-    int slot = from;
-    while (slot >= 0 && node.depths[2 * slot + side] > bound) {
-      slot--;
-    }
-    return slot;
-  }
-
-  private Leaf leaf(int place) {
-    return leaves[place >>> SLOT_BITS];
-  }
-
-  private static int slot(int place) {
-    return place & (LEAF_SLOTS - 1);
-  }
-
-  private static int place(Leaf leaf, int slot) {
-    return (leaf.number << SLOT_BITS) | slot;
+  private int lastIn(int node) {
+    return place(node, nodes.size(node) - 1);
   }
 }

@@ -99,7 +99,7 @@ final class TextOrder {
     spansPlaced = history.spanCount();
     boolean startOver = waiting >= Math.max(LONG_BACKLOG, spansPlaced / 4);
     if (startOver) {
-      tree = TreeWalk.of(logs);
+      tree = PieceTree.of(logs);
       longTies.clear();
     }
     while (behindCount > 0) {

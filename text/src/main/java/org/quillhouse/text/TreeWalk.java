@@ -34,16 +34,22 @@ final class TreeWalk {
   private final int[] spans;
   private final long[] children;
   private final Markers markers;
-  private final PieceTree tree = new PieceTree();
+  private final Visitor visitor;
   private int[] stack = new int[64 * ITEM];
   private int top;
 
-  static PieceTree of(AuthorLogs logs) {
-    return new TreeWalk(logs).walk();
+  interface Visitor {
+    /// Takes the next [Piece] of the text, which may be markers, and its depths.
+    void visit(long piece, int rightDepth, int leftDepth);
   }
 
-  private TreeWalk(AuthorLogs logs) {
+  static void visit(AuthorLogs logs, Visitor visitor) {
+    new TreeWalk(logs, visitor).walk();
+  }
+
+  private TreeWalk(AuthorLogs logs, Visitor visitor) {
     this.logs = logs;
+    this.visitor = visitor;
     inOrder = logs.indexesInOrder();
     spanCount = Arrays.stream(inOrder).map(index -> logs.get(index).spanCount()).sum();
     // The root comes last as a span with no steps, and one more ends its children.
@@ -114,7 +120,7 @@ final class TreeWalk {
     spans[at + STRIDE + FIRST_CHILD] = heapEnds[0];
   }
 
-  private PieceTree walk() {
+  private void walk() {
     pushSpan(spanCount, 0, 0);
     while (top > 0) {
       top -= ITEM;
@@ -127,8 +133,6 @@ final class TreeWalk {
           stack[top + 5],
           stack[top + 6]);
     }
-    tree.finishAppending(logs);
-    return tree;
   }
 
   /// Takes `author`'s steps from `start` up to `stop`, whose children are those from `first` up to
@@ -166,7 +170,7 @@ final class TreeWalk {
     for (int step = from, end; step < to; step = end) {
       end = markers.stretchEnd(author, step, Math.min(to, step + Piece.roomInBlock(step)));
       long piece = Piece.of(Piece.key(author, step), end - step, markers.isDeleted(author, step));
-      tree.append(piece, rightDepth + step - from, leftDepth);
+      visitor.visit(piece, rightDepth + step - from, leftDepth);
     }
   }
 
