@@ -86,6 +86,11 @@ final class LeafIndex {
     return slab(entry)[offset(entry)] >>> Piece.BLOCK_BITS;
   }
 
+  /// Reads the start of the list for `key`. The result means nothing.
+  int touch(long key) {
+    return count(listOf(key));
+  }
+
   /// Records a new piece that starts at `key`.
   void add(long key, int leaf) {
     int list = listWithRoom(key);

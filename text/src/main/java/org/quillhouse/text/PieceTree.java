@@ -221,6 +221,26 @@ final class PieceTree {
     }
   }
 
+  /// Brings into the cache what finding the first `count` of `keys` and their positions will read.
+  /// No read in a pass depends on another, so the processor waits for many at once. It spoils `keys`.
+  void prefetch(long[] keys, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += index.touch(keys[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      keys[i] = index.leafOf(keys[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += nodes.touch((int) keys[i]);
+    }
+    for (int i = 0; i < count && !nodes.isLeaf(top); i++) {
+      sum += nodes.touch(node(nodes.above((int) keys[i])));
+    }
+    // Or the compiler would drop the reads.
+    keys[0] = sum;
+  }
+
   /// Checks every summary, link and index entry against the pieces. O(pieces).
   void checkInvariants() {
     checkNode(top);

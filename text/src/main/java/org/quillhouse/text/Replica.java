@@ -62,6 +62,12 @@ public final class Replica {
     return admission;
   }
 
+  /// A hint that `edits` are about to be applied with a listener. It pays for tens of scattered
+  /// edits, or a few hundred, in a story that has left the processor's cache.
+  public void prefetch(List<Edit> edits) {
+    order.prefetch(edits);
+  }
+
   /// Does now what the next read would have to.
   public void putInOrder() {
     order.catchUp();

@@ -6,6 +6,7 @@ import static org.quillhouse.text.PieceTree.RIGHT;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,32 @@ final class TextOrder {
       closeRunAt(delete.target().author(), delete.target().to() - 1);
     }
     placeBacklog(listener);
+  }
+
+  /// Readies the tree for `edits`, which are about to be followed. It changes nothing.
+  void prefetch(List<Edit> edits) {
+    var keys = new long[edits.size()];
+    int count = 0;
+    for (Edit edit : edits) {
+      Id target =
+          switch (edit) {
+            case Edit.Insert insert -> insert.continuesRun() ? null : insert.parent();
+            case Edit.Delete delete -> new Id(delete.target().author(), delete.target().from());
+            case Edit.Field _, Edit.SignOff _ -> null;
+          };
+      AuthorLog log = target == null ? null : logs.find(target.author());
+      if (target != null && log != null && isInTree(log, target.number())) {
+        keys[count++] = Piece.key(log.index, target.number());
+      }
+    }
+    if (count > 0) {
+      tree.prefetch(keys, count);
+    }
+  }
+
+  private boolean isInTree(AuthorLog log, int step) {
+    int end = runs.isOpen(log.index) ? Piece.step(runs.anchor(log.index)) + 1 : placed[log.index];
+    return step < end && log.isCharacter(step);
   }
 
   /// With a `listener`, only one edit may be waiting.

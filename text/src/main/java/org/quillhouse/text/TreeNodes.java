@@ -27,6 +27,7 @@ final class TreeNodes {
   private static final int WORDS = 2 * HALF_WORDS;
   private static final int BRANCH_BIT = HALF_WORDS;
 
+  private static final int WORDS_A_CACHE_LINE = 8;
   private static final int SLAB_BITS = 6;
   private static final int SLAB_NODES = 1 << SLAB_BITS;
 
@@ -220,6 +221,17 @@ final class TreeNodes {
       slot--;
     }
     return slot;
+  }
+
+  /// Reads a word from each cache line of the node. The result means nothing.
+  long touch(int node) {
+    long[] slab = slab(node);
+    int start = start(node);
+    long sum = slab[start + WORDS - 1];
+    for (int word = 0; word < WORDS; word += WORDS_A_CACHE_LINE) {
+      sum += slab[start + word];
+    }
+    return sum;
   }
 
   private long head(int node) {
