@@ -1,8 +1,6 @@
 package org.quillhouse.text;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /// One author's steps, packed as *spans*: steps that could have been a single edit.
 ///
@@ -23,6 +21,7 @@ final class AuthorLog {
   }
 
   private static final Kind[] KINDS = Kind.values();
+  private static final long[] NO_HOLES = {};
   private static final int KIND_BITS = 3;
   private static final int OBJECTS_BYTES = 256;
   private static final int WORTH_RESERVING = 8;
@@ -42,8 +41,8 @@ final class AuthorLog {
   private int[] spans = new int[STRIDE];
   private int spanCount;
 
-  /// The steps that inserted nothing; null while there are none.
-  private @Nullable BitSet holes;
+  /// A bit for each step that inserted nothing, as far as the last of them.
+  private long[] holes = NO_HOLES;
 
   /// Where the steps that are all characters begin, so that typing on need not read `holes`.
   private int afterLastHole;
@@ -62,11 +61,10 @@ final class AuthorLog {
   }
 
   long sizeBytes() {
-    long holesBytes = holes == null ? 0 : holes.size() / Byte.SIZE;
     return OBJECTS_BYTES
         + characters.sizeBytes()
         + (long) Integer.BYTES * spans.length
-        + holesBytes;
+        + (long) Long.BYTES * holes.length;
   }
 
   /// Starts an empty span, which the caller extends at once.
@@ -113,11 +111,13 @@ final class AuthorLog {
   }
 
   void extendWithHoles(int length) {
-    if (holes == null) {
-      holes = new BitSet();
+    int words = Math.ceilDiv(count + length, Long.SIZE);
+    if (words > holes.length) {
+      holes = Arrays.copyOf(holes, words + words / 2);
     }
-    holes.set(count, count + length);
-    count += length;
+    for (int end = count + length; count < end; count++) {
+      holes[count / Long.SIZE] |= 1L << count;
+    }
     afterLastHole = count;
   }
 
@@ -129,28 +129,29 @@ final class AuthorLog {
   }
 
   boolean isCharacter(int step) {
-    return 0 <= step
-        && step < count
-        && (step >= afterLastHole || holes == null || !holes.get(step));
+    return 0 <= step && step < count && (step >= afterLastHole || !isHole(step));
   }
 
   boolean areCharacters(int from, int to) {
-    if (holes != null) {
-      for (int step = from; step < Math.min(to, afterLastHole); step++) {
-        if (holes.get(step)) {
-          return false;
-        }
+    for (int step = from; step < Math.min(to, afterLastHole); step++) {
+      if (isHole(step)) {
+        return false;
       }
     }
     return to <= count;
   }
 
-  /// The span that holds `step`: O(1) for the last one, else O(log spans).
+  private boolean isHole(int step) {
+    return (holes[step / Long.SIZE] & (1L << step)) != 0;
+  }
+
+  /// The span that holds `step`, in O(log spans after it), since most steps asked about are recent.
   int spanOf(int step) {
-    int low = 0;
-    int high = spanCount - 1;
-    if (start(high) <= step) {
-      return high;
+    int high = spanCount;
+    int low = high - 1;
+    for (int leap = 1; low > 0 && start(low) > step; leap *= 2) {
+      high = low;
+      low = Math.max(0, low - leap);
     }
     while (high - low > 1) {
       int middle = (low + high) >>> 1;

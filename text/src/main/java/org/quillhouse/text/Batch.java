@@ -1,5 +1,6 @@
 package org.quillhouse.text;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.DataFormatException;
@@ -177,11 +178,11 @@ public final class Batch {
   private static Columns<ByteReader> inflate(ByteReader in, int maxWeight) {
     List<Integer> sizes = Columns.from(in::readInt).inOrder();
     long total = sizes.stream().mapToLong(size -> size).sum();
-    byte[] deflated = in.readBytes();
+    ByteBuffer deflated = in.readView(in.readInt());
     if (total > Math.min((long) INFLATED_BYTES_PER_WEIGHT * maxWeight, 1 << 30)) {
       throw tooHeavy(maxWeight);
     }
-    if (total > (long) BEST_DEFLATE_RATIO * deflated.length) {
+    if (total > (long) BEST_DEFLATE_RATIO * deflated.remaining()) {
       throw new MalformedException("the columns are shorter than stated");
     }
     // The spare byte shows a stream that runs on, and lets one that does not reach its end.

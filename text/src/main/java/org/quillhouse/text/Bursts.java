@@ -64,22 +64,16 @@ final class Bursts {
     if (burst == 0) {
       firstSeconds = epochSeconds;
     }
-    stamps.writeSigned(epochSeconds - firstSeconds);
-    stamps.writeByte(sawCount);
     int lamport = latest[log.index * STRIDE + LAMPORT];
     for (int i = 0; i < sawCount; i++) {
-      AuthorLog other = logs.get(saw[2 * i]);
-      int seen = saw[2 * i + 1];
-      stamps.writeVarint(other.index);
-      stamps.writeVarint(seen);
-      if (latest[other.index * STRIDE + START] <= seen) {
-        lamport = Math.max(lamport, latest[other.index * STRIDE + LAMPORT]);
-        leaveFrontier(other.index);
-      } else {
-        lamport = Math.max(lamport, lamport(other.burst(other.spanOf(seen))));
-      }
+      lamport = Math.max(lamport, see(saw[2 * i], saw[2 * i + 1]));
     }
     stamps.writeVarint(lamport + 1L);
+    stamps.writeSigned(epochSeconds - firstSeconds);
+    stamps.writeByte(sawCount);
+    for (int i = 0; i < 2 * sawCount; i++) {
+      stamps.writeVarint(saw[i]);
+    }
     latest[log.index * STRIDE + START] = log.count();
     latest[log.index * STRIDE + LAMPORT] = lamport + 1;
     latestSeconds[log.index] = epochSeconds;
@@ -89,11 +83,24 @@ final class Bursts {
   }
 
   long sizeBytes() {
-    return stamps.size() + stamps.size() / 2L;
+    return stamps.capacity();
+  }
+
+  /// Makes room for `factor` times the present stamps, in one step and not in many.
+  void reserve(double factor) {
+    stamps.resize(Math.max(stamps.capacity(), (int) (factor * stamps.size())));
+  }
+
+  /// Gives back room that was reserved and not used, if it is more than growing would have left.
+  void trim() {
+    if (stamps.capacity() > stamps.size() + stamps.size() / 2 + 64) {
+      stamps.resize(stamps.size() + stamps.size() / 16);
+    }
   }
 
   Stamp stamp(int burst) {
     ByteReader in = stamps.readerAt(burst);
+    in.readVarint();
     long seconds = firstSeconds + in.readSigned();
     var saw = new Id[in.readByte()];
     for (int i = 0; i < saw.length; i++) {
@@ -103,15 +110,7 @@ final class Bursts {
   }
 
   int lamport(int burst) {
-    if (burst == NONE) {
-      return 0;
-    }
-    ByteReader in = stamps.readerAt(burst);
-    in.readVarint();
-    for (int varints = 2 * in.readByte(); varints > 0; varints--) {
-      in.readVarint();
-    }
-    return in.readInt();
+    return burst == NONE ? 0 : stamps.readerAt(burst).readInt();
   }
 
   /// Whether the next edit in `log`, which is null for a new author, must open a new burst.
@@ -165,6 +164,16 @@ final class Bursts {
       spansVisited[log.index] = Math.max(spansVisited[log.index], top + 1);
     }
     return false;
+  }
+
+  /// A new stamp names `author`'s `step`. Returns the Lamport time of its burst.
+  private int see(int author, int step) {
+    if (latest[author * STRIDE + START] <= step) {
+      leaveFrontier(author);
+      return latest[author * STRIDE + LAMPORT];
+    }
+    AuthorLog log = logs.get(author);
+    return lamport(log.burst(log.spanOf(step)));
   }
 
   private void makeRoom() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 /// no length is believed beyond the bytes that remain. For one thread.
 public final class ByteReader {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+  private static final long HIGH_BITS = 0x8080808080808080L;
 
   /// Most strings are a single keystroke, so those are made only once.
   private static final String[] ASCII_KEYS =
@@ -23,6 +25,7 @@ public final class ByteReader {
   private final byte[] bytes;
   private final int end;
   private int at;
+  private int asciiEnd;
 
   public ByteReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -126,15 +129,24 @@ public final class ByteReader {
     return utf8At(skip(length), length);
   }
 
+  /// It looks ahead as far as the ASCII goes, so a column of it is read only once.
   boolean isAsciiFor(int length) {
-    if (length > remaining()) {
-      return false;
+    if (length > asciiEnd - at) {
+      int to = Math.max(at, asciiEnd);
+      while (to <= end - Long.BYTES && ((long) LONGS.get(bytes, to) & HIGH_BITS) == 0) {
+        to += Long.BYTES;
+      }
+      while (to < end && bytes[to] >= 0) {
+        to++;
+      }
+      asciiEnd = to;
     }
-    int bitsSeen = 0;
-    for (int i = at; i < at + length; i++) {
-      bitsSeen |= bytes[i];
-    }
-    return bitsSeen >= 0;
+    return length <= asciiEnd - at;
+  }
+
+  /// The next `length` bytes, not copied.
+  ByteBuffer readView(int length) {
+    return ByteBuffer.wrap(bytes, skip(length), length);
   }
 
   void readInto(byte[] target, int offset, int length) {

@@ -73,6 +73,14 @@ public final class ByteWriter {
     size += length;
   }
 
+  int capacity() {
+    return bytes.length;
+  }
+
+  void resize(int capacity) {
+    bytes = Arrays.copyOf(bytes, capacity);
+  }
+
   /// Reads what has been written so far, without copying it.
   ByteReader readerAt(int offset) {
     return new ByteReader(bytes, offset, size);

@@ -47,7 +47,7 @@ final class EditReader {
     return table;
   }
 
-  /// Moves to the next edit. The caller then takes either its `edit`, or its `asciiText`.
+  /// Moves to the next edit. The caller then takes either its `edit`, or its `plainText`.
   void advance() {
     int head = in.heads().readByte();
     if ((head & Head.SAME_AUTHOR) == 0) {
@@ -100,8 +100,8 @@ final class EditReader {
     return in.text().isAsciiFor(size);
   }
 
-  /// The reader whose next `size` bytes are that text. The caller must take them.
-  ByteReader asciiText() {
+  /// Passes a delete or an ASCII insert. The caller must take the insert's `size` bytes from here.
+  ByteReader plainText() {
     next.set(author, number + size);
     return in.text();
   }

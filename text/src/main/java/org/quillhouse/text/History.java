@@ -66,16 +66,18 @@ public final class History implements Known {
 
   /// A hint that about `comingWeight` more is on its way, in the same proportions as what is here.
   /// Growing each log a quarter at a time would leave four times the story as garbage. It believes
-  /// at most four times what it has, and 0 gives back what was not needed.
+  /// at most eight times what it has, and 0 gives back what was not needed.
   public void expect(long comingWeight) {
     if (comingWeight == 0 && reservedWeight > 0) {
       reservedWeight = 0;
       logs.forEach(AuthorLog::trim);
+      bursts.trim();
     } else if (comingWeight > weight / 4 && weight > reservedWeight) {
-      reservedWeight = weight + Math.min(comingWeight, 3 * weight);
+      reservedWeight = weight + Math.min(comingWeight, 7 * weight);
       // Some authors will do more than their share.
       double factor = 1.1 * reservedWeight / weight;
       logs.forEach(log -> log.reserve(factor));
+      bursts.reserve(factor);
     }
   }
 
@@ -259,16 +261,21 @@ public final class History implements Known {
   }
 
   void append(AuthorLog log, Edit.Delete delete) {
-    AuthorLog owner = logOf(delete.target().author(), log);
-    int first = delete.targetOf(delete.number());
-    if (!joinsLastSpan(log, owner, delete)) {
-      Kind kind = delete.backward() ? Kind.DELETE_BACKWARD : Kind.DELETE_FORWARD;
-      open(log, delete, kind, owner.index, first);
+    IdRange target = delete.target();
+    AuthorLog owner = logOf(target.author(), log);
+    appendDelete(log, burstOf(log, delete), owner, target.from(), target.to(), delete.backward());
+    grown(log, delete);
+  }
+
+  /// Adds steps to `log` that delete `owner`'s from `from` up to `to`.
+  void appendDelete(AuthorLog log, int burst, AuthorLog owner, int from, int to, boolean backward) {
+    int first = backward ? to - 1 : from;
+    if (burst != log.lastBurst() || !joinsLastSpan(log, owner, from, to, backward)) {
+      open(log, backward ? Kind.DELETE_BACKWARD : Kind.DELETE_FORWARD, owner.index, first, burst);
     } else if (first < log.targetStep(log.spanCount() - 1)) {
       log.turnLastSpanBackward();
     }
-    log.extendWithHoles(delete.length());
-    grown(log, delete);
+    log.extendWithHoles(to - from);
   }
 
   /// Whether `log`'s last step deleted a character numbered next to `target`.
@@ -292,21 +299,20 @@ public final class History implements Known {
     onGrowth.accept(log, countBefore);
   }
 
-  private static boolean joinsLastSpan(AuthorLog log, AuthorLog owner, Edit.Delete delete) {
+  private static boolean joinsLastSpan(
+      AuthorLog log, AuthorLog owner, int from, int to, boolean goesBackward) {
     int last = lastDeleted(log, owner);
-    if (last < 0 || delete.stamp() != null) {
+    if (last < 0) {
       return false;
     }
     int span = log.spanCount() - 1;
-    int stride = delete.targetOf(delete.number()) - last;
+    int stride = (goesBackward ? to - 1 : from) - last;
     boolean backward = stride == -1;
     return Math.abs(stride) == 1
-        && (delete.length() == 1 || delete.backward() == backward)
+        && (to - from == 1 || goesBackward == backward)
         && (last == log.targetStep(span) || (log.kind(span) == Kind.DELETE_BACKWARD) == backward)
         // Otherwise the span would come to refer to one that arrived after it.
-        && (backward
-            || owner == log
-            || owner.arrival(owner.spanOf(delete.target().to() - 1)) < log.arrival(span));
+        && (backward || owner == log || owner.arrival(owner.spanOf(to - 1)) < log.arrival(span));
   }
 
   /// The character of `owner` that `log`'s last step deleted, or -1 if it did something else.
@@ -318,9 +324,13 @@ public final class History implements Known {
   }
 
   private void open(AuthorLog log, Edit edit, Kind kind, int targetAuthor, int targetStep) {
+    open(log, kind, targetAuthor, targetStep, burstOf(log, edit));
+  }
+
+  /// Opens a new one if `edit` has a stamp.
+  private int burstOf(AuthorLog log, Edit edit) {
     Stamp stamp = edit.stamp();
-    int burst = stamp == null ? log.lastBurst() : bursts.open(log, stamp);
-    open(log, kind, targetAuthor, targetStep, burst);
+    return stamp == null ? log.lastBurst() : bursts.open(log, stamp);
   }
 
   void open(AuthorLog log, Kind kind, int targetAuthor, int targetStep, int burst) {

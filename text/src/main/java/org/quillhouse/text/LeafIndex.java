@@ -48,7 +48,7 @@ final class LeafIndex {
       starts[Piece.author(key)][Piece.step(key) / Long.SIZE] |= 1L << key;
     }
 
-    void makeBlocks() {
+    void makeLists() {
       lists = new int[starts.length][];
       firstLeaves = new int[starts.length];
       Arrays.setAll(lists, author -> listsFor(starts[author]));

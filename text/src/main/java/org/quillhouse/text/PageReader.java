@@ -6,10 +6,11 @@ import org.quillhouse.text.AuthorLog.Kind;
 
 /// Applies one standalone batch to a [History], for a caller who has no use for its edits.
 ///
-/// Nine edits in ten of a typed story are plain: a known author's next ASCII text, after a
-/// character that is here. Those go from the bytes into the logs with no object made, which halves
-/// the cost of opening a story. This class only ever says yes. Any edit that it has a doubt about
-/// is built and goes to [Prerequisites], which stays the one judge of what is missing or wrong.
+/// Nearly all of a typed story's edits are plain: a known author's next ASCII text or delete, at
+/// characters that are here. Those go from the bytes into the logs with no object made, which
+/// halves the cost of opening a story. This class only ever says yes. Any edit that it has a doubt
+/// about is built and goes to [Prerequisites], which stays the one judge of what is missing or
+/// wrong.
 final class PageReader implements Batch.Taker {
   private final History history;
 
@@ -35,9 +36,10 @@ final class PageReader implements Batch.Taker {
 
   /// Returns the edit's weight, or 0 having changed nothing.
   private int takeIfPlain(EditReader in) {
-    if (in.kind != Head.CONTINUE && in.kind != Head.RIGHT_OF && in.kind != Head.LEFT_OF) {
+    if (in.kind == Head.AT_ROOT || in.kind == Head.FIELD || in.kind == Head.SIGN_OFF) {
       return 0;
     }
+    boolean deletes = in.kind == Head.DELETE_FORWARD || in.kind == Head.DELETE_BACKWARD;
     AuthorLog log = logOf(in, in.author);
     AuthorLog owner = logOf(in, in.targetAuthor);
     if (log == null
@@ -47,20 +49,34 @@ final class PageReader implements Batch.Taker {
         || in.size > Id.MAX_STEPS - in.number
         || !owner.isCharacter(in.targetStep)
         || (in.stamped && !hasPlainStamp(in))
-        || !in.hasAsciiText()) {
+        || !(deletes ? deletesCharacters(in, owner) : in.hasAsciiText())) {
       return 0;
     }
-    int stampWeight = in.stamped ? Stamp.weigh(in.sawCount) : 0;
-    Kind kind = in.kind == Head.LEFT_OF ? Kind.INSERT_LEFT : Kind.INSERT_RIGHT;
-    if (in.stamped) {
-      int burst = history.bursts.open(log, in.epochSeconds, saw, in.sawCount);
-      history.open(log, kind, owner.index, in.targetStep, burst);
-    } else if (kind == Kind.INSERT_LEFT || owner != log || in.targetStep != in.number - 1) {
-      history.open(log, kind, owner.index, in.targetStep, log.lastBurst());
+    int burst =
+        in.stamped ? history.bursts.open(log, in.epochSeconds, saw, in.sawCount) : log.lastBurst();
+    ByteReader text = in.plainText();
+    if (deletes) {
+      int to = in.targetStep + 1;
+      boolean backward = in.kind == Head.DELETE_BACKWARD && in.size > 1;
+      history.appendDelete(log, burst, owner, to - in.size, to, backward);
+    } else {
+      Kind kind = in.kind == Head.LEFT_OF ? Kind.INSERT_LEFT : Kind.INSERT_RIGHT;
+      if (in.stamped
+          || kind == Kind.INSERT_LEFT
+          || owner != log
+          || in.targetStep != in.number - 1) {
+        history.open(log, kind, owner.index, in.targetStep, burst);
+      }
+      log.extendWithAscii(text, in.size);
     }
-    log.extendWithAscii(in.asciiText(), in.size);
-    history.grown(log, in.number, stampWeight + in.size);
-    return Edit.BASE_WEIGHT + stampWeight + in.size;
+    int weight = (in.stamped ? Stamp.weigh(in.sawCount) : 0) + in.size;
+    history.grown(log, in.number, weight);
+    return Edit.BASE_WEIGHT + weight;
+  }
+
+  private static boolean deletesCharacters(EditReader in, AuthorLog owner) {
+    int to = in.targetStep + 1;
+    return in.size <= to && owner.areCharacters(to - in.size, to);
   }
 
   /// If it has, `saw` is left naming what the stamp does, by the indexes of the logs.

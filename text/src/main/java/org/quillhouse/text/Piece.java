@@ -43,6 +43,10 @@ final class Piece {
     return (first << KEY_SHIFT) | ((length - 1L) << 1) | (deleted ? 1 : 0);
   }
 
+  static long joined(long piece, long following) {
+    return of(first(piece), length(piece) + length(following), isDeleted(piece));
+  }
+
   static long first(long piece) {
     return piece >>> KEY_SHIFT;
   }

@@ -53,8 +53,9 @@ final class PieceTree {
   /// The whole of `logs` in order, in O(spans).
   static PieceTree of(AuthorLogs logs) {
     var tree = new PieceTree();
-    TreeWalk.visit(logs, tree::append);
-    tree.fillIndex(logs);
+    var appending = tree.new Appending(logs);
+    TreeWalk.visit(logs, appending);
+    appending.fillIndex();
     tree.buildBranches();
     return tree;
   }
@@ -222,7 +223,8 @@ final class PieceTree {
   }
 
   /// Brings into the cache what finding the first `count` of `keys` and their positions will read.
-  /// No read in a pass depends on another, so the processor waits for many at once. It spoils `keys`.
+  /// No read in a pass depends on another, so the processor waits for many at once. It spoils
+  /// `keys`.
   void prefetch(long[] keys, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
@@ -268,37 +270,44 @@ final class PieceTree {
     }
   }
 
-  /// Adds a piece at the end of a tree that has no index or branches yet.
-  private void append(long piece, int rightDepth, int leftDepth) {
-    length += Piece.visible(piece);
-    long depths = pair(leftDepth, rightDepth);
-    int last = lastIn(lastLeaf);
-    if (!join(last, piece, depths)) {
-      boolean isFull = slot(last) + 1 == APPENDED_SLOTS;
-      nodes.insert(isFull ? place(newLeafAfter(lastLeaf), 0) : last + 1, piece, depths);
-    }
-  }
+  /// Fills the leaves of a new tree from left to right, and then its index.
+  private final class Appending implements TreeWalk.Visitor {
+    private final LeafIndex.Filling filling;
+    private int last;
+    private long lastPiece = piece(0);
+    private long lastDepths;
 
-  private void fillIndex(AuthorLogs logs) {
-    LeafIndex.Filling filling = index.new Filling(logs);
-    for (int leaf = 0; leaf <= lastLeaf; leaf++) {
-      markPieces(leaf, filling);
+    Appending(AuthorLogs logs) {
+      filling = index.new Filling(logs);
     }
-    filling.makeBlocks();
-    for (int leaf = 0; leaf <= lastLeaf; leaf++) {
-      putPieces(leaf, filling);
-    }
-  }
 
-  private void markPieces(int leaf, LeafIndex.Filling filling) {
-    for (int place = Math.max(1, place(leaf, 0)), last = lastIn(leaf); place <= last; place++) {
-      filling.mark(Piece.first(piece(place)));
+    @Override
+    public void visit(long piece, int rightDepth, int leftDepth) {
+      length += Piece.visible(piece);
+      long depths = pair(leftDepth, rightDepth);
+      if (continues(lastPiece, lastDepths, piece, depths)) {
+        lastPiece = Piece.joined(lastPiece, piece);
+        nodes.setItem(last, lastPiece);
+        return;
+      }
+      last = slot(last) + 1 == APPENDED_SLOTS ? place(newLeafAfter(lastLeaf), 0) : last + 1;
+      lastPiece = piece;
+      lastDepths = depths;
+      nodes.append(last, piece, depths);
+      filling.mark(Piece.first(piece));
     }
-  }
 
-  private void putPieces(int leaf, LeafIndex.Filling filling) {
-    for (int place = Math.max(1, place(leaf, 0)), last = lastIn(leaf); place <= last; place++) {
-      filling.put(Piece.first(piece(place)), leaf);
+    void fillIndex() {
+      filling.makeLists();
+      for (int leaf = 0; leaf <= lastLeaf; leaf++) {
+        putPieces(leaf);
+      }
+    }
+
+    private void putPieces(int leaf) {
+      for (int place = Math.max(1, place(leaf, 0)), end = lastIn(leaf); place <= end; place++) {
+        filling.put(Piece.first(piece(place)), leaf);
+      }
     }
   }
 
@@ -367,20 +376,21 @@ final class PieceTree {
     }
   }
 
-  /// Lengthens the piece at `place` by `following` if that continues it, and says whether it did. A
-  /// neighbour that is one right edge deeper and no left edge deeper is a right child.
+  /// Lengthens the piece at `place` by `following` if that continues it, and says whether it did.
   private boolean join(int place, long following, long depths) {
-    long piece = piece(place);
-    boolean continues =
-        Piece.last(piece) + 1 == Piece.first(following)
-            && Piece.offset(Piece.first(following)) != 0
-            && Piece.isDeleted(piece) == Piece.isDeleted(following)
-            && nodes.depths(place) + Piece.length(piece) == depths;
+    boolean continues = continues(piece(place), nodes.depths(place), following, depths);
     if (continues) {
-      int together = Piece.length(piece) + Piece.length(following);
-      nodes.setItem(place, Piece.of(Piece.first(piece), together, Piece.isDeleted(piece)));
+      nodes.setItem(place, Piece.joined(piece(place), following));
     }
     return continues;
+  }
+
+  /// A neighbour that is one right edge deeper and no left edge deeper is a right child.
+  private static boolean continues(long piece, long depths, long following, long itsDepths) {
+    return Piece.last(piece) + 1 == Piece.first(following)
+        && Piece.offset(Piece.first(following)) != 0
+        && Piece.isDeleted(piece) == Piece.isDeleted(following)
+        && depths + Piece.length(piece) == itsDepths;
   }
 
   private void joinToPrevious(int place) {

@@ -129,13 +129,17 @@ final class TreeNodes {
     long[] slab = slab(node);
     int at = offset(place);
     int moved = size(node) - slot(place);
-    if (moved > 0) {
-      System.arraycopy(slab, at + ITEMS, slab, at + ITEMS + 1, moved);
-      System.arraycopy(slab, at + DEPTHS, slab, at + DEPTHS + 1, moved);
-    }
-    slab[at + ITEMS] = item;
-    slab[at + DEPTHS] = depths;
-    slab[start(node) + HEAD]++;
+    System.arraycopy(slab, at + ITEMS, slab, at + ITEMS + 1, moved);
+    System.arraycopy(slab, at + DEPTHS, slab, at + DEPTHS + 1, moved);
+    append(place, item, depths);
+  }
+
+  /// Counts one more slot, and fills `place`, which must be free.
+  void append(int place, long item, long depths) {
+    long[] slab = slab(node(place));
+    slab[offset(place) + ITEMS] = item;
+    slab[offset(place) + DEPTHS] = depths;
+    slab[start(node(place)) + HEAD]++;
   }
 
   void remove(int place) {

@@ -64,10 +64,7 @@ final class TreeWalk {
   private int[] fileChildren() {
     var next = new int[logs.size() + 1];
     for (int index : inOrder) {
-      AuthorLog log = logs.get(index);
-      for (int span = 0; span < log.spanCount(); span++) {
-        next[log.targetAuthor(span) + 1] += log.isInsert(span) ? 1 : 0;
-      }
+      countInserts(logs.get(index), next);
     }
     int filed = 0;
     for (int rank = 0; rank <= inOrder.length; rank++) {
@@ -78,14 +75,24 @@ final class TreeWalk {
     }
     int number = 0;
     for (int index : inOrder) {
-      AuthorLog log = logs.get(index);
-      for (int span = 0; span < log.spanCount(); span++, number++) {
-        if (log.isInsert(span)) {
-          children[next[log.targetAuthor(span) + 1]++] = child(log, span, number);
-        }
-      }
+      fileInserts(logs.get(index), number, next);
+      number += logs.get(index).spanCount();
     }
     return next;
+  }
+
+  private static void countInserts(AuthorLog log, int[] heapSizes) {
+    for (int span = 0; span < log.spanCount(); span++) {
+      heapSizes[log.targetAuthor(span) + 1] += log.isInsert(span) ? 1 : 0;
+    }
+  }
+
+  private void fileInserts(AuthorLog log, int firstNumber, int[] next) {
+    for (int span = 0; span < log.spanCount(); span++) {
+      if (log.isInsert(span)) {
+        children[next[log.targetAuthor(span) + 1]++] = child(log, span, firstNumber + span);
+      }
+    }
   }
 
   private static long child(AuthorLog log, int span, int number) {
@@ -102,22 +109,28 @@ final class TreeWalk {
     int child = 0;
     int at = 0;
     for (int index : inOrder) {
-      AuthorLog log = logs.get(index);
-      int heapEnd = heapEnds[index + 1];
-      Arrays.sort(children, child, heapEnd);
-      for (int span = 0; span < log.spanCount(); span++, at += STRIDE) {
-        spans[at + AUTHOR] = index;
-        spans[at + START] = log.start(span);
-        spans[at + END] = log.end(span);
-        spans[at + FIRST_CHILD] = child;
-        while (child < heapEnd && parentStep(children[child]) < log.end(span)) {
-          child++;
-        }
-      }
+      describeSpans(logs.get(index), at, child, heapEnds[index + 1]);
+      at += logs.get(index).spanCount() * STRIDE;
+      child = heapEnds[index + 1];
     }
     Arrays.sort(children, child, heapEnds[0]);
     spans[at + FIRST_CHILD] = child;
     spans[at + STRIDE + FIRST_CHILD] = heapEnds[0];
+  }
+
+  /// Sorts the heap of `log`'s children, and shares it out among the spans from `firstAt` on.
+  private void describeSpans(AuthorLog log, int firstAt, int heapStart, int heapEnd) {
+    Arrays.sort(children, heapStart, heapEnd);
+    int child = heapStart;
+    for (int span = 0, at = firstAt; span < log.spanCount(); span++, at += STRIDE) {
+      spans[at + AUTHOR] = log.index;
+      spans[at + START] = log.start(span);
+      spans[at + END] = log.end(span);
+      spans[at + FIRST_CHILD] = child;
+      while (child < heapEnd && parentStep(children[child]) < log.end(span)) {
+        child++;
+      }
+    }
   }
 
   private void walk() {
