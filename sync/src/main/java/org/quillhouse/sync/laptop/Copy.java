@@ -31,6 +31,8 @@ final class Copy {
     Author authorFor(String story);
   }
 
+  private static final int PREFETCHED_EDITS = 64;
+
   private final Premises premises;
   private final Owner owner;
   private final String story;
@@ -200,7 +202,11 @@ final class Copy {
   void apply(List<Edit> edits) {
     Watcher listener = watcher;
     boolean changed = false;
-    for (Edit edit : edits) {
+    for (int i = 0; i < edits.size(); i++) {
+      if (listener != null && i % PREFETCHED_EDITS == 0 && edits.size() >= PREFETCHED_EDITS / 4) {
+        replica.prefetch(edits.subList(i, Math.min(edits.size(), i + PREFETCHED_EDITS)));
+      }
+      Edit edit = edits.get(i);
       Admission admission = listener == null ? replica.apply(edit) : replica.apply(edit, listener);
       if (admission instanceof Admission.Applied(Edit part)) {
         changed |= !(part instanceof Edit.SignOff);
