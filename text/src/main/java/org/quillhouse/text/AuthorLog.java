@@ -35,7 +35,7 @@ final class AuthorLog {
 
   final Author author;
   final int index;
-  final Characters characters = new Characters();
+  final Characters characters;
 
   private int count;
   private int[] spans = new int[STRIDE];
@@ -50,6 +50,20 @@ final class AuthorLog {
   AuthorLog(Author author, int index) {
     this.author = author;
     this.index = index;
+    characters = new Characters();
+  }
+
+  /// The first `count` steps of `log`, in its own arrays. Nothing may be added to this one. What is
+  /// added to `log` changes none of these steps, so another thread may read them meanwhile.
+  AuthorLog(AuthorLog log, int count) {
+    author = log.author;
+    index = log.index;
+    characters = new Characters(log.characters);
+    this.count = count;
+    spans = log.spans;
+    spanCount = count == 0 ? 0 : log.spanOf(count - 1) + 1;
+    holes = log.holes;
+    afterLastHole = log.afterLastHole;
   }
 
   int count() {

@@ -6,7 +6,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The logs of one story's authors: by author, by index, and in the order of a [Version].
@@ -39,8 +40,20 @@ final class AuthorLogs {
     return byIndex[index];
   }
 
-  void forEach(Consumer<AuthorLog> action) {
-    Arrays.stream(byIndex, 0, size).forEach(action);
+  Stream<AuthorLog> stream() {
+    return Arrays.stream(byIndex, 0, size);
+  }
+
+  /// The first `count` steps of each log, for reading by index and in order, on any thread.
+  AuthorLogs frozenAt(ToIntFunction<AuthorLog> count) {
+    sort();
+    var frozen = new AuthorLogs();
+    frozen.byIndex =
+        stream().map(log -> new AuthorLog(log, count.applyAsInt(log))).toArray(AuthorLog[]::new);
+    frozen.size = size;
+    frozen.sorted = sorted;
+    frozen.sortedIndexes = sortedIndexes;
+    return frozen;
   }
 
   @Nullable AuthorLog find(Author author) {

@@ -64,7 +64,8 @@ public final class ByteWriter {
   }
 
   public byte[] toBytes() {
-    return Arrays.copyOf(bytes, size);
+    // A full array is never written to again.
+    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
   }
 
   void writeRaw(byte[] value, int length) {

@@ -15,6 +15,14 @@ final class Characters {
   private byte[] bytes = NONE;
   private int width = 1;
 
+  Characters() {}
+
+  /// For reading what `other` has now, in its own array.
+  Characters(Characters other) {
+    bytes = other.bytes;
+    width = other.width;
+  }
+
   /// Stores the `length` characters of `text` from `step` on.
   void put(int step, String text, int length) {
     makeRoom(step, length);
@@ -83,6 +91,17 @@ final class Characters {
       }
     }
     return at;
+  }
+
+  void writeUtf8(int from, int to, ByteWriter out) {
+    for (int step = from; step < to; step++) {
+      int character = get(step);
+      int more = character < 0x80 ? 0 : character < 0x800 ? 1 : character < 0x10000 ? 2 : 3;
+      out.writeByte(more == 0 ? character : (0xFF80 >> more) | (character >> (6 * more)));
+      while (more-- > 0) {
+        out.writeByte(0x80 | ((character >> (6 * more)) & 0x3F));
+      }
+    }
   }
 
   int sizeBytes() {

@@ -3,7 +3,6 @@ package org.quillhouse.text;
 import static org.quillhouse.text.Checks.checkArgument;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.ObjIntConsumer;
@@ -28,6 +27,15 @@ public final class History implements Known {
   private long reservedWeight;
 
   public History() {}
+
+  /// The history of standalone `batches`, which must apply in the order given.
+  ///
+  /// @throws MalformedException if one is bad or refers to something that none before it holds
+  public static History of(List<byte[]> batches) {
+    var history = new History();
+    history.applyPages(batches);
+    return history;
+  }
 
   /// Applies the part of `edit` that is new, if its [Prerequisites] are here.
   public Admission apply(Edit edit) {
@@ -66,17 +74,17 @@ public final class History implements Known {
 
   /// A hint that about `comingWeight` more is on its way, in the same proportions as what is here.
   /// Growing each log a quarter at a time would leave four times the story as garbage. It believes
-  /// at most eight times what it has, and 0 gives back what was not needed.
+  /// at most four times what it has, and 0 gives back what was not needed.
   public void expect(long comingWeight) {
     if (comingWeight == 0 && reservedWeight > 0) {
       reservedWeight = 0;
-      logs.forEach(AuthorLog::trim);
+      logs.stream().forEach(AuthorLog::trim);
       bursts.trim();
     } else if (comingWeight > weight / 4 && weight > reservedWeight) {
-      reservedWeight = weight + Math.min(comingWeight, 7 * weight);
+      reservedWeight = weight + Math.min(comingWeight, 3 * weight);
       // Some authors will do more than their share.
       double factor = 1.1 * reservedWeight / weight;
-      logs.forEach(log -> log.reserve(factor));
+      logs.stream().forEach(log -> log.reserve(factor));
       bursts.reserve(factor);
     }
   }
@@ -175,24 +183,9 @@ public final class History implements Known {
     return notes.winner(name);
   }
 
-  /// Whether `version`, which this history must cover, has every character that its edits refer to.
-  /// Any version that a replica has had does. O(spans).
-  public boolean isSelfContained(Version version) {
-    var counts = new int[logs.size()];
-    Arrays.setAll(counts, index -> version.count(logs.get(index).author));
-    for (int index = 0; index < counts.length; index++) {
-      AuthorLog log = logs.get(index);
-      for (int span = 0; span < log.spanCount() && log.start(span) < counts[index]; span++) {
-        int steps = Math.min(counts[index], log.end(span)) - log.start(span);
-        int highest =
-            log.targetStep(span) + (log.kind(span) == Kind.DELETE_FORWARD ? steps - 1 : 0);
-        int owner = log.targetAuthor(span);
-        if (owner != AuthorLog.NOBODY && highest >= counts[owner]) {
-          return false;
-        }
-      }
-    }
-    return true;
+  /// The story as it stands, for any thread to read. O(authors and notes).
+  public Manuscript manuscript() {
+    return new Manuscript(logs.frozenAt(AuthorLog::count), version(), notes.fieldChangesNow());
   }
 
   /// Every field change, in an order that all replicas agree on and that puts winners last.

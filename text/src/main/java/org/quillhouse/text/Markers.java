@@ -1,20 +1,20 @@
 package org.quillhouse.text;
 
-import java.util.function.ToIntFunction;
-
-/// Which characters are deleted at some version: a bit for each step, worked out from the logs.
+/// Which characters are deleted: a bit for each step, worked out from the logs.
 final class Markers {
   private final long[][] bits;
+  private int visibleCount;
 
-  /// Counts the deletes among the first `count` steps of each log.
-  Markers(AuthorLogs logs, ToIntFunction<AuthorLog> count) {
+  Markers(AuthorLogs logs) {
     bits = new long[logs.size()][];
     for (int index = 0; index < bits.length; index++) {
       bits[index] = new long[Math.ceilDiv(logs.get(index).count(), Long.SIZE)];
     }
-    for (int index = 0; index < bits.length; index++) {
-      mark(logs.get(index), count.applyAsInt(logs.get(index)));
-    }
+    logs.stream().forEach(this::mark);
+  }
+
+  int visibleCount() {
+    return visibleCount;
   }
 
   boolean isDeleted(int author, int step) {
@@ -34,14 +34,17 @@ final class Markers {
     return limit;
   }
 
-  private void mark(AuthorLog log, int count) {
-    for (int span = 0; span < log.spanCount() && log.start(span) < count; span++) {
-      if (log.isDelete(span)) {
-        int from = log.start(span);
-        int to = Math.min(count, log.end(span));
+  private void mark(AuthorLog log) {
+    for (int span = 0; span < log.spanCount(); span++) {
+      int from = log.start(span);
+      int to = log.end(span);
+      if (log.isInsert(span)) {
+        visibleCount += to - from;
+      } else if (log.isDelete(span)) {
         long[] owner = bits[log.targetAuthor(span)];
         int lowest = log.lowestDeleted(span, from, to);
         for (int step = lowest; step < lowest + to - from; step++) {
+          visibleCount -= (int) (~owner[step / Long.SIZE] >>> step) & 1;
           owner[step / Long.SIZE] |= 1L << step;
         }
       }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// One story's edits that are not text: field changes and sign-offs. They are few, and kept whole.
@@ -60,7 +61,17 @@ final class Notes {
   }
 
   List<Edit.Field> fieldChanges() {
-    return all.stream()
+    return fieldChangesAmong(all);
+  }
+
+  /// What `fieldChanges` would give now, sorted later and on any thread.
+  Supplier<List<Edit.Field>> fieldChangesNow() {
+    var now = new ArrayList<>(all);
+    return () -> fieldChangesAmong(now);
+  }
+
+  private static List<Edit.Field> fieldChangesAmong(List<Note> notes) {
+    return notes.stream()
         .filter(note -> note.edit() instanceof Edit.Field)
         .sorted(EARLIEST_FIRST)
         .map(note -> (Edit.Field) note.edit())

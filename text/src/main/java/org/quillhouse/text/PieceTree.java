@@ -54,7 +54,7 @@ final class PieceTree {
   static PieceTree of(AuthorLogs logs) {
     var tree = new PieceTree();
     var appending = tree.new Appending(logs);
-    TreeWalk.visit(logs, appending);
+    TreeWalk.visit(logs, new Markers(logs), appending);
     appending.fillIndex();
     tree.buildBranches();
     return tree;

@@ -2,10 +2,8 @@ package org.quillhouse.text;
 
 import static org.quillhouse.text.Checks.checkArgument;
 import static org.quillhouse.text.Checks.checkState;
-import static org.quillhouse.text.PieceTree.NOWHERE;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /// One copy of a story that can be read and edited: a [History], and the order of its text.
@@ -30,13 +28,6 @@ public final class Replica {
     var replica = new Replica();
     replica.history.applyPages(batches);
     return replica;
-  }
-
-  /// Applies an edit that must be ready.
-  ///
-  /// @throws MalformedException if it is not
-  public void load(Edit edit) {
-    history.load(edit);
   }
 
   /// Every edit, as one packed batch.
@@ -142,36 +133,6 @@ public final class Replica {
     return text.toString();
   }
 
-  /// The text as it was for a replica at `version`, which this one must cover. O(story).
-  public String textAt(Version version) {
-    return version.equals(history.version()) ? text() : textAt(version, 0, Integer.MAX_VALUE);
-  }
-
-  /// As much of that text as lies from `from` up to `to`.
-  public String textAt(Version version, int from, int to) {
-    checkArgument(history.version().covers(version), "that version has not arrived");
-    AuthorLogs logs = history.logs;
-    var counts = new int[logs.size()];
-    Arrays.setAll(counts, index -> version.count(logs.get(index).author));
-    var markers = new Markers(logs, log -> counts[log.index]);
-    var text = new StringBuilder();
-    PieceTree pieces = order.pieces();
-    int position = 0;
-    for (int place = pieces.next(0);
-        place != NOWHERE && position < to;
-        place = pieces.next(place)) {
-      long piece = pieces.piece(place);
-      int author = Piece.author(Piece.first(piece));
-      int end = Math.min(counts[author], Piece.step(Piece.last(piece)) + 1);
-      for (int step = Piece.step(Piece.first(piece)); step < end && position < to; step++) {
-        if (!markers.isDeleted(author, step) && position++ >= from) {
-          text.appendCodePoint(logs.get(author).characters.get(step));
-        }
-      }
-    }
-    return text.toString();
-  }
-
   /// The identity of the character at `position`, which says who wrote it.
   public Id idAt(int position) {
     checkRange(position, position + 1);
@@ -213,9 +174,7 @@ public final class Replica {
   /// Checks the order against the history, for tests. O(story).
   public void checkInvariants() {
     order.pieces().checkInvariants();
-    checkState(
-        textAt(history.version(), 0, Integer.MAX_VALUE).equals(text()),
-        "the markers do not match the deletes");
+    checkState(history.manuscript().text().equals(text()), "a walk gives another text");
     long weight = 0;
     var again = new History();
     for (Edit edit : history.lacking(Version.EMPTY, Integer.MAX_VALUE)) {

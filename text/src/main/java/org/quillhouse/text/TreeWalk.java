@@ -43,19 +43,19 @@ final class TreeWalk {
     void visit(long piece, int rightDepth, int leftDepth);
   }
 
-  static void visit(AuthorLogs logs, Visitor visitor) {
-    new TreeWalk(logs, visitor).walk();
+  static void visit(AuthorLogs logs, Markers markers, Visitor visitor) {
+    new TreeWalk(logs, markers, visitor).walk();
   }
 
-  private TreeWalk(AuthorLogs logs, Visitor visitor) {
+  private TreeWalk(AuthorLogs logs, Markers markers, Visitor visitor) {
     this.logs = logs;
+    this.markers = markers;
     this.visitor = visitor;
     inOrder = logs.indexesInOrder();
     spanCount = Arrays.stream(inOrder).map(index -> logs.get(index).spanCount()).sum();
     // The root comes last as a span with no steps, and one more ends its children.
     spans = new int[(spanCount + 2) * STRIDE];
     children = new long[spanCount];
-    markers = new Markers(logs, AuthorLog::count);
     sortChildren(fileChildren());
   }
 

@@ -97,8 +97,9 @@ class ConvergenceTest {
               carets.add(replica.idAt(random.nextInt(replica.length())));
             }
           }
-          texts.forEach((version, text) -> assertThat(replica.textAt(version)).isEqualTo(text));
-          assertThat(texts.keySet()).allMatch(replica.history()::isSelfContained);
+          Manuscript last = replica.history().manuscript();
+          texts.forEach(
+              (version, text) -> assertThat(last.at(version).map(Manuscript::text)).contains(text));
           carets.forEach(id ->
               assertThat(replica.positionOf(new Caret(id))).isEqualTo(model.positionAfter(id)));
         });

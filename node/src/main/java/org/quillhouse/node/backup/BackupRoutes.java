@@ -102,14 +102,15 @@ public final class BackupRoutes {
     }
     String story = wanted.story();
     Long digest = wanted.digest();
-    Reading reading =
+    Reading<List<byte[]>> reading =
         digest == null
             ? core.await(asker -> node.read(story, asker))
             : core.await(asker -> backups.read(new StoryDigest(story, digest), asker));
     return switch (reading) {
-      case Reading.Found found -> new Parcel(story, found.batches());
-      case Reading.NoSuchStory _ -> new Parcel(story, List.of());
-      case Reading.NotNow _ -> throw Problem.notNow("This node cannot be sure of " + story + ".");
+      case Reading.Found<List<byte[]>> found -> new Parcel(story, found.content());
+      case Reading.NoSuchStory<List<byte[]>> _ -> new Parcel(story, List.of());
+      case Reading.NotNow<List<byte[]>> _ ->
+          throw Problem.notNow("This node cannot be sure of " + story + ".");
     };
   }
 }

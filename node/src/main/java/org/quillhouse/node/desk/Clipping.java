@@ -13,7 +13,7 @@ import org.quillhouse.sync.node.Layout;
 import org.quillhouse.sync.node.Memory;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
-import org.quillhouse.text.Replica;
+import org.quillhouse.text.History;
 import org.quillhouse.text.Stamp;
 
 /// A story as the desk reads it off this node's disk: with all that is durable there, which for a
@@ -42,7 +42,7 @@ record Clipping(
     void use(Clipping story) throws IOException;
   }
 
-  /// Waits, if need be, until `memory` has room for it. The room that the replica took is then
+  /// Waits, if need be, until `memory` has room for it. The room that its history took is then
   /// enough for the index's buffers, so it is kept until `user` returns.
   static void read(String id, RocksDisk disk, Memory memory, User user)
       throws IOException, InterruptedException {
@@ -71,12 +71,12 @@ record Clipping(
   }
 
   private static Clipping build(String id, List<byte[]> batches, long bytes) {
-    var replica = new Replica();
+    var history = new History();
     var writers = new HashSet<String>();
     long typedAtSeconds = 0;
     for (byte[] batch : batches) {
       for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
-        replica.apply(edit);
+        history.apply(edit);
         Stamp stamp = edit.stamp();
         if (stamp != null) {
           writers.add(edit.author().user());
@@ -85,7 +85,7 @@ record Clipping(
       }
     }
     return new Clipping(
-        id, replica.history().fields(), replica.text(), writers, typedAtSeconds * 1000, bytes);
+        id, history.fields(), history.manuscript().text(), writers, typedAtSeconds * 1000, bytes);
   }
 
   /// When the story last changed, given that it had by `seenAtMillis`. A disk is also written by

@@ -25,7 +25,11 @@ public record Response(
   }
 
   public static Response text(String text) {
-    return of("text/plain; charset=utf-8", text.getBytes(UTF_8));
+    return text(text.getBytes(UTF_8));
+  }
+
+  static Response text(byte[] utf8) {
+    return of("text/plain; charset=utf-8", utf8);
   }
 
   public static Response json(Object value) {

@@ -2,10 +2,12 @@ package org.quillhouse.node.http;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Role;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.text.Manuscript;
 
 /// Reads of a story.
 public final class StoryRoutes {
@@ -44,7 +46,7 @@ public final class StoryRoutes {
         throw Problem.badRequest("The only copy that can be asked for is local.");
       }
     }
-    Press.Reader<Response> text = (replica, version) -> Response.text(replica.textAt(version));
+    Function<Manuscript, Response> text = manuscript -> Response.text(manuscript.utf8());
     if (!local) {
       return press
           .saved(story, text)

@@ -6,15 +6,15 @@ import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.text.Batch;
+import org.quillhouse.sync.node.Reading;
 import org.quillhouse.text.Edit;
 
 /// The stories as this node's core has them. For any thread but the core's.
 record CoreArchive(CoreLoop core, Node node) implements Archive {
   @Override
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
-    return Press.batchesOf(core.await(answer -> node.readSignOffs(story, answer))).stream()
-        .flatMap(batch -> Batch.decode(batch, Integer.MAX_VALUE).stream())
+    Reading<List<Edit>> reading = core.await(answer -> node.readSignOffs(story, answer));
+    return Press.contentOf(reading).orElse(List.of()).stream()
         .map(Edit.SignOff.class::cast)
         .toList();
   }

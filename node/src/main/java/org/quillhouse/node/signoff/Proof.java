@@ -9,7 +9,7 @@ import org.quillhouse.text.ByteReader;
 import org.quillhouse.text.ByteWriter;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.MalformedException;
-import org.quillhouse.text.Replica;
+import org.quillhouse.text.Manuscript;
 import org.quillhouse.text.Version;
 
 /// Some of a story as it stood at one version, rebuilt from its saved edits.
@@ -20,23 +20,25 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
   private static final List<String> FIELDS =
       List.of("slug", "headline", "byline", "dateline", "urgency", "embargo", "note");
 
-  static Proof whole(Replica story, Version saved) {
+  static Proof whole(Manuscript story) {
     var out = new ByteWriter();
-    saved.write(out);
+    story.version().write(out);
     String version = Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
-    return new Proof(version, fieldsAt(story, saved), story.textAt(saved));
+    return new Proof(version, fieldsOf(story), story.text());
   }
 
   /// Throws a [Problem] unless these very words are saved, and a laptop could have shown them.
-  static Proof of(Words words, Replica story, Version saved) {
+  static Proof of(Words words, Manuscript saved) {
     Version version = parse(words.version());
-    if (!saved.covers(version)) {
+    if (!saved.version().covers(version)) {
       throw notSaved();
     }
-    if (!story.history().isSelfContained(version)) {
-      throw new Problem(422, "That version has an edit without what the edit refers to.");
-    }
-    String text = story.textAt(version, words.from(), words.to());
+    Manuscript story =
+        saved
+            .at(version)
+            .orElseThrow(() ->
+                new Problem(422, "That version has an edit without what the edit refers to."));
+    String text = story.text(words.from(), words.to());
     if (text.isEmpty()
         || words.from() < 0
         || text.codePointCount(0, text.length()) != words.to() - words.from()) {
@@ -45,17 +47,17 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
     if (!Words.sha256Of(text).equals(words.sha256())) {
       throw new Problem(422, "The saved text of that version and range has another SHA-256.");
     }
-    return new Proof(words.version(), fieldsAt(story, version), text);
+    return new Proof(words.version(), fieldsOf(story), text);
   }
 
   static Problem notSaved() {
     return new Problem(409, "That version has edits that are not saved yet.");
   }
 
-  private static SortedMap<String, String> fieldsAt(Replica story, Version version) {
+  private static SortedMap<String, String> fieldsOf(Manuscript story) {
     var fields = new TreeMap<String, String>();
-    for (Edit.Field change : story.history().fieldChanges()) {
-      if (FIELDS.contains(change.name()) && change.end() <= version.count(change.author())) {
+    for (Edit.Field change : story.fieldChanges()) {
+      if (FIELDS.contains(change.name())) {
         fields.put(change.name(), change.value());
       }
     }

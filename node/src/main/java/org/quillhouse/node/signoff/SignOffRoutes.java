@@ -145,8 +145,6 @@ public final class SignOffRoutes {
   }
 
   private Proof proofOf(String story, Words words) throws InterruptedException, CoreBusyException {
-    return press
-        .saved(story, (replica, saved) -> Proof.of(words, replica, saved))
-        .orElseThrow(Proof::notSaved);
+    return press.saved(story, saved -> Proof.of(words, saved)).orElseThrow(Proof::notSaved);
   }
 }

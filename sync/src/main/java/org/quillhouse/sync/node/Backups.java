@@ -46,7 +46,7 @@ public final class Backups {
   }
 
   /// Gives the content that two homes agreed on or, if it has changed since, the saved story.
-  public void read(StoryDigest agreed, Consumer<Reading> asker) {
+  public void read(StoryDigest agreed, Consumer<Reading<List<byte[]>>> asker) {
     String story = agreed.story();
     if (!node.isReady() || !node.shards.get(Shards.of(story)).isStored()) {
       node.read(story, asker);
@@ -59,7 +59,7 @@ public final class Backups {
           if (batches.isEmpty()) {
             node.read(story, asker);
           } else {
-            asker.accept(new Reading.Found(batches));
+            asker.accept(new Reading.Found<>(batches));
           }
         });
   }

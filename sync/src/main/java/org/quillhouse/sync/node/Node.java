@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -15,6 +16,8 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Checksum;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Manuscript;
 
 /// Everything that one server decides, as a state machine on one thread. Each call runs to
 /// completion without blocking, and touches the world only through its [Surroundings].
@@ -128,18 +131,30 @@ public final class Node {
   }
 
   /// Gives the saved text, with all that was acknowledged anywhere before this call (R10).
-  public void read(String story, Consumer<Reading> asker) {
-    reads.saved(story, asker);
+  public void read(String story, Consumer<Reading<List<byte[]>>> asker) {
+    reads.saved(story, it -> it.pages.batches(), asker);
+  }
+
+  /// The same for the text and the fields alone, which costs this thread next to nothing.
+  public void readText(String story, Consumer<Reading<Manuscript>> asker) {
+    reads.saved(story, it -> it.copy.saved().manuscript(), asker);
   }
 
   /// Like [#read], but gives only the story's sign-offs, each author's in order.
-  public void readSignOffs(String story, Consumer<Reading> asker) {
-    reads.signOffs(story, asker);
+  public void readSignOffs(String story, Consumer<Reading<List<Edit>>> asker) {
+    reads.saved(story, it -> it.copy.saved().signOffs(), asker);
   }
 
   /// Gives this node's own copy as it stands, asking nobody.
-  public void readLocal(String story, Consumer<Reading> asker) {
+  public void readLocal(String story, Consumer<Reading<List<byte[]>>> asker) {
     reads.local(story, asker);
+  }
+
+  /// The text of what [#readLocal] would give, if that is in memory and all saved.
+  public Optional<Manuscript> localText(String story) {
+    return Optional.ofNullable(isReady() ? stories.find(story) : null)
+        .filter(it -> it.copy.unsettled().isEmpty() && it.copy.saved().weight() > 0)
+        .map(it -> it.copy.saved().manuscript());
   }
 
   /// A time of day since which this node's copy has had the same text and fields.

@@ -1,13 +1,10 @@
 package org.quillhouse.sync.node;
 
-import java.util.List;
+/// A node's answer when asked for something of a story.
+public sealed interface Reading<T> {
+  record Found<T>(T content) implements Reading<T> {}
 
-/// A node's answer when asked for a story's text.
-public sealed interface Reading {
-  /// @param batches for [org.quillhouse.text.Replica#load], which is too slow for the node's thread
-  record Found(List<byte[]> batches) implements Reading {}
+  record NoSuchStory<T>() implements Reading<T> {}
 
-  record NoSuchStory() implements Reading {}
-
-  record NotNow() implements Reading {}
+  record NotNow<T>() implements Reading<T> {}
 }

@@ -5,27 +5,26 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.text.Batch;
 
 /// Answers requests for a story's text, each exactly once and in bounded time.
 final class Reads {
   private static final int PATIENCE_MILLIS = 2_500;
   private static final int MAX_WAITING = 10_000;
 
-  private final class Read {
-    private @Nullable Consumer<Reading> asker;
+  private final class Read<T> {
+    private @Nullable Consumer<Reading<T>> asker;
     private Runnable withdraw = () -> {};
 
-    Read(Consumer<Reading> asker) {
+    Read(Consumer<Reading<T>> asker) {
       this.asker = asker;
       waiting++;
       // On the clock that goes on after a failure, so that an answer always comes.
-      node.realClock.schedule(PATIENCE_MILLIS, () -> answer(new Reading.NotNow()));
+      node.realClock.schedule(PATIENCE_MILLIS, () -> answer(new Reading.NotNow<>()));
     }
 
-    void answer(Reading reading) {
+    void answer(Reading<T> reading) {
       if (asker != null) {
-        Consumer<Reading> once = asker;
+        Consumer<Reading<T>> once = asker;
         asker = null;
         waiting--;
         withdraw.run();
@@ -34,11 +33,11 @@ final class Reads {
       }
     }
 
-    void answer(boolean exists, List<byte[]> batches) {
-      answer(exists ? new Reading.Found(batches) : new Reading.NoSuchStory());
+    void answer(boolean exists, T content) {
+      answer(exists ? new Reading.Found<>(content) : new Reading.NoSuchStory<>());
     }
 
-    void passGate(Story story, Function<Story, List<byte[]>> part) {
+    void passGate(Story story, Function<Story, T> part) {
       if (asker != null) {
         Gate.Ticket ticket =
             story.whenCurrent(() -> answer(story.copy.saved().weight() > 0, part.apply(story)));
@@ -54,26 +53,19 @@ final class Reads {
     this.node = node;
   }
 
-  void saved(String id, Consumer<Reading> asker) {
-    saved(id, story -> story.pages.batches(), asker);
-  }
-
-  void signOffs(String id, Consumer<Reading> asker) {
-    saved(id, story -> List.of(Batch.encode(story.copy.saved().signOffs())), asker);
-  }
-
-  private void saved(String id, Function<Story, List<byte[]>> part, Consumer<Reading> asker) {
+  /// Gives `part` of a story once it has all that was saved before.
+  <T> void saved(String id, Function<Story, T> part, Consumer<Reading<T>> asker) {
     if (admits(asker)) {
-      var read = new Read(asker);
+      var read = new Read<>(asker);
       node.stories.with(id, () -> read.asker != null, story -> read.passGate(story, part));
     }
   }
 
-  void local(String id, Consumer<Reading> asker) {
+  void local(String id, Consumer<Reading<List<byte[]>>> asker) {
     if (!admits(asker)) {
       return;
     }
-    var read = new Read(asker);
+    var read = new Read<>(asker);
     Story story = node.stories.find(id);
     if (story != null) {
       boolean exists = story.copy.saved().weight() > 0 || !story.copy.unsettled().isEmpty();
@@ -81,14 +73,14 @@ final class Reads {
     } else if (node.shards.get(Shards.of(id)).isStored()) {
       node.read(Layout.storyPrefix(id), Layout::batches, all -> read.answer(!all.isEmpty(), all));
     } else {
-      read.answer(new Reading.NoSuchStory());
+      read.answer(new Reading.NoSuchStory<>());
     }
   }
 
-  private boolean admits(Consumer<Reading> asker) {
+  private <T> boolean admits(Consumer<Reading<T>> asker) {
     boolean admitted = node.isReady() && waiting < MAX_WAITING;
     if (!admitted) {
-      asker.accept(new Reading.NotNow());
+      asker.accept(new Reading.NotNow<>());
     }
     return admitted;
   }

@@ -243,7 +243,7 @@ final class Inquest {
   }
 
   private Version ask(Server server, String story) {
-    var answers = new ArrayList<Reading>();
+    var answers = new ArrayList<Reading<List<byte[]>>>();
     server.read(story, answers::add);
     time.runUntil(() -> !answers.isEmpty(), CONVERGE_MICROS);
     Violation.unless(

@@ -163,7 +163,7 @@ final class Server {
   }
 
   /// Asks for the saved text, and checks the answer before passing it on.
-  void read(String story, Consumer<Reading> then) {
+  void read(String story, Consumer<Reading<List<byte[]>>> then) {
     Oracle.Due due = world.oracle.due(story);
     node()
         .ifPresent(node ->
@@ -186,9 +186,9 @@ final class Server {
                       world.oracle.checkCurrent(replica.history().version(), due, what);
                       world.oracle.script(story).check(replica, what);
                     }
-                    case Reading.NoSuchStory _ ->
+                    case Reading.NoSuchStory<List<byte[]>> _ ->
                         world.oracle.checkCurrent(Version.EMPTY, due, what);
-                    case Reading.NotNow _ -> world.sightings.count("sent: not now");
+                    case Reading.NotNow<List<byte[]>> _ -> world.sightings.count("sent: not now");
                   }
                   then.accept(reading);
                 }));

@@ -179,8 +179,8 @@ class LostVoteTest {
               texts.add(
                   switch (reading) {
                     case Reading.Found(var batches) -> Replica.load(batches).text();
-                    case Reading.NoSuchStory _ -> "";
-                    case Reading.NotNow _ -> "not now";
+                    case Reading.NoSuchStory<List<byte[]>> _ -> "";
+                    case Reading.NotNow<List<byte[]>> _ -> "not now";
                   }));
     }
     pass(3);

@@ -132,7 +132,7 @@ class RareMovesTest {
     assertThat(read())
         .isInstanceOfSatisfying(
             Reading.Found.class,
-            found -> assertThat(Replica.load(found.batches()).text()).contains("stop press"));
+            found -> assertThat(Replica.load(found.content()).text()).contains("stop press"));
   }
 
   private Server spare(Server home, int index) {
@@ -147,8 +147,8 @@ class RareMovesTest {
     assertThat(read()).isInstanceOf(Reading.Found.class);
   }
 
-  private Reading read() {
-    var answers = new ArrayList<Reading>();
+  private Reading<List<byte[]>> read() {
+    var answers = new ArrayList<Reading<List<byte[]>>>();
     homes.get(1).read(STORY, answers::add);
     time.runFor(5 * Timeline.SECOND);
     assertThat(answers).hasSize(1);

@@ -1,0 +1,109 @@
+package org.quillhouse.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.quillhouse.text.AuthorLog.Kind;
+
+/// A story's text and fields as they stood at one moment. It never changes, and any thread may read
+/// it while its [History] grows.
+///
+/// Logs are only ever appended to, so it shares their arrays and costs O(authors) to make. It keeps
+/// no order. Each read of the text is one [TreeWalk], in a fifth of the memory of a [Replica].
+public final class Manuscript {
+  private static final int WALK_BYTES_A_SPAN = 24;
+
+  /// For the text as bytes, and as the string and the JSON that a reader may make of them.
+  private static final int TEXT_BYTES_A_STEP = 4;
+
+  private final AuthorLogs logs;
+  private final Version version;
+  private final Supplier<List<Edit.Field>> fieldChanges;
+
+  Manuscript(AuthorLogs frozenLogs, Version version, Supplier<List<Edit.Field>> fieldChanges) {
+    logs = frozenLogs;
+    this.version = version;
+    this.fieldChanges = fieldChanges;
+  }
+
+  public Version version() {
+    return version;
+  }
+
+  /// Every field change, in an order that all replicas agree on and that puts winners last.
+  public List<Edit.Field> fieldChanges() {
+    return fieldChanges.get().stream()
+        .filter(it -> it.end() <= version.count(it.author()))
+        .toList();
+  }
+
+  /// The story as it was at `earlier`, which this must cover. Empty if that lacks a character that
+  /// its edits refer to, as no version does that a replica has had. O(spans).
+  public Optional<Manuscript> at(Version earlier) {
+    Checks.checkArgument(version.covers(earlier), "that version has not arrived");
+    AuthorLogs cut = logs.frozenAt(log -> earlier.count(log.author));
+    return Optional.of(new Manuscript(cut, earlier, fieldChanges))
+        .filter(Manuscript::isSelfContained);
+  }
+
+  /// About the memory that reading the text takes.
+  public long bytesToRead() {
+    return logs.stream()
+        .mapToLong(log ->
+            (long) WALK_BYTES_A_SPAN * log.spanCount() + (long) TEXT_BYTES_A_STEP * log.count())
+        .sum();
+  }
+
+  public String text() {
+    return text(0, Integer.MAX_VALUE);
+  }
+
+  /// As much of the text as lies from `from` up to `to`. O(story).
+  public String text(int from, int to) {
+    return new String(utf8(from, to), UTF_8);
+  }
+
+  public byte[] utf8() {
+    return utf8(0, Integer.MAX_VALUE);
+  }
+
+  private byte[] utf8(int from, int to) {
+    var markers = new Markers(logs);
+    var out = new ByteWriter();
+    out.resize(Math.clamp((long) to - from, 0, markers.visibleCount()));
+    var position = new int[1];
+    TreeWalk.visit(
+        logs,
+        markers,
+        (piece, _, _) -> {
+          int start = Math.max(from, position[0]);
+          int step = Piece.step(Piece.first(piece)) + start - position[0];
+          position[0] += Piece.visible(piece);
+          int count = Math.clamp(to, 0, position[0]) - start;
+          if (count > 0) {
+            logs.get(Piece.author(Piece.first(piece)))
+                .characters
+                .writeUtf8(step, step + count, out);
+          }
+        });
+    return out.toBytes();
+  }
+
+  private boolean isSelfContained() {
+    return logs.stream().allMatch(this::refersOnlyToWhatIsHere);
+  }
+
+  private boolean refersOnlyToWhatIsHere(AuthorLog log) {
+    for (int span = 0; span < log.spanCount(); span++) {
+      int steps = log.end(span) - log.start(span);
+      int highest = log.targetStep(span) + (log.kind(span) == Kind.DELETE_FORWARD ? steps - 1 : 0);
+      int owner = log.targetAuthor(span);
+      if (owner != AuthorLog.NOBODY && highest >= logs.get(owner).count()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
