@@ -41,6 +41,6 @@ class ProofTest {
     Version.of(Map.of(ANA, anasSteps, BEN, bensSteps)).write(out);
     String version = Base64.getUrlEncoder().encodeToString(out.toBytes());
     var words = new Words(version, 0, text.length(), Words.sha256Of(text));
-    return Proof.of(words, story, story.history().version());
+    return Proof.of(words, story.history().manuscript());
   }
 }
