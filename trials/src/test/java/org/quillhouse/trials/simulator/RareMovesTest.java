@@ -129,10 +129,7 @@ class RareMovesTest {
     rolledBack.start();
     time.after(300 * Timeline.MILLI, leaving::start);
 
-    assertThat(read())
-        .isInstanceOfSatisfying(
-            Reading.Found.class,
-            found -> assertThat(Replica.load(found.content()).text()).contains("stop press"));
+    assertThat(Replica.load(((Reading.Found<List<byte[]>>) read()).content()).text()).contains("stop press");
   }
 
   private Server spare(Server home, int index) {
