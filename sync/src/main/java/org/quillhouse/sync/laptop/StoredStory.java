@@ -28,7 +28,9 @@ final class StoredStory {
   private static final long SOON_MILLIS = 250;
 
   private static final int SLICE_WEIGHT = 32 << 10;
-  private static final long COMPACTION_PAUSE_MILLIS = 10;
+
+  /// Long, since a backlog sets every reader of a story compacting just when all are busiest.
+  private static final long COMPACTION_PAUSE_MILLIS = 100;
 
   /// A page smaller than this would shrink if it were packed with others.
   private static final int PACKED_BYTES = 2 << 10;
