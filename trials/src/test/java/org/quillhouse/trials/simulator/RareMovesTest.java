@@ -129,7 +129,8 @@ class RareMovesTest {
     rolledBack.start();
     time.after(300 * Timeline.MILLI, leaving::start);
 
-    assertThat(Replica.load(((Reading.Found<List<byte[]>>) read()).content()).text()).contains("stop press");
+    assertThat(Replica.load(((Reading.Found<List<byte[]>>) read()).content()).text())
+        .contains("stop press");
   }
 
   private Server spare(Server home, int index) {
