@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -157,6 +158,33 @@ final class PublicPortTest {
   }
 
   @Test
+  void aCrowdIsNotLetInOneATurnWhenTurnsAreLong() throws Exception {
+    var turns = new AtomicLong();
+    var handledInTurn = new LinkedBlockingQueue<Long>();
+    receiver =
+        listening(_ -> {
+          LockSupport.parkNanos(1_000_000);
+          handledInTurn.add(turns.get());
+        });
+    var crowd = new ArrayList<Socket>();
+    while (crowd.size() < 40) {
+      crowd.add(connect());
+    }
+    core.execute(() -> dawdle(turns));
+
+    for (Socket laptop : crowd) {
+      laptop.getOutputStream().write(frame(0));
+    }
+
+    var turnsTaken = new HashSet<Long>();
+    for (int i = 0; i < crowd.size(); i++) {
+      turnsTaken.add(handledInTurn.take());
+    }
+    turns.set(Long.MIN_VALUE);
+    assertThat(turnsTaken).hasSizeLessThan(crowd.size() / 2);
+  }
+
+  @Test
   void pipelinedRequestsAreAnsweredInOrder() throws IOException {
     Socket client = open();
     client
@@ -210,6 +238,14 @@ GET /echo/three HTTP/1.0
   private Socket open() throws IOException {
     sockets.add(new Socket(config.address().host(), config.address().port()));
     return sockets.getLast();
+  }
+
+  /// Makes each of the core's turns last a tenth of a second, until `turns` is made negative.
+  private void dawdle(AtomicLong turns) {
+    if (turns.incrementAndGet() > 0) {
+      LockSupport.parkNanos(100_000_000);
+      core.schedule(0, () -> dawdle(turns));
+    }
   }
 
   private Socket connect() throws IOException {
