@@ -14,6 +14,7 @@ export function knockingFirst(network: Network): Network {
   return (url, receiver) => {
     const dial = () =>
       network(url, {
+        onPickedUp: () => receiver.onPickedUp?.(),
         onMessage(message) {
           unanswered = 0;
           receiver.onMessage(message);

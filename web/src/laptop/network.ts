@@ -11,6 +11,8 @@ export interface Connection {
 }
 
 export interface Receiver {
+  /** The node has picked up. A page learns that only once its WebSocket is open. */
+  onPickedUp?(): void;
   onMessage(message: Uint8Array): void;
   /** The connection has ended, or could not be made. */
   onClosed(): void;
@@ -30,6 +32,7 @@ export function webSockets(Socket: typeof WebSocket): Network {
       socket = new Socket(new URL(Wire.SOCKET_PATH, url.replace(/^http/, "ws")));
       socket.binaryType = "arraybuffer";
       socket.onopen = () => {
+        if (!closed) receiver.onPickedUp?.();
         for (const message of early.splice(0)) socket?.send(message);
       };
       socket.onmessage = ({ data }) => closed || receiver.onMessage(new Uint8Array(data));

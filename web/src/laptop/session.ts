@@ -22,6 +22,7 @@ export class Session implements Receiver {
   /** The node's name, once it has said welcome. */
   node: string | undefined;
   welcomedAtMillis = 0;
+  isPickedUp = false;
 
   readonly #clock: WakefulClock;
   readonly #connection: Connection;
@@ -35,6 +36,11 @@ export class Session implements Receiver {
   #pingId = 0;
   #pingedAtMillis = -Infinity;
   #awaitsPong = false;
+  /**
+   * After a cut TCP may deliver one segment, and the next only seconds later. So a silence ends
+   * with the answer to a ping, and not with whatever comes first.
+   */
+  #fellSilent = false;
 
   constructor(
     readonly url: string,
@@ -103,7 +109,8 @@ export class Session implements Receiver {
   /** One ping at a time. In trouble they come often, to find out whether the node still hears. */
   pingIfDue(isTroubled: boolean): void {
     const now = this.#clock.nowMillis();
-    const gapMillis = isTroubled ? Wire.HEARTBEAT_MILLIS : PING_EVERY_MILLIS;
+    this.#fellSilent ||= now >= this.quietAtMillis;
+    const gapMillis = isTroubled || this.#fellSilent ? Wire.HEARTBEAT_MILLIS : PING_EVERY_MILLIS;
     if (this.#awaitsPong || now - this.#pingedAtMillis < gapMillis) return;
     this.#awaitsPong = true;
     this.#pingedAtMillis = now;
@@ -119,8 +126,13 @@ export class Session implements Receiver {
     );
   }
 
+  /** When three heartbeats will have been missed. */
+  get quietAtMillis(): number {
+    return this.#heardAtMillis + SILENCE_MILLIS;
+  }
+
   get silentAtMillis(): number {
-    return this.#heardAtMillis + SILENCE_MILLIS + 2 * this.uplink.roundTrip.usualMillis;
+    return this.quietAtMillis + 2 * this.uplink.roundTrip.usualMillis;
   }
 
   /**
@@ -142,7 +154,8 @@ export class Session implements Receiver {
     const since = Math.max(waitingSince, this.#downloadingAtMillis);
     const overdueAt = Math.min(this.silentAtMillis, since + patienceMillis);
     const mayBeDeaf =
-      this.#awaitsPong && [...this.#links.values()].some((link) => link.awaitsChunk);
+      this.#awaitsPong &&
+      (this.#fellSilent || [...this.#links.values()].some((link) => link.awaitsChunk));
     return mayBeDeaf ? Math.min(overdueAt, this.#deafAtMillis(patienceMillis)) : overdueAt;
   }
 
@@ -154,6 +167,11 @@ export class Session implements Receiver {
   get homesOfLongestWait(): readonly string[] {
     const link = this.#longestWait();
     return link && link.offers.unacknowledgedBytes > 0 ? link.homes : [];
+  }
+
+  onPickedUp(): void {
+    this.isPickedUp = true;
+    this.uplink.onPickedUp(this);
   }
 
   onMessage(message: Uint8Array): void {
@@ -190,6 +208,7 @@ export class Session implements Receiver {
       this.uplink.onMembers(reply.members);
     } else if (reply.kind === "pong") {
       if (reply.id === this.#pingId) this.#awaitsPong = false;
+      this.#fellSilent &&= this.#awaitsPong;
       // Acknowledgements say more than pings, since they include the disks.
       const wanted =
         now - this.#sampledAtMillis >= PING_EVERY_MILLIS || !this.uplink.roundTrip.isKnown;

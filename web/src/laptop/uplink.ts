@@ -135,6 +135,19 @@ export class Uplink {
     if (this.#troubled) this.reviewBy(this.#now);
   }
 
+  /**
+   * When a cut heals, every dial that it held up gets through, for every laptop at once. So the
+   * first ends those that are still ringing, and has the longest gap to itself.
+   */
+  onPickedUp(session: Session): void {
+    if (!this.#dials.includes(session)) return;
+    for (const ringing of this.#dials.filter((dial) => !dial.isPickedUp)) {
+      ringing.close();
+      this.#forget(ringing);
+      this.#dialAt(this.#now + LONGEST_GAP_MILLIS);
+    }
+  }
+
   onWelcome(session: Session, welcome: Welcome): void {
     const { user } = this.#premises;
     if (welcome.user !== user) {
@@ -207,10 +220,12 @@ export class Uplink {
     const now = this.#now;
     const session = this.current;
     if (session) {
+      if (now >= session.quietAtMillis) session.pingIfDue(true);
       const troubleAt = session.troubleAtMillis(this.patienceMillis);
       if (now < troubleAt) {
         this.#calmDown(session);
-        this.reviewBy(troubleAt);
+        const quietAt = session.quietAtMillis;
+        this.reviewBy(now < quietAt ? Math.min(quietAt, troubleAt) : troubleAt);
         return;
       }
       if (!this.#troubled) {

@@ -63,3 +63,39 @@ test("a tab whose node answers in good time dials no other, up to its first save
 
   expect([stage.dialled, story.isAcknowledged]).toEqual([["a1"], true]);
 });
+
+test.each([
+  { answer: "one stray heartbeat is left", pongId: 0, dials: 2 },
+  { answer: "the answer to its ping is kept", pongId: 2, dials: 1 },
+])("after a cut, a busy node that sends $answer", async ({ pongId, dials }) => {
+  const [pong, live] = [3, 6];
+  const stage = new Stage();
+  await (await stage.tab(new Machine(undefined, "a1"))).open("budget");
+  const first = stage.last;
+  first.welcome();
+  stage.pass(1_100);
+  first.say(pong, 1);
+  first.say(live, 1, 0);
+
+  stage.pass(3_000);
+  first.say(pong, pongId);
+  stage.pass(1_000);
+
+  expect(stage.dialled).toHaveLength(dials);
+});
+
+test("when a cut heals, only the first of a tab's dials goes on to a handshake", async () => {
+  const stage = new Stage();
+  await stage.tab(new Machine(undefined, "a1"));
+  stage.last.welcome();
+  stage.pass(8_000);
+  expect(stage.openCalls.length).toBeGreaterThan(2);
+
+  const answered = stage.last;
+  answered.laptop.onPickedUp?.();
+  stage.pass(999);
+  expect(stage.openCalls).toEqual([answered]);
+
+  stage.pass(2);
+  expect(stage.openCalls).toHaveLength(2);
+});

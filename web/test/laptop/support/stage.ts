@@ -13,6 +13,10 @@ export class Stage implements Clock {
     return this.#calls.map(({ node }) => node);
   }
 
+  get openCalls(): Call[] {
+    return this.#calls.filter(({ isClosed }) => !isClosed);
+  }
+
   get last(): Call {
     return this.#calls.at(-1) as Call;
   }
@@ -23,7 +27,12 @@ export class Stage implements Clock {
       network: (url, receiver) => {
         const call = new Call(url, receiver);
         this.#calls.push(call);
-        return { send: (message) => void call.heard.push(message), close() {} };
+        return {
+          send: (message) => void call.heard.push(message),
+          close() {
+            call.isClosed = true;
+          },
+        };
       },
     });
   }
@@ -49,6 +58,7 @@ export class Stage implements Clock {
 /** One dial, as its node sees it. */
 class Call {
   readonly heard: Uint8Array[] = [];
+  isClosed = false;
 
   constructor(
     readonly node: string,

@@ -113,7 +113,8 @@ final class NodeSocket extends SimpleChannelInboundHandler<Object> implements Co
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (handshaker != null) {
+    if (!ended && handshaker != null) {
+      receiver.onPickedUp();
       handshaker.handshake(context.channel());
     }
   }

@@ -5,8 +5,7 @@ public interface Receiver {
   /// `message` comes from outside and may hold anything.
   void onMessage(byte[] message);
 
-  /// The machine that was dialled has picked up, though its handshakes may yet take a while. Only a
-  /// node's calls to other nodes are told.
+  /// The machine that was dialled has picked up, though its handshakes may yet take a while.
   default void onPickedUp() {}
 
   /// Bytes came that did not complete a message. On a thin line a big one can take seconds, and

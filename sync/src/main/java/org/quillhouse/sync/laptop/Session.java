@@ -34,6 +34,7 @@ final class Session implements Receiver {
   private @Nullable Link lastHeardLink;
   private String node = "";
   private int lastLinkNumber;
+  private boolean pickedUp;
   private int hellos;
   private int welcomes;
   private long welcomedAtMillis;
@@ -43,6 +44,10 @@ final class Session implements Receiver {
   private long pingId;
   private long pingedAtMillis;
   private boolean awaitsPong;
+
+  /// After a cut TCP may deliver one segment, and the next only seconds later. So a silence ends
+  /// with the answer to a ping, and not with whatever comes first.
+  private boolean fellSilent;
 
   Session(String url, Clock clock, Network network, Uplink uplink) {
     this.url = url;
@@ -67,6 +72,10 @@ final class Session implements Receiver {
 
   long dialledAtMillis() {
     return dialledAtMillis;
+  }
+
+  boolean isPickedUp() {
+    return pickedUp;
   }
 
   long welcomedAtMillis() {
@@ -133,7 +142,8 @@ final class Session implements Receiver {
   /// One ping at a time. In trouble they come often, to find out whether the node still hears.
   void pingIfDue(boolean troubled) {
     long now = clock.nowMillis();
-    long gapMillis = troubled ? Wire.HEARTBEAT_MILLIS : PING_EVERY_MILLIS;
+    fellSilent |= now >= quietAtMillis();
+    long gapMillis = troubled || fellSilent ? Wire.HEARTBEAT_MILLIS : PING_EVERY_MILLIS;
     if (pingId == 0 || (!awaitsPong && now - pingedAtMillis >= gapMillis)) {
       awaitsPong = true;
       pingedAtMillis = now;
@@ -148,8 +158,13 @@ final class Session implements Receiver {
     uplink.reviewBy(Math.max(pingedAtMillis, downloadingAtMillis) + SILENCE_MILLIS);
   }
 
+  /// When three heartbeats will have been missed.
+  long quietAtMillis() {
+    return heardAtMillis + SILENCE_MILLIS;
+  }
+
   long silentAtMillis() {
-    return heardAtMillis + SILENCE_MILLIS + 2 * uplink.roundTrip().usualMillis();
+    return quietAtMillis() + 2 * uplink.roundTrip().usualMillis();
   }
 
   /// When the connection will look dead in one direction or the other. After a cut, TCP may resume
@@ -167,13 +182,14 @@ final class Session implements Receiver {
   /// When the node will have been silent, or have kept a story waiting, for too long.
   long troubleAtMillis(long patienceMillis) {
     Link link = longestWait();
-    if (link == null) {
-      return silentAtMillis();
+    long overdueAt = silentAtMillis();
+    if (link != null) {
+      // An answer cannot overtake a download that is ahead of it.
+      long since = Math.max(link.waitingSinceMillis(), downloadingAtMillis);
+      overdueAt = Math.min(overdueAt, since + patienceMillis);
     }
-    // An answer cannot overtake a download that is ahead of it.
-    long since = Math.max(link.waitingSinceMillis(), downloadingAtMillis);
-    long overdueAt = Math.min(silentAtMillis(), since + patienceMillis);
-    boolean mayBeDeaf = awaitsPong && !links.values().stream().allMatch(Link::isLive);
+    boolean mayBeDeaf =
+        awaitsPong && (fellSilent || !links.values().stream().allMatch(Link::isLive));
     return mayBeDeaf ? Math.min(overdueAt, deafAtMillis(patienceMillis)) : overdueAt;
   }
 
@@ -186,6 +202,12 @@ final class Session implements Receiver {
   List<String> homesOfLongestWait() {
     Link link = longestWait();
     return link != null && link.unacknowledgedBytes() > 0 ? link.homes() : List.of();
+  }
+
+  @Override
+  public void onPickedUp() {
+    pickedUp = true;
+    uplink.onPickedUp(this);
   }
 
   @Override
@@ -252,6 +274,7 @@ final class Session implements Receiver {
 
   private void onPong(long id) {
     awaitsPong &= id != pingId;
+    fellSilent &= awaitsPong;
     // Acknowledgements say more than pings, since they include the disks.
     boolean stale = heardAtMillis - sampledAtMillis >= PING_EVERY_MILLIS;
     if (id != 0 && id == pingId && (stale || !uplink.roundTrip().isKnown())) {

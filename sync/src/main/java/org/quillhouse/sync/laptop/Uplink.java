@@ -160,6 +160,17 @@ final class Uplink {
     }
   }
 
+  /// When a cut heals, every dial that it held up gets through, for every laptop at once. So the
+  /// first ends those that are still ringing, and has the longest gap to itself.
+  void onPickedUp(Session session) {
+    List<Session> ringing = dials.stream().filter(dial -> !dial.isPickedUp()).toList();
+    if (dials.contains(session) && !ringing.isEmpty()) {
+      ringing.forEach(Session::close);
+      dials.removeAll(ringing);
+      dialAtMillis = clock.nowMillis() + LONGEST_GAP_MILLIS;
+    }
+  }
+
   void onWelcome(Session session, Welcome welcome) {
     if (!welcome.user().equals(user)) {
       onRejected(session, new Rejected(false, "the token is not " + user + "'s"));
@@ -250,11 +261,12 @@ final class Uplink {
   private void review(long now) {
     if (current != null) {
       Session session = current;
-      long troubleAt = Math.max(session.troubleAtMillis(patienceMillis()), excusedUntilMillis);
-      session.pingIfDue(now >= troubleAt);
+      session.pingIfDue(now >= troubleAtMillis(session));
+      long troubleAt = troubleAtMillis(session);
       if (now < troubleAt) {
         calmDown(session);
-        reviewBy(troubleAt);
+        long quietAt = session.quietAtMillis();
+        reviewBy(now < quietAt ? Math.min(quietAt, troubleAt) : troubleAt);
         return;
       }
       if (!troubled) {
@@ -273,6 +285,10 @@ final class Uplink {
       dialAnother(now);
     }
     reviewBy(dialAtMillis);
+  }
+
+  private long troubleAtMillis(Session session) {
+    return Math.max(session.troubleAtMillis(patienceMillis()), excusedUntilMillis);
   }
 
   private void dialAnother(long now) {

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.laptop.Stage.Call;
 import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
 import org.quillhouse.sync.wire.Wire;
 
 /// When a laptop leaves its node, and where it goes. The story's homes are a2, b2 and c2.
@@ -88,6 +89,21 @@ class LaptopFailsOverTest {
   }
 
   @Test
+  void whenACutHealsOnlyTheFirstOfItsDialsGoesOnToAHandshake() {
+    stage.pass(8_000);
+    assertThat(stage.calls).filteredOn(call -> !call.closed).hasSize(4);
+
+    Call answered = stage.calls.getLast();
+    answered.laptop.onPickedUp();
+    stage.pass(999);
+    assertThat(stage.calls).filteredOn(call -> !call.closed).containsExactly(answered);
+
+    // A paused node picks up too.
+    stage.pass(1);
+    assertThat(stage.calls).filteredOn(call -> !call.closed).hasSize(2);
+  }
+
+  @Test
   void aNodeIsNotBlamedForTheLaptopsOwnPause() {
     story.insert(0, "Hello");
     stage.pass(1);
@@ -106,6 +122,29 @@ class LaptopFailsOverTest {
     assertThat(stage.calls).hasSize(1);
     stage.pass(1);
     assertThat(stage.calls.getLast().node).doesNotStartWith("a");
+  }
+
+  @Test
+  void oneStrayMessageAfterACutDoesNotBuyANodeItsWholePatienceAgain() {
+    getUsedToABusyCluster();
+
+    stage.pass(3_000);
+    first.say(new Reply.Pong(0));
+    stage.pass(1_200);
+
+    stage.calls.getLast().welcome();
+    assertThat(first.closed).isTrue();
+  }
+
+  @Test
+  void aNodeThatAnswersAfterACutIsKept() {
+    getUsedToABusyCluster();
+
+    stage.pass(3_000);
+    answerThePing();
+    stage.pass(3_000);
+
+    assertThat(stage.calls.getLast().atMillis).isLessThan(3_600);
   }
 
   @Test
@@ -227,6 +266,20 @@ class LaptopFailsOverTest {
     hearHeartbeats(7, () -> first.say(new Reply.Pong(2)));
 
     assertThat(stage.calls).hasSize(1);
+  }
+
+  /// Three saves take 1.2 s each, which makes the laptop as patient as it gets.
+  private void getUsedToABusyCluster() {
+    for (int i = 0; i < 3; i++) {
+      story.insert(0, "x");
+      hearHeartbeats(3, () -> {});
+      first.acknowledge();
+    }
+    answerThePing();
+  }
+
+  private void answerThePing() {
+    first.say(new Reply.Pong(first.heard.stream().filter(Request.Ping.class::isInstance).count()));
   }
 
   private void hearHeartbeats(int count, Runnable withEach) {

@@ -40,6 +40,11 @@ final class Acquaintance {
               }
 
               @Override
+              public void onPickedUp() {
+                receiver.onPickedUp();
+              }
+
+              @Override
               public void onPartOfMessage() {
                 receiver.onPartOfMessage();
               }

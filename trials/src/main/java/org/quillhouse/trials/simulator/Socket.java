@@ -45,6 +45,7 @@ final class Socket implements Connection {
   private long retryMicros = FIRST_RETRY_MICROS;
   private long giveUpMicros = Long.MAX_VALUE;
   private boolean accepted;
+  private boolean pickedUp;
   private boolean sending;
   private boolean closed;
 
@@ -199,6 +200,9 @@ final class Socket implements Connection {
         retryLater();
         return;
       }
+      if (next.packet() instanceof Dial && remote.listener != null) {
+        pickUp();
+      }
       Life reader =
           other != null ? other.life : remote.listener != null ? remote.listener.life() : null;
       if (reader != null && !reader.isRunning() && !reader.isDead()) {
@@ -210,6 +214,18 @@ final class Socket implements Connection {
       arrive(next.packet());
     }
     sending = false;
+  }
+
+  /// The kernel does this, also for a process that is paused.
+  private void pickUp() {
+    if (!pickedUp) {
+      pickedUp = true;
+      life.run(() -> {
+        if (!closed) {
+          Objects.requireNonNull(receiver).onPickedUp();
+        }
+      });
+    }
   }
 
   private void retryLater() {
