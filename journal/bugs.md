@@ -72,3 +72,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A new build deleted any that was two days old, also from under a running node. | Nothing said that one was in use. A node now holds a lock on its build. | Reading the launcher beside the guide to upgrades |
 | In a folder with an accent and no locale the build failed. In one with a space, the rehearsal failed and left 10 MB outside it. | Maven could not spell the path; and JVM options are cut at spaces. | A fresh clone in `sp ace/qh é` |
 | `cat` without `--ca` tried for a minute, and then blamed the time. | A certificate that it could not trust counted as a node that was down. | Following the operations guide; `TlsTest` |
+| In Java, a key or a delete could land beside its position, just after a delete elsewhere had come in. All copies agreed on the wrong place, so no check that compares them could see it. | The tree remembers where it last found a position. A delete of the first piece of a leaf said that it was changing "the place before", which is in the leaf *numbered* before. If the memory was there, and that leaf came later in the text, it was kept. | Reading; `ReplicaTest` |

@@ -209,8 +209,8 @@ final class PieceTree {
 
   /// Turns the visible piece at `place` into markers.
   void delete(int place) {
-    // It may join the piece before.
-    changing(place - 1);
+    // It may join the piece before, if that is in the same leaf.
+    changing(slot(place) == 0 ? place : place - 1);
     long piece = piece(place);
     nodes.setItem(place, Piece.of(Piece.first(piece), Piece.length(piece), true));
     addVisible(node(place), -Piece.length(piece));

@@ -42,6 +42,32 @@ class ReplicaTest {
     assertThat(desk.agreedText()).isEqualTo(">Verdict: acdb");
   }
 
+  /// A replica remembers where it last found a position, and must forget that if anything moves it.
+  @Test
+  void aKeyLandsAtItsPositionWhateverWasDeletedElsewhereSinceTheLast() {
+    var random = new Random(1);
+    var mine = new Replica();
+    var theirs = new Replica();
+    var typist = new Author("ana", 1);
+    var cutter = new Author("ben", 1);
+    var expected = new StringBuilder();
+    for (int key = 0; key < 20_000; key++) {
+      int at = random.nextInt(expected.length() + 1);
+      String letter = Character.toString('a' + random.nextInt(26));
+      theirs.apply(mine.insert(typist, at, letter, 0));
+      expected.insert(at, letter);
+      if (expected.length() > 200) {
+        int cut = random.nextInt(expected.length());
+        theirs.delete(cutter, cut, cut + 1, 0).forEach(mine::apply);
+        expected.deleteCharAt(cut);
+        int next = Math.min(at, expected.length() - 1);
+        assertThat(mine.idAt(next)).as("after key %d", key).isEqualTo(theirs.idAt(next));
+      }
+    }
+
+    assertThat(mine.text()).isEqualTo(expected.toString());
+  }
+
   @Test
   void aDeleteSparesWhatWasTypedInsideItMeanwhile() {
     ana.delete(0, 7);
