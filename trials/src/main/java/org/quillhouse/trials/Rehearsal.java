@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
@@ -21,7 +23,8 @@ import picocli.CommandLine.Parameters;
 ///
 /// A node that restarts has five seconds to match the others, and would spend most of them loading
 /// classes. So one node comes back to a cluster on loopback that has gone on without it, while its
-/// JVM takes notes. The cache holds classes and profiles, and nothing of that cluster.
+/// JVM takes notes. Then a crowd types, so that later JVMs know what to compile without first
+/// running it slowly. The cache holds classes and profiles, and nothing of that cluster.
 @Command(name = "rehearse", hidden = true)
 final class Rehearsal implements Callable<Integer> {
   private static final List<String> STORIES =
@@ -31,20 +34,20 @@ final class Rehearsal implements Callable<Integer> {
   private Path cache;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     // A build must end, with or without this.
     CompletableFuture.delayedExecutor(5, TimeUnit.MINUTES).execute(() -> System.exit(1));
     // Not beside the cache: options are cut at spaces, which the repository's path may have.
     Path notes = Path.of(System.getProperty("java.io.tmpdir"), UUID.randomUUID() + ".aot");
     List<String> takingNotes = List.of("env", "QUILLHOUSE_JAVA_OPTS=-XX:AOTCacheOutput=" + notes);
     var options =
-        LocalCluster.of(3)
+        LocalCluster.of(4)
             .tls()
             .jvmOptions(Launcher.QUICK_START)
             .wrapper(node -> node.name().equals("n1") ? takingNotes : List.of());
     try (var cluster = options.init()) {
       Node returning = cluster.node("n1");
-      List<Node> others = cluster.nodes().subList(1, 3);
+      List<Node> others = cluster.nodes().subList(1, 4);
       others.forEach(cluster::start);
       try (var laptops =
           new Laptops(
@@ -54,10 +57,13 @@ final class Rehearsal implements Callable<Integer> {
               _ -> {})) {
         others.forEach(cluster::awaitReady);
         write(cluster, laptops, "ana", others.getFirst());
+        var extras = new Extras(cluster, laptops);
+        extras.work(others, Duration.ofSeconds(3));
         cluster.start(returning);
         cluster.awaitReady(returning);
         write(cluster, laptops, "ben", returning);
         write(cluster, laptops, "cy", returning);
+        extras.work(cluster.nodes(), Duration.ofSeconds(12));
         for (String story : STORIES) {
           cluster.text(returning, story);
           cluster.localText(returning, story);
