@@ -44,6 +44,9 @@ have greeted it or been silent for a second.
 
 The memory can also be wiped out before it is used: a peer that dials first hears the new disk's progress. So a greeting carries the memory in both directions. A test on real processes found that.
 
+And the disk itself could outrun the memory. Each start writes a higher run, so an old disk that started, and died before it had heard anybody, looked newer than all that its peers
+remembered. It was never found out. The disk now keeps the end of each run (`Pedigree`), and a peer's memory must be among them. Seed 60001483 found it, and `OldDiskTest` stages it.
+
 ## R11: a pause looked like everybody else's silence
 
 A home may go ahead without a peer that has been silent for a second. By the clock, that is true of every peer after a pause of its own. Silence is counted in ticks.

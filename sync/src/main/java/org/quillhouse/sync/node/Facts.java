@@ -16,6 +16,7 @@ import org.quillhouse.text.ByteReader;
 /// What a node reads of itself and the cluster when it starts. An empty disk gives the defaults.
 final class Facts {
   Progress progress = Progress.NONE;
+  List<Progress> earlierRuns = List.of();
   boolean lostDisk;
   List<Member> members = List.of();
   final Map<String, Progress> peerProgress = new TreeMap<>();
@@ -33,6 +34,7 @@ final class Facts {
     String name = Layout.nameOf(entry.key());
     switch (Layout.factOf(entry.key())) {
       case PROGRESS -> progress = Parts.readProgress(in);
+      case EARLIER_RUNS -> earlierRuns = Parts.readList(in, Parts::readProgress);
       case LOST_DISK -> lostDisk = true;
       case MEMBERS -> members = Parts.readList(in, Parts::readMember);
       case PEER_PROGRESS -> peerProgress.put(name, Parts.readProgress(in));

@@ -31,7 +31,8 @@ public final class Layout {
     MEMBERS,
     PEER_PROGRESS,
     PLACEMENT,
-    FIT
+    FIT,
+    EARLIER_RUNS
   }
 
   /// The parts of a stored story. Pages and the tail are its snapshot, and hold only saved edits.

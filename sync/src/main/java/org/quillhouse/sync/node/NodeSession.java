@@ -77,9 +77,11 @@ final class NodeSession extends Session {
     pulse(0);
   }
 
-  /// A node whose disk is stuck is no use to others, so it does not show as reachable.
+  /// A node whose disk is stuck is no use to others, so it does not show as reachable. And peers
+  /// must go on remembering an old disk's past until it has written down that it is old.
   private void pulse(long id) {
-    send(node.commit.isStuck() ? new Reply.Pong(id) : new Reply.Pulse(node.commit.progress()));
+    boolean withheld = node.commit.isStuck() || node.shards.isNotingLoss();
+    send(withheld ? new Reply.Pong(id) : new Reply.Pulse(node.commit.progress()));
   }
 
   private Reply.Summary summarize(Request.ShardDigest theirs) {

@@ -15,19 +15,21 @@ final class ShardTable {
   private final Node node;
   private final List<Shard> shards = new ArrayList<>();
   private final List<Shard> catchingUp = new ArrayList<>();
-  private Progress foundOnDisk = Progress.NONE;
+  private final Pedigree pedigree;
 
   /// Whether the disk was lost or rolled back, and has not been refilled yet. It outlasts restarts.
   private boolean lostDisk;
 
   private boolean foundOldInThisRun;
+  private boolean notingLoss;
 
   ShardTable(Node node) {
     this.node = node;
+    pedigree = new Pedigree(node.commit);
   }
 
   void restore(List<Placement> first, Facts facts, List<Digests> digests) {
-    foundOnDisk = facts.progress;
+    pedigree.restore(facts);
     lostDisk = facts.lostDisk;
     for (Placement placement : first) {
       int index = placement.shard();
@@ -68,6 +70,11 @@ final class ShardTable {
     return lostDisk;
   }
 
+  /// Whether the disk has been found old, and a restart would not know yet.
+  boolean isNotingLoss() {
+    return notingLoss;
+  }
+
   void learn(Placement placement) {
     Shard shard = shards.get(placement.shard());
     if (placement.number() > shard.placement().number()) {
@@ -82,14 +89,15 @@ final class ShardTable {
 
   /// `peer` last heard of this node's disk at `remembered`.
   void checkDisk(String peer, Progress remembered) {
-    long run = node.commit.run();
-    if (remembered.run() == run || remembered.compareTo(foundOnDisk) <= 0) {
+    if (pedigree.includes(remembered)) {
       return;
     }
     if (!foundOldInThisRun) {
       LOG.log(Level.WARNING, "The disk is older than {0} remembers it, and will be refilled", peer);
       node.meters.count(Meter.OLD_DISKS_TOTAL);
       foundOldInThisRun = true;
+      notingLoss = true;
+      node.commit.after(() -> notingLoss = false);
       lostDisk = true;
       node.commit.add(new Disk.Put(Layout.fact(Fact.LOST_DISK), Layout.NOTHING));
       // Peers forget what they believed of this node when their connection ends.
@@ -97,10 +105,11 @@ final class ShardTable {
       shards.forEach(Shard::onDiskFoundOld);
       onMarked();
     }
-    if (remembered.run() > run) {
+    if (remembered.run() > node.commit.run()) {
       // The clock has gone back as well, and the next start must not look old again.
       node.commit.beginRun(remembered.run() + 1, () -> {});
     }
+    pedigree.beginAgain();
   }
 
   void onMarked() {

@@ -1,0 +1,56 @@
+package org.quillhouse.sync.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.quillhouse.sync.node.Layout.Fact;
+import org.quillhouse.sync.wire.Parts;
+import org.quillhouse.sync.wire.Progress;
+
+/// The runs that this disk has been through, and how far each got. A peer that remembers any other
+/// run, or more of one, shows the disk to be old (R11).
+///
+/// The last run alone would not do: an old disk that started, and died before it had heard anybody,
+/// would look newer than all that its peers remember.
+final class Pedigree {
+  private static final int MAX_RUNS = 1_000;
+
+  /// In order. Nothing before the first is asked about.
+  private final List<Progress> runs = new ArrayList<>();
+
+  private final GroupCommit commit;
+
+  Pedigree(GroupCommit commit) {
+    this.commit = commit;
+  }
+
+  /// Call it before the new run is begun, so that one write has both.
+  void restore(Facts facts) {
+    runs.addAll(facts.earlierRuns);
+    runs.add(facts.progress);
+    if (runs.size() > MAX_RUNS) {
+      runs.removeFirst();
+    }
+    write();
+  }
+
+  boolean includes(Progress remembered) {
+    return remembered.run() == commit.run()
+        || remembered.compareTo(runs.getFirst()) <= 0
+        || runs.stream()
+            .anyMatch(run -> run.run() == remembered.run() && run.writes() >= remembered.writes());
+  }
+
+  /// The whole disk is being refilled, which makes good all that any earlier run has lost.
+  void beginAgain() {
+    runs.clear();
+    runs.add(new Progress(commit.run(), 0));
+    write();
+  }
+
+  private void write() {
+    commit.add(
+        Layout.put(
+            Layout.fact(Fact.EARLIER_RUNS),
+            out -> Parts.writeList(out, runs, Parts::writeProgress)));
+  }
+}
