@@ -78,6 +78,12 @@ final class Disputes {
     copy.unsettled().forEach(track -> voted.put(track.author, track.applied()));
   }
 
+  /// The disk has been found to be old, so its seat may since have voted for something else.
+  void forgetVotes() {
+    voted.clear();
+    inherited = List.of();
+  }
+
   /// A home's objections go with its link, as its votes do. Whoever comes back may not keep to
   /// them.
   void forget(int seat) {
@@ -113,10 +119,6 @@ final class Disputes {
       return;
     }
     inherited.stream().filter(copy::has).forEach(vote -> voted.put(vote.author(), vote.count()));
-    if (!story.shard.isFit() && story.shard.predecessor().isEmpty()) {
-      // Its disk has been found to be old.
-      voted.clear();
-    }
     for (Author author : List.copyOf(copy.barred())) {
       int keep = Math.max(voted.getOrDefault(author, 0), copy.saved().count(author));
       if (keep < copy.count(author)) {

@@ -228,6 +228,7 @@ final class Shard {
     if (isStored()) {
       removeMark();
       startOver();
+      loaded.forEach(story -> story.disputes.forgetVotes());
     }
   }
 
