@@ -40,7 +40,8 @@ if together they come to more than one seed in 500, plus five.
 | A laptop that knows no living node | No list of members that reached it, and that it had time to store, names one. No seed has needed this yet, so `ReplacedNodesTest` stages it. | It is given one, and held to every promise |
 
 What a [lost vote](lost-votes.md) allows is counted too, as `allowed`. One theme brings it about on purpose, so it has a wider cap: one use in 25 seeds, plus 15. It is allowed only for a forger
-who has had two contents on disk, and whose steps were lost with a home of that story while not both other homes had them. At first any lost disk in the run would do, for every forger and story.
+who has offered two contents, and whose steps were lost with a home of that story while not both other homes had them. At first any lost disk in the run would do, for every forger and story.
+That hid a [bug](bugs.md), and a limit that the design did not state: a home that votes on one story before it is fit, and then restarts, cannot tell its own votes (seed 60010894).
 
 The first was once any read of any story, from a rollback and half a second of any silence until the disk was made good. That covered part of 5% of all runs.
 

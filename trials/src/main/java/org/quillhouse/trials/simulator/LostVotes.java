@@ -20,8 +20,8 @@ import org.quillhouse.text.Version;
 /// deciding vote on a forgery (R5). Forged steps that were saved may then leave the disks, until a
 /// witness hands them back. They may never come back with other content.
 ///
-/// It allows that only for an author who is *in doubt*: one who has had two contents on disk, and
-/// whose steps were lost with a home of that story while not both other homes had them.
+/// It allows that only for an author who is *in doubt*: one who has offered two contents, and whose
+/// steps were lost with a home of that story while not both other homes had them.
 final class LostVotes {
   private static final String VOTES_AGAIN =
       "a rollback that nobody could notice took a vote on a forgery";
@@ -35,6 +35,7 @@ final class LostVotes {
   private final World world;
   private final Map<Integer, Placement> granted = new HashMap<>();
   private final Set<Forgery> lostInDispute = new HashSet<>();
+  private final Map<Author, Set<List<Edit>>> offered = new HashMap<>();
 
   /// Each beginning of a forger's steps, and the nodes that have ever had it on disk.
   private final Map<List<Edit>, Set<String>> everHeld = new HashMap<>();
@@ -45,6 +46,14 @@ final class LostVotes {
   LostVotes(Collection<Script> scripts, World world) {
     this.scripts = scripts;
     this.world = world;
+  }
+
+  void onForged(Edit edit) {
+    for (int count = 1; count <= edit.end(); count++) {
+      offered
+          .computeIfAbsent(edit.author(), _ -> new HashSet<>())
+          .add(Script.stepsOf(edit.slice(0, count)));
+    }
   }
 
   void onMoved(Placement placement) {
@@ -69,8 +78,12 @@ final class LostVotes {
     endIfFooled();
   }
 
-  /// After a restart, a node takes all that is on its disk for its own votes.
+  /// After a restart, a fit home takes all that is on its disk for its own votes, and any other
+  /// none.
   void onCrash(Platter disk) {
+    scripts.stream()
+        .filter(script -> !disk.has(Layout.fitMark(Shards.of(script.story))))
+        .forEach(script -> noteLoss(script, disk, homesOf(script)));
     if (unnoticed != null && unnoticed.now() == disk) {
       endIfFooled();
     }
@@ -173,8 +186,8 @@ final class LostVotes {
 
   private boolean hadTwoContents(Author author) {
     var lengths = new HashSet<Integer>();
-    return everHeld.keySet().stream()
-        .anyMatch(steps -> steps.getFirst().author().equals(author) && !lengths.add(steps.size()));
+    return offered.getOrDefault(author, Set.of()).stream()
+        .anyMatch(steps -> !lengths.add(steps.size()));
   }
 
   private Version withoutDoubt(String story, Version version) {
