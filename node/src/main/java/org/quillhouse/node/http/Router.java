@@ -42,7 +42,10 @@ public final class Router {
   /// Has a new connection speak HTTP.
   public void serve(ChannelPipeline pipeline, Visit visit) {
     pipeline.addLast(
-        new HttpServerCodec(), new WholeRequests(this, visit), new Conversation(this, visit));
+        new HttpServerCodec(),
+        new Crumbs(visit),
+        new WholeRequests(this, visit),
+        new Conversation(this, visit));
   }
 
   boolean isEditor(@Nullable String authorization) {

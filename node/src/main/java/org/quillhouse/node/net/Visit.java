@@ -106,7 +106,7 @@ public final class Visit extends ChannelInboundHandlerAdapter {
   }
 
   /// Answers `upgrade`, and from then on carries a laptop's messages. The caller has removed its
-  /// own handlers, all but the HTTP codec.
+  /// handlers of whole requests, and left the HTTP codec.
   public void becomeWebSocket(FullHttpRequest upgrade) {
     channel.pipeline().addLast(new WebSocketFrameAggregator(Wire.MAX_REQUEST_BYTES));
     channel.pipeline().addLast(new LaptopSocket(this, lane));

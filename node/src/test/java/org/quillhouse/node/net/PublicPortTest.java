@@ -18,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +43,7 @@ final class PublicPortTest {
   private final CoreLoop core = new CoreLoop(broken::add);
   private final BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
   private final List<Socket> sockets = new ArrayList<>();
+  private final Dismissals dismissals = new Dismissals();
   private final Ear ear = new Ear();
   private final NodeConfig config;
   private final PublicPort port;
@@ -53,7 +55,7 @@ final class PublicPortTest {
     var echo =
         Route.open("/echo/{word}", request -> Response.text("<" + request.name("word") + ">"));
     var router = new Router(List.of(echo), new Tokens(config.secret(), InstantSource.system()));
-    var plan = new PublicPort.Plan(null, router::serve, this::accept, new Dismissals());
+    var plan = new PublicPort.Plan(null, router::serve, this::accept, dismissals);
     port = new PublicPort(core, plan, 2, PortLimits.ofThisProcess());
     port.listen(config.address());
     for (int i = 0; i < others; i++) {
@@ -185,6 +187,36 @@ final class PublicPortTest {
   }
 
   @Test
+  void aMessageMayComeInPartsButNotInCrumbs() throws Exception {
+    connect().getOutputStream().write(inParts(100));
+    connect().getOutputStream().write(inParts(2_000));
+
+    while (dismissals.count(Dismissal.MALFORMED) == 0 || ear.messages.isEmpty()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    assertThat(ear.messages).containsExactly(new byte[100]);
+  }
+
+  @Test
+  void aBodyMayComeInChunksButNotInCrumbs() throws Exception {
+    IntFunction<byte[]> request =
+        chunks ->
+            ("GET /echo/one HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+                    + "1\r\na\r\n".repeat(chunks)
+                    + "0\r\n\r\n")
+                .getBytes(US_ASCII);
+    Socket client = open();
+    client.getOutputStream().write(request.apply(100));
+    assertThat(client.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("200");
+
+    open().getOutputStream().write(request.apply(2_000));
+
+    while (dismissals.count(Dismissal.MALFORMED) == 0) {
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  @Test
   void pipelinedRequestsAreAnsweredInOrder() throws IOException {
     Socket client = open();
     client
@@ -233,6 +265,16 @@ GET /echo/three HTTP/1.0
       @Override
       public void onClosed() {}
     };
+  }
+
+  /// One message of `count` zeros, each in a frame of its own.
+  private static byte[] inParts(int count) {
+    var frames = ByteBuffer.allocate(7 * count);
+    for (int i = 0; i < count; i++) {
+      int kind = (i == 0 ? 0x02 : 0) | (i == count - 1 ? 0x80 : 0);
+      frames.put(new byte[] {(byte) kind, (byte) 0x81, 0, 0, 0, 0, 0});
+    }
+    return frames.array();
   }
 
   private Socket open() throws IOException {
