@@ -8,7 +8,7 @@ the CRDT. [docs/promises.md](../docs/promises.md) says what it does and what it 
 
 After `rack-loss`, copies still differed 10.8 s after the last node was ready (run 8). Nothing was lost and no answer was wrong.
 The test has not been changed. The product has, but **on a machine as starved as that it still misses the five seconds**: see the row "All but the wait".
-[restarting.md](restarting.md) has the second attempt, which did better.
+[restarting.md](restarting.md) has the second attempt, which did better, and [healing.md](healing.md) the third.
 
 **Where the seconds went.** The kernel's figures for each thread showed the core's thread waiting about ten times as long as it ran.
 A new JVM needs a second or so of that thread to catch up, and half a second of another for its first TLS handshakes. It said that it

@@ -9,7 +9,7 @@ taskset -c 24-29 ./quillhouse faults --nodes 12 --laptops 400 --hot-characters 1
 ```
 
 [fault-runs.md](fault-runs.md#a-restarted-rack-on-a-starved-machine) has the first attempt, and why holding `/ready` back is no answer.
-**It now mostly holds on six cores, and still fails on four.**
+With the changes below it mostly held on six cores, and still failed on four. **It [holds on four](#measured-again) now that the check keeps out of its way.**
 
 ## Where the seconds went
 
@@ -58,4 +58,22 @@ grew by sign-offs, `put` and search.
 and came up to 6.7 s after the node was ready. That moves the clock, and by their own logs the nodes still took 5 to 10 s. Without their compilers the core threads used two to three times
 the processor time. It also needs a privilege.
 
-What is left is the core's own work in code that is not yet compiled. It has not been profiled.
+## Measured again
+
+The runs above shared their cores with a machine at a load of 100 to 370, and with a check that read every copy during the five seconds. It [no longer does](healing.md).
+These had a load of 30 to 80. The node's start and its repair are unchanged, so the gain is not the product's.
+
+| Cores | Setting | The last copy matched, s | From the last node's "ready" in its log to the last "caught up", s |
+| --- | --- | --- | --- |
+| 4 | The old check | by 2.9, 4.2 | 3.0, 4.7 |
+| 4 | The new check | 0.9, 0.9 | 1.8, 3.0 |
+| 4 | With [healing.md](healing.md)'s changes | 1.3, 1.3 | 2.5, 1.9 |
+| 4 | The same, without the cache | 1.7, 0.9 | 3.4, 1.4 |
+| 2 | The same, with it | 3.4, 4.4 | **6.1, 6.0** |
+| 4 | Both compilers at `nice` 10 | 1.3, 2.5 | not taken; each node took 2.2 to 7.7, against 1.8 to 4.2 |
+
+The clock starts when `/ready` has been answered, which a starved node did up to 2.3 s after its log said so. So two cores hold only by that clock.
+
+**The profile is flat.** In the five seconds after it was ready a node used about 1.6 s of processor: half in the compilers, 0.35 s on the core's thread, 0.08 s reading its disk and 0.04 s in handshakes.
+Of the core's share, taking in chunks was 13%, linking lambdas 6%, and opening stories for peers 5%. So repair in batches and resumed handshakes were not built: each could save a few percent of the whole.
+The core waited ten times as long as it ran, but holding the compilers back made it slower.
