@@ -44,6 +44,9 @@ At full size with TLS and the default hot story of 500,000 characters, a first `
 ./quillhouse faults --tls --seconds 10 --faults desk-cut,rack-loss
 ```
 
+**Failing over** was checked too, on 9 nodes and 500 laptops with TLS. The worst save in a `pause` had a median of 329 ms with the changes (222 to 1,219), and 256 ms without (138 to 819), in eleven rounds each.
+The victims differed, so that neither shows a cost nor rules out a small one. As the very first round of another run, with the changes, it was 2.8 s.
+
 ## Where it still ends
 
 24 nodes and 1,750 laptops on six cores, each JVM told that it has 32. That is over twice the laptops, and four times the nodes, that a core has at full size. The rest of the machine was busy too.
