@@ -228,7 +228,7 @@ Where copies never match, the run stops early and also reports STAYS_UP, which i
 | `laptop-never-fsyncs` | LAPTOP_DISK, OWN_EDITS, NO_SILENT_LOSS and EXACT_DELETES, by the power cuts |
 | `node-never-fsyncs` | TWO_DISKS, NOTHING_LOST and eight more, among them FIELDS, TRUE_SIGN_OFFS and WHOLE_FEED, by `power-cut` |
 | `count-any-content` | **Missed at first**, since laptops never forge. EXACTLY_ONCE, SAME_TEXT and two more, in `forgery`. |
-| `hold-without-bound` | Not run: nothing here floods a node. |
+| `hold-without-bound` | Not run: nothing here floods a node with edits that must be held. |
 | `plain-fugue-parent` (R1 off, R2 on) | **Missed at first.** A split then needs three authors racing in one gap. WHOLE_RUNS, 291 times, once `crowded-gap` arranged that. |
 
 The first six were planted again once the load had sign-offs and the rest, each in a run of at least the round that is meant for it, and all were caught.
@@ -251,8 +251,15 @@ ZooKeeper, which need not bind its source address. So each node has a network na
 once they are dead. Killing first means that no program ever sees an error that a real cut would not give it.
 
 **How to see five seconds.** The first roll call took stories in any order, read each as it went, and put a story that differed at the
-back of the queue. At full size it took 10 to 18 s, so a story could be late unseen. Now the latest edits go first, a story that differs is
-looked at again on time, reads come last, and the report gives the share of the stories that it saw to match in time.
+back of the queue. At full size it took 10 to 18 s, so a story could be late unseen. The second took the latest edits first, and still saw as few as 4% of the stories in time,
+with looks that took processor from the healing that they timed. Now each copy remembers when it last changed, and the run looks only after the five seconds. The laptops' `changed` events
+could not do that: on every laptop of the hot story they would be a million a second, and nodes have none. A laptop that was made to apply edits 5.6 s late was named, with 5.594 s.
+
+**How to draw a refusal.** Pasting nine million characters drew none, because a laptop sends only 256 KB of a story before it waits. `flood` uses 320 stories, and freezes two racks.
+It drew 1,231 refusals on three nodes, 103 of them of the desk's own laptops, and 1,589 on nine with TLS. With laptops that never retry, it fails.
+
+**How to check two million characters**, which the checker cannot follow. `long-merge` types so that the text is known beforehand. The home died with 1,522 and 4,570 of the
+40,000 edits saved, in those two runs, and the rest were saved within 3.6 s.
 
 **How to see a shard deleted early.** The other two homes have the edits, so no text is lost and no answer is wrong. The run polls the
 retiring node's copies without rest, and asks its rack the moment that one is gone.

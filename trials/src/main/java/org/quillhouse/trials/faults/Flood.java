@@ -13,7 +13,8 @@ import org.quillhouse.trials.faults.check.Promise;
 /// Overloads a node until it refuses, and kills it while it does.
 ///
 /// A laptop has only a little unsaved on each story's link, so it takes hundreds of stories, and
-/// two frozen racks so that nothing is saved. The desk's own laptops on that node are refused too.
+/// two frozen racks so that nothing is saved. The desk's own laptops on that node may be refused
+/// too.
 final class Flood {
   private static final int FEEDS = 10;
   private static final int STORIES_A_FEED = 32;
