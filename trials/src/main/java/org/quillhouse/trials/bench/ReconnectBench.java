@@ -39,9 +39,12 @@ public final class ReconnectBench extends ClusterBenchmark {
         shift.audit().expectEqual(reporter.story());
       }
       shift.audit().checkAll();
+      double everywhere = shift.lastStrangerSecond();
       reporters.forEach(reporter -> reporter.laptop().stop().join());
       add(figures, "one reporter: ", one, outcome, 1_000, 2_000);
       add(figures, "50 reporters: ", crowd, outcome, 5_000, 5_000);
+      figures.add(
+          "50 reporters: on every typist's screen", "ms", 1000 * (everywhere - crowd.began()));
       outcome.addCosts(figures, "", null);
     }
   }

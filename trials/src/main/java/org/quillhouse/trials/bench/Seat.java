@@ -34,6 +34,7 @@ final class Seat implements LaptopListener {
   private @Nullable String node;
   private @Nullable String leftNode;
   private long cameAtNanos = System.nanoTime();
+  private long lastStrangerNanos = cameAtNanos;
   private int retryableRefusals;
   private int otherRefusals;
 
@@ -89,6 +90,11 @@ final class Seat implements LaptopListener {
             story().id(), _ -> new Keys(new Moments(), new Moments(), new Moments()));
     log.due().add(dueNanos);
     log.pressed().add(pressedNanos);
+  }
+
+  /// When it last applied an edit by somebody who has no seat.
+  long lastStrangerNanos() {
+    return lastStrangerNanos;
   }
 
   boolean isAllSaved() {
@@ -165,7 +171,9 @@ final class Seat implements LaptopListener {
 
     @Override
     public void onApplied(Edit edit) {
-      if (live) {
+      if (!edit.author().user().startsWith(USER)) {
+        lastStrangerNanos = System.nanoTime();
+      } else if (live) {
         seen.computeIfAbsent(edit.author().user(), _ -> new Moments())
             .set(edit.number(), edit.end(), System.nanoTime());
       }

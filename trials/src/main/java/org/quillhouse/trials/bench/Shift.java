@@ -1,6 +1,7 @@
 package org.quillhouse.trials.bench;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -148,6 +149,15 @@ final class Shift implements AutoCloseable {
   /// Now, in seconds of the measured time.
   double second() {
     return (System.nanoTime() - nanosAt(0)) / 1e9;
+  }
+
+  /// The second at which a seat, in any part, last applied an edit by somebody who has none.
+  double lastStrangerSecond() {
+    long nanos =
+        Collections.max(
+            Waits.forEach(
+                places, ARRIVING_AT_ONCE, p -> p.seat().ask(p.seat()::lastStrangerNanos)));
+    return Collections.max(rig.meeting().gather((nanos - nanosAt(0)) / 1e9, Double.class));
   }
 
   /// Waits until every key is typed, saved and seen.

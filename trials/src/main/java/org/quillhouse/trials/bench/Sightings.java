@@ -20,7 +20,6 @@ final class Sightings {
     return byStoryAndUser.entrySet().stream()
         .flatMap(story ->
             story.getValue().entrySet().stream()
-                .filter(user -> user.getKey().startsWith(Seat.USER))
                 .map(user ->
                     new Tape.Seen(
                         new Tape.Writer(story.getKey(), user.getKey()),
