@@ -49,6 +49,7 @@ final class Link {
   private final History history;
   private final int number;
   private final Download download;
+  private final Arrears arrears;
   private final AuthorTable offerTable = new AuthorTable();
   private final ArrayDeque<Offer> inFlight = new ArrayDeque<>();
 
@@ -82,6 +83,7 @@ final class Link {
     history = copy.stored().replica().history();
     number = session.add(this);
     download = new Download(clock, session, number, copy);
+    arrears = new Arrears(clock, session, copy);
     progressAtMillis = clock.nowMillis();
     catchUpAtMillis = progressAtMillis;
     history.authorsOf(premises.settings().user()).forEach(a -> believed.put(a, history.count(a)));
@@ -103,6 +105,10 @@ final class Link {
     return editsTable != null;
   }
 
+  boolean hasArrears() {
+    return !arrears.isEmpty();
+  }
+
   int unacknowledgedBytes() {
     return inFlightBytes;
   }
@@ -121,6 +127,7 @@ final class Link {
   void end(boolean tellNode) {
     ended = true;
     download.abandon();
+    arrears.abandon();
     session.remove(number);
     if (tellNode) {
       session.send(new Request.Close(number));
@@ -165,7 +172,7 @@ final class Link {
         if (editsTable == null) {
           throw new MalformedException("edits came before the catch-up ended");
         }
-        copy.onEdits(batch, editsTable);
+        arrears.take(copy.stored().takeStreamed(batch, editsTable, Wire.MAX_BATCH_WEIGHT));
       }
       case Reply.Saved(_, var acks) -> onSaved(acks);
       case Reply.Chunk chunk -> {
