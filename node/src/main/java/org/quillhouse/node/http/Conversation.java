@@ -9,7 +9,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -29,6 +31,7 @@ import org.quillhouse.sync.wire.Wire;
 /// lane.
 final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final int MAX_PIPELINED = 32;
+  private static final int SLICE_BYTES = 1 << 20;
 
   private record Turn(Supplier<Response> answer, boolean keepAlive) {}
 
@@ -123,11 +126,8 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
         visit.isTooCrowdedFor(wanted.body().length)
             ? Problem.notNow("This node is sending too much to slow readers.").response()
             : wanted;
-    var message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(response.body()));
+    var status = HttpResponseStatus.valueOf(response.status());
+    var message = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     message
         .headers()
         .set("Content-Type", response.contentType())
@@ -136,7 +136,22 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
         .set("X-Content-Type-Options", "nosniff")
         .set("Connection", keepAlive ? "keep-alive" : "close");
     response.headers().forEach(message.headers()::set);
-    visit.write(message, response.body().length, () -> onSent(context, keepAlive));
+    context.channel().write(message);
+    sendBody(response.body(), 0, () -> onSent(context, keepAlive));
+  }
+
+  /// A slice at a time, since the socket takes its own copy of whatever it is given.
+  private void sendBody(byte[] body, int from, Runnable whenSent) {
+    int rest = body.length - from;
+    var slice = Unpooled.wrappedBuffer(body, from, Math.min(rest, SLICE_BYTES));
+    if (rest <= SLICE_BYTES) {
+      visit.write(new DefaultLastHttpContent(slice), body.length, whenSent);
+    } else {
+      visit.write(
+          new DefaultHttpContent(slice),
+          body.length,
+          () -> sendBody(body, from + SLICE_BYTES, whenSent));
+    }
   }
 
   private void onSent(ChannelHandlerContext context, boolean keepAlive) {
