@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.wire.Presence;
+import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Admission;
 import org.quillhouse.text.Author;
+import org.quillhouse.text.AuthorTable;
 import org.quillhouse.text.Edit;
-import org.quillhouse.text.Id;
 import org.quillhouse.text.MalformedException;
 import org.quillhouse.text.Replica;
 
@@ -30,6 +31,8 @@ final class Copy {
     Author authorFor(String story);
   }
 
+  private static final int PREFETCHED_EDITS = 64;
+
   private final Premises premises;
   private final Owner owner;
   private final String story;
@@ -47,9 +50,7 @@ final class Copy {
     this.premises = premises;
     this.owner = owner;
     this.story = story;
-    stored =
-        new StoredStory(
-            premises, story, this::hasArrears, this::onDurable, () -> owner.onChange(this));
+    stored = new StoredStory(premises, story, this::onDurable, () -> owner.onChange(this));
     replica = stored.replica();
     ledger = stored.ledger();
   }
@@ -156,6 +157,10 @@ final class Copy {
     }
   }
 
+  void onEdits(byte[] batch, AuthorTable table) {
+    apply(stored.takeStreamed(batch, table, Wire.MAX_BATCH_WEIGHT));
+  }
+
   void onLive(long downloadedBytes) {
     stored.recordCaughtUp(downloadedBytes);
     replica.history().expect(0);
@@ -180,10 +185,6 @@ final class Copy {
     owner.onChange(this);
   }
 
-  private boolean hasArrears() {
-    return link != null && link.hasArrears();
-  }
-
   private void onDurable(long edit) {
     ledger.onDurable(edit);
     settle();
@@ -199,33 +200,25 @@ final class Copy {
   }
 
   void apply(List<Edit> edits) {
-    for (Edit edit : edits) {
-      if (tryApply(edit) instanceof Admission.Missing(Id missing)) {
-        throw new MalformedException("a node sent an edit before " + missing);
-      }
-    }
-  }
-
-  /// Changes nothing if the answer is that something is missing.
-  Admission tryApply(Edit edit) {
     Watcher listener = watcher;
-    Admission admission = listener == null ? replica.apply(edit) : replica.apply(edit, listener);
-    if (admission instanceof Admission.Applied(Edit part)) {
-      if (!(part instanceof Edit.SignOff)) {
-        noteChange();
+    boolean changed = false;
+    for (int i = 0; i < edits.size(); i++) {
+      if (listener != null && i % PREFETCHED_EDITS == 0 && edits.size() >= PREFETCHED_EDITS / 4) {
+        replica.prefetch(edits.subList(i, Math.min(edits.size(), i + PREFETCHED_EDITS)));
       }
-      if (listener != null) {
-        listener.onApplied(part);
+      Edit edit = edits.get(i);
+      Admission admission = listener == null ? replica.apply(edit) : replica.apply(edit, listener);
+      if (admission instanceof Admission.Applied(Edit part)) {
+        changed |= !(part instanceof Edit.SignOff);
+        if (listener != null) {
+          listener.onApplied(part);
+        }
+      } else if (!StoredStory.fits(admission)) {
+        throw new MalformedException("a node sent an edit that does not apply: " + admission);
       }
-    } else if (admission instanceof Admission.Invalid(String reason)) {
-      throw new MalformedException("a node sent an edit that does not apply: " + reason);
     }
-    return admission;
-  }
-
-  void prefetch(List<Edit> coming) {
-    if (watcher != null) {
-      replica.prefetch(coming);
+    if (changed) {
+      noteChange();
     }
   }
 

@@ -15,7 +15,7 @@ import org.quillhouse.text.Edit;
 /// at the end. A [Watcher] must be told where each edit went, which costs ten times as much. So
 /// then a chunk is applied in slices, between which the thread serves the user and other laptops.
 final class Download {
-  private static final int SLICE_EDITS = 512;
+  private static final int SLICE_EDITS = 1024;
   private static final int MAX_WAITING_CHUNKS = 3;
 
   private final Clock clock;
@@ -90,7 +90,6 @@ final class Download {
       waiting.remove();
     }
     copy.stored().recordPage(batch);
-    copy.prefetch(slice);
     copy.apply(slice);
   }
 

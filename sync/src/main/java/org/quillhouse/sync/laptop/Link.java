@@ -49,7 +49,6 @@ final class Link {
   private final History history;
   private final int number;
   private final Download download;
-  private final Arrears arrears;
   private final AuthorTable offerTable = new AuthorTable();
   private final ArrayDeque<Offer> inFlight = new ArrayDeque<>();
 
@@ -83,7 +82,6 @@ final class Link {
     history = copy.stored().replica().history();
     number = session.add(this);
     download = new Download(clock, session, number, copy);
-    arrears = new Arrears(clock, session, copy);
     progressAtMillis = clock.nowMillis();
     catchUpAtMillis = progressAtMillis;
     history.authorsOf(premises.settings().user()).forEach(a -> believed.put(a, history.count(a)));
@@ -105,10 +103,6 @@ final class Link {
     return editsTable != null;
   }
 
-  boolean hasArrears() {
-    return !arrears.isEmpty();
-  }
-
   int unacknowledgedBytes() {
     return inFlightBytes;
   }
@@ -127,7 +121,6 @@ final class Link {
   void end(boolean tellNode) {
     ended = true;
     download.abandon();
-    arrears.abandon();
     session.remove(number);
     if (tellNode) {
       session.send(new Request.Close(number));
@@ -172,7 +165,7 @@ final class Link {
         if (editsTable == null) {
           throw new MalformedException("edits came before the catch-up ended");
         }
-        arrears.take(copy.stored().takeStreamed(batch, editsTable, Wire.MAX_BATCH_WEIGHT));
+        copy.onEdits(batch, editsTable);
       }
       case Reply.Saved(_, var acks) -> onSaved(acks);
       case Reply.Chunk chunk -> {

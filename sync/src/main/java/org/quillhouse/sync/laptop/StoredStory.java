@@ -2,7 +2,6 @@ package org.quillhouse.sync.laptop;
 
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,6 @@ final class StoredStory {
   private final Replica replica = new Replica();
   private final Ledger ledger = new Ledger();
   private final Logbook logbook;
-  private final BooleanSupplier hasArrears;
   private final Runnable onCompacted;
 
   /// From 1 to 3, so that a thousand watchers of one story do not all compact it at once.
@@ -55,14 +53,7 @@ final class StoredStory {
   private boolean compacting;
   private boolean closed;
 
-  /// @param hasArrears whether some streamed edits that were recorded are still to be applied
-  StoredStory(
-      Premises premises,
-      String story,
-      BooleanSupplier hasArrears,
-      LongConsumer onDurable,
-      Runnable onCompacted) {
-    this.hasArrears = hasArrears;
+  StoredStory(Premises premises, String story, LongConsumer onDurable, Runnable onCompacted) {
     this.premises = premises;
     this.onCompacted = onCompacted;
     logbook = new Logbook(premises.clock(), premises.storage(), premises.shelf(), story, onDurable);
@@ -165,11 +156,6 @@ final class StoredStory {
 
   private void compact(FrameFile draft, Version written) {
     if (closed) {
-      return;
-    }
-    if (hasArrears.getAsBoolean()) {
-      // The new file would lack them, and what follows in it may refer to them.
-      premises.clock().schedule(COMPACTION_PAUSE_MILLIS, () -> compact(draft, written));
       return;
     }
     List<Edit> edits = replica.history().lacking(written, SLICE_WEIGHT);
@@ -279,7 +265,7 @@ final class StoredStory {
     return replica.history().weight() - before;
   }
 
-  private static boolean fits(Admission admission) {
+  static boolean fits(Admission admission) {
     return admission instanceof Admission.Applied || admission instanceof Admission.Duplicate;
   }
 
