@@ -17,6 +17,7 @@ import org.quillhouse.text.Edit;
 final class Download {
   private static final int SLICE_EDITS = 1024;
   private static final int MAX_WAITING_CHUNKS = 3;
+  private static final int LONG_TURN_MILLIS = 20;
 
   private final Clock clock;
   private final Session session;
@@ -74,7 +75,17 @@ final class Download {
       applySlice();
     }
     if (!waiting.isEmpty()) {
-      clock.schedule(1, () -> session.guard(this::goOn));
+      long restedAtMillis = clock.nowMillis();
+      clock.schedule(1, () -> session.guard(() -> goOnAfter(clock.nowMillis() - restedAtMillis)));
+    }
+  }
+
+  /// A slice for each turn of a thread whose turns are long would starve the download.
+  private void goOnAfter(long restMillis) {
+    if (restMillis > LONG_TURN_MILLIS) {
+      finish();
+    } else {
+      goOn();
     }
   }
 
