@@ -1,10 +1,10 @@
 /** A laptop, for a browser or for Node: the twin of the Java package `sync.laptop`. */
 export type {
-  Caret as Anchor,
+  Caret,
   Change,
-  Deed as Stamp,
+  Deed,
   FieldChange,
-  Stretch as Piece,
+  Stretch,
 } from "../text";
 export type { Clock } from "./clock";
 export type { Person } from "./company";

@@ -164,13 +164,13 @@ export class Story {
   }
 
   /** Sticks to the character left of `position`. */
-  anchorAt(position: number): Caret {
+  caretAt(position: number): Caret {
     return this.#copy.replica.caretAt(position);
   }
 
-  /** Just after the anchor's character, even if that is deleted; undefined if it has not arrived. */
-  positionOf(anchor: Caret): number | undefined {
-    return this.#copy.replica.positionOf(anchor);
+  /** Just after the caret's character, even if that is deleted; undefined if it has not arrived. */
+  positionOf(caret: Caret): number | undefined {
+    return this.#copy.replica.positionOf(caret);
   }
 
   /** Says where the user's selection is, and asks to hear of the others. Cheap to call often. */
@@ -188,7 +188,7 @@ export class Story {
   }
 
   /** Who typed and who deleted all that touches `from` to `to` inclusive. O(log n + the answer). */
-  pieces(from: number, to: number): readonly Stretch[] {
+  stretches(from: number, to: number): readonly Stretch[] {
     return this.#copy.replica.stretches(from, to);
   }
 

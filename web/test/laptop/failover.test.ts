@@ -57,7 +57,7 @@ test("a tab whose node answers in good time dials no other, up to its first save
 
   story.insert(0, "R");
   stage.pass(100);
-  const nonce = story.pieces(0, 1)[0]?.typed.author.nonce as string;
+  const nonce = story.stretches(0, 1)[0]?.typed.author.nonce as string;
   node.say(saved, 1, 1, ...new ByteWriter().writeLong(nonce).toBytes(), 1);
   stage.pass(1_000);
 

@@ -49,7 +49,7 @@ test("two tabs with no network see each other's typing, each under its own autho
 
   await until(() => expect([one.shown.length, other.shown]).toEqual([13, one.shown]));
   expect(one.shown).toMatch(/^(guiltypending|pendingguilty)$/);
-  expect(new Set(one.story.pieces(0, 13).map(({ typed }) => typed.author)).size).toBe(2);
+  expect(new Set(one.story.stretches(0, 13).map(({ typed }) => typed.author)).size).toBe(2);
   expect([one.story.unsaved, other.story.unsaved]).toEqual([13, 13]);
 });
 

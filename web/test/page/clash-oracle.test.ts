@@ -111,7 +111,7 @@ test("the marks are where a naive search, which knows what everybody really had,
       const { merged, inOrder } = play(script);
       fc.pre(!/\S{24}/.test(merged.text()));
       const story = {
-        pieces: merged.stretches.bind(merged),
+        stretches: merged.stretches.bind(merged),
         concurrent: merged.wereUnaware.bind(merged),
       };
       const marks = findClashes(story, Text.of(merged.text().split("\n")), 0, merged.length);

@@ -11,9 +11,9 @@ class Writer {
   seconds = 0;
   readonly #author: Author;
   readonly #story = {
-    pieces: this.replica.stretches.bind(this.replica),
+    stretches: this.replica.stretches.bind(this.replica),
     concurrent: this.replica.wereUnaware.bind(this.replica),
-    anchorAt: this.replica.caretAt.bind(this.replica),
+    caretAt: this.replica.caretAt.bind(this.replica),
     positionOf: this.replica.positionOf.bind(this.replica),
   };
   readonly survey = new Survey(this.#story, (doc, from, to) => this.clashes(doc, from, to));

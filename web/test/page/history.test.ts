@@ -39,7 +39,7 @@ function written(turns: { at: number; cut: number; text: string }[]) {
 function storyOf(replica: Replica) {
   return {
     length: replica.length,
-    pieces: replica.stretches.bind(replica),
+    stretches: replica.stretches.bind(replica),
     positionOf: replica.positionOf.bind(replica),
     fieldChanges: replica.fieldChanges.bind(replica),
   };

@@ -21,20 +21,20 @@ export function authorship(story: Story): Extension {
 }
 
 function tints(story: Story, view: EditorView): DecorationSet {
-  const stretches: { from: number; to: number; user: string }[] = [];
+  const ranges: { from: number; to: number; user: string }[] = [];
   for (const visible of view.visibleRanges) {
-    for (const piece of story.pieces(visible.from, visible.to)) {
-      const from = Math.max(visible.from, piece.at);
-      const to = Math.min(visible.to, piece.at + piece.length);
+    for (const stretch of story.stretches(visible.from, visible.to)) {
+      const from = Math.max(visible.from, stretch.at);
+      const to = Math.min(visible.to, stretch.at + stretch.length);
       if (from >= to) continue;
-      const { user } = piece.typed.author;
-      const last = stretches.at(-1);
+      const { user } = stretch.typed.author;
+      const last = ranges.at(-1);
       if (last?.user === user && last.to === from) last.to = to;
-      else stretches.push({ from, to, user });
+      else ranges.push({ from, to, user });
     }
   }
   const builder = new RangeSetBuilder<Decoration>();
-  for (const { from, to, user } of stretches) {
+  for (const { from, to, user } of ranges) {
     const attributes = { title: user, style: `--hue: ${hueOf(user)}` };
     builder.add(from, to, Decoration.mark({ class: "by-author", attributes }));
   }

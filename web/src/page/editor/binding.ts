@@ -1,6 +1,6 @@
 import { ChangeSet, EditorSelection, type Text, Transaction } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
-import type { Anchor, Change, Story } from "../../laptop";
+import type { Caret, Change, Story } from "../../laptop";
 
 const MAX_EDIT_LENGTH = 4_000_000;
 
@@ -11,12 +11,12 @@ const MAX_EDIT_LENGTH = 4_000_000;
 export class Binding {
   readonly #story: Story;
   readonly #onRefused: (reason: string) => void;
-  #selection: { anchor: Anchor; head: Anchor };
+  #selection: { anchor: Caret; head: Caret };
 
   constructor(story: Story, onRefused: (reason: string) => void) {
     this.#story = story;
     this.#onRefused = onRefused;
-    this.#selection = { anchor: story.anchorAt(0), head: story.anchorAt(0) };
+    this.#selection = { anchor: story.caretAt(0), head: story.caretAt(0) };
   }
 
   /** Takes every transaction on its way to the editor. */
@@ -57,7 +57,7 @@ export class Binding {
 
   #moved(view: EditorView): void {
     const { anchor, head } = view.state.selection.main;
-    this.#selection = { anchor: this.#story.anchorAt(anchor), head: this.#story.anchorAt(head) };
+    this.#selection = { anchor: this.#story.caretAt(anchor), head: this.#story.caretAt(head) };
     this.#story.here(anchor, head);
   }
 }

@@ -6,7 +6,7 @@ import {
   RectangleMarker,
   ViewPlugin,
 } from "@codemirror/view";
-import type { Anchor, Person, Piece, Stamp, Story } from "../../laptop";
+import type { Caret, Deed, Person, Story, Stretch } from "../../laptop";
 import { element } from "../element";
 import { inColourOf } from "../hues";
 import { throttle } from "../throttle";
@@ -70,22 +70,22 @@ function peopleOnScreen(story: Story, view: EditorView): Person[] {
 }
 
 /** Tells by identity, since finding the positions of a thousand carets would take a frame. */
-function drawnCharacters(story: Story, view: EditorView): (anchor: Anchor) => boolean {
-  const pieces = view.visibleRanges.flatMap(({ from, to }) => story.pieces(from, to));
-  const byAuthor = new Map<Stamp["author"], Piece[]>();
-  for (const piece of pieces) {
-    const own = byAuthor.get(piece.typed.author) ?? [];
-    own.push(piece);
-    byAuthor.set(piece.typed.author, own);
+function drawnCharacters(story: Story, view: EditorView): (anchor: Caret) => boolean {
+  const stretches = view.visibleRanges.flatMap(({ from, to }) => story.stretches(from, to));
+  const byAuthor = new Map<Deed["author"], Stretch[]>();
+  for (const stretch of stretches) {
+    const own = byAuthor.get(stretch.typed.author) ?? [];
+    own.push(stretch);
+    byAuthor.set(stretch.typed.author, own);
   }
   return ({ left }) =>
     left !== undefined &&
     (byAuthor.get(left.author) ?? []).some(
-      (piece) => piece.typed.step <= left.number && left.number <= piece.typedLast.step,
+      (stretch) => stretch.typed.step <= left.number && left.number <= stretch.typedLast.step,
     );
 }
 
-function isSameCharacter({ left: one }: Anchor, { left: other }: Anchor): boolean {
+function isSameCharacter({ left: one }: Caret, { left: other }: Caret): boolean {
   return one?.author === other?.author && one?.number === other?.number;
 }
 

@@ -1,4 +1,4 @@
-import type { Stamp, Story } from "../../laptop";
+import type { Deed, Story } from "../../laptop";
 import type { Run } from "./timeline";
 
 /** Changes to the story as it is now, in order, and where the passage lies before they are made. */
@@ -8,7 +8,7 @@ export interface Restoration {
   readonly to: number;
 }
 
-type Character = Pick<Stamp, "author" | "step">;
+type Character = Pick<Deed, "author" | "step">;
 
 /**
  * What makes a passage of `runs` read as it does there: its deleted characters are typed again, and
@@ -16,7 +16,7 @@ type Character = Pick<Stamp, "author" | "step">;
  * they keep their author, and others' edits to them still apply.
  */
 export function restoration(
-  story: Pick<Story, "pieces" | "positionOf">,
+  story: Pick<Story, "stretches" | "positionOf">,
   runs: readonly Run[],
   start: number,
   end: number,
@@ -36,13 +36,13 @@ export function restoration(
   // Characters never change their order, so one walk meets the wanted ones in turn.
   let met = 0;
   let from = 0;
-  for (const piece of story.pieces(after(first), after(last))) {
-    let { at } = piece;
-    let { step } = piece.typed;
-    for (const character of piece.text) {
+  for (const stretch of story.stretches(after(first), after(last))) {
+    let { at } = stretch;
+    let { step } = stretch.typed;
+    for (const character of stretch.text) {
       const next = wanted[met];
-      const width = piece.length > 0 ? character.length : 0;
-      if (next?.author === piece.typed.author && next.step === step) {
+      const width = stretch.length > 0 ? character.length : 0;
+      if (next?.author === stretch.typed.author && next.step === step) {
         if (met++ === 0) from = at;
         if (width === 0) change(at, at, character);
       } else if (next && met > 0 && width > 0) {

@@ -1,4 +1,4 @@
-import type { FieldName, Piece, Stamp, Story } from "../../laptop";
+import type { Deed, FieldName, Story, Stretch } from "../../laptop";
 import { FIELD_LABELS } from "../fields";
 
 /** An author's bursts are one revision until a pause this long, or for this long in all. */
@@ -7,7 +7,7 @@ const LONGEST_MILLIS = 180_000;
 /** A burst that deletes this much begins a revision, so that what it deleted can be seen whole. */
 const LARGE_CUT = 20;
 
-export type Source = Pick<Story, "length" | "pieces" | "fieldChanges">;
+export type Source = Pick<Story, "length" | "stretches" | "fieldChanges">;
 
 /** What one user did in one go. */
 export interface Revision {
@@ -22,13 +22,13 @@ export interface Revision {
 
 /** Consecutive characters of one author, as a revision shows them. */
 export interface Run {
-  readonly first: Stamp;
+  readonly first: Deed;
   readonly text: string;
   readonly change: "added" | "cut" | undefined;
 }
 
 interface Life {
-  readonly piece: Piece;
+  readonly stretch: Stretch;
   readonly text: string;
   /** The revisions in which it came and went. */
   readonly born: number;
@@ -46,29 +46,31 @@ export class Timeline {
   readonly #lives: Life[];
 
   constructor(story: Source) {
-    const pieces = story.pieces(0, story.length).map((piece) => ({ piece, text: piece.text }));
+    const stretches = story
+      .stretches(0, story.length)
+      .map((stretch) => ({ stretch, text: stretch.text }));
     const fieldChanges = story
       .fieldChanges()
       .filter(({ name }) => Object.hasOwn(FIELD_LABELS, name));
-    const bursts = new Map<number, { stamp: Stamp; cut: number }>();
-    const note = (stamp: Stamp, cut: number) =>
-      bursts.set(stamp.burst, { stamp, cut: cut + (bursts.get(stamp.burst)?.cut ?? 0) });
-    for (const { piece, text } of pieces) {
-      note(piece.typed, 0);
-      for (const stamp of piece.deleted) note(stamp, text.length);
+    const bursts = new Map<number, { deed: Deed; cut: number }>();
+    const note = (deed: Deed, cut: number) =>
+      bursts.set(deed.burst, { deed, cut: cut + (bursts.get(deed.burst)?.cut ?? 0) });
+    for (const { stretch, text } of stretches) {
+      note(stretch.typed, 0);
+      for (const deed of stretch.deleted) note(deed, text.length);
     }
     for (const { set } of fieldChanges) note(set, 0);
 
-    const indexes = this.#group([...bursts.values()].sort((a, b) => a.stamp.burst - b.stamp.burst));
-    const indexOf = ({ burst }: Stamp) => indexes.get(burst) as number;
+    const indexes = this.#group([...bursts.values()].sort((a, b) => a.deed.burst - b.deed.burst));
+    const indexOf = ({ burst }: Deed) => indexes.get(burst) as number;
     const revision = (index: number) => this.revisions[index] as Revision;
     for (const { name, value, set } of fieldChanges) {
       revision(indexOf(set)).fields.set(name as FieldName, value);
     }
-    this.#lives = pieces
-      .map(({ piece, text }) => {
-        const died = Math.min(...piece.deleted.map(indexOf));
-        return { piece, text, born: indexOf(piece.typed), died };
+    this.#lives = stretches
+      .map(({ stretch, text }) => {
+        const died = Math.min(...stretch.deleted.map(indexOf));
+        return { stretch, text, born: indexOf(stretch.typed), died };
       })
       // A slip that was typed and taken back in one revision is in none.
       .filter(({ born, died }) => born < died);
@@ -82,19 +84,19 @@ export class Timeline {
   runsAt(index: number): Run[] {
     return this.#lives
       .filter(({ born, died }) => born <= index && index <= died)
-      .map(({ piece, text, born, died }) => ({
-        first: piece.typed,
+      .map(({ stretch, text, born, died }) => ({
+        first: stretch.typed,
         text,
         change: born === index ? "added" : died === index ? "cut" : undefined,
       }));
   }
 
   /** Makes the revisions, and says which one each burst is in. */
-  #group(bursts: { stamp: Stamp; cut: number }[]): Map<number, number> {
+  #group(bursts: { deed: Deed; cut: number }[]): Map<number, number> {
     const indexes = new Map<number, number>();
-    let previous: Stamp | undefined;
-    for (const { stamp, cut } of bursts) {
-      const { author, timeMillis } = stamp;
+    let previous: Deed | undefined;
+    for (const { deed, cut } of bursts) {
+      const { author, timeMillis } = deed;
       const last = this.revisions.at(-1);
       if (
         !last ||
@@ -105,8 +107,8 @@ export class Timeline {
       ) {
         this.revisions.push({ user: author.user, timeMillis, added: 0, cut: 0, fields: new Map() });
       }
-      previous = stamp;
-      indexes.set(stamp.burst, this.revisions.length - 1);
+      previous = deed;
+      indexes.set(deed.burst, this.revisions.length - 1);
     }
     return indexes;
   }

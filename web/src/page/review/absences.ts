@@ -1,4 +1,4 @@
-import type { Stamp, Story, StoryVersion } from "../../laptop";
+import type { Deed, Story, StoryVersion } from "../../laptop";
 import type { Finding } from "./survey";
 
 /** A move to another node is over sooner than this, and is not worth a word. */
@@ -31,22 +31,22 @@ export class Absences {
   }
 
   /** Whether somebody else did this while the user was away. */
-  missed(stamp: Stamp): boolean {
+  missed(deed: Deed): boolean {
     return (
-      stamp.author.user !== this.#user &&
-      this.#ended.some(({ before, after }) => !before.has(stamp) && after.has(stamp))
+      deed.author.user !== this.#user &&
+      this.#ended.some(({ before, after }) => !before.has(deed) && after.has(deed))
     );
   }
 
   find(from: number, to: number): Finding[] {
     const findings: Finding[] = [];
     if (this.#ended.length === 0) return findings;
-    for (const { at, length, typed, typedLast, deleted } of this.#story.pieces(from, to)) {
+    for (const { at, length, typed, typedLast, deleted } of this.#story.stretches(from, to)) {
       // Text that came and went while the user was away changed nothing for them.
       const fleeting = this.missed(typed);
-      const stamps = length > 0 ? [fleeting ? typed : typedLast] : fleeting ? [] : deleted;
-      if (stamps.length > 0 && stamps.every((stamp) => this.missed(stamp))) {
-        findings.push({ at: Math.max(at, from), from: at, to: at + length, stamps });
+      const deeds = length > 0 ? [fleeting ? typed : typedLast] : fleeting ? [] : deleted;
+      if (deeds.length > 0 && deeds.every((deed) => this.missed(deed))) {
+        findings.push({ at: Math.max(at, from), from: at, to: at + length, deeds });
       }
     }
     return findings;

@@ -1,5 +1,5 @@
 import type { Text } from "@codemirror/state";
-import type { Piece, Stamp, Story } from "../../laptop";
+import type { Deed, Story, Stretch } from "../../laptop";
 import type { Finding } from "./survey";
 
 /** Longer than a word; it bounds the search in scripts and tallies that have no spaces. */
@@ -8,12 +8,12 @@ const WORD_LENGTH = 24;
 const MARK_LENGTH = 48;
 const MAX_NEARBY = 64;
 
-type Authorship = Pick<Story, "pieces" | "concurrent">;
+type Authorship = Pick<Story, "stretches" | "concurrent">;
 
-/** One author's effect on a piece: it is there because they typed it, or gone by their delete. */
-interface Deed {
-  stamp: Stamp;
-  piece: Piece;
+/** One author's effect on a stretch: it is there because they typed it, or gone by their delete. */
+interface Effect {
+  deed: Deed;
+  stretch: Stretch;
 }
 
 /**
@@ -26,31 +26,40 @@ interface Deed {
 export function findClashes(story: Authorship, doc: Text, from: number, to: number): Finding[] {
   const text = new Excerpt(doc, from - 3 * MARK_LENGTH, to + 3 * MARK_LENGTH);
   const findings: Finding[] = [];
-  let nearby: Deed[] = [];
-  for (const piece of story.pieces(Math.max(0, from - WORD_LENGTH - 1), to)) {
-    const visible = piece.length > 0;
-    const reach = text.reachBack(piece.at);
-    const opensParagraph = visible && text.at(piece.at) === "\n";
-    nearby = opensParagraph ? [] : nearby.filter((deed) => endOf(deed.piece) >= reach);
-    if (piece.at >= from) findings.push(...clashesWith(story, text, nearby, piece));
-    const endsParagraph = visible && text.at(endOf(piece) - 1) === "\n";
-    const stamps = visible ? [piece.typedLast] : piece.deleted;
-    nearby = endsParagraph ? [] : nearby.concat(stamps.map((stamp) => ({ stamp, piece })));
+  let nearby: Effect[] = [];
+  for (const stretch of story.stretches(Math.max(0, from - WORD_LENGTH - 1), to)) {
+    const visible = stretch.length > 0;
+    const reach = text.reachBack(stretch.at);
+    const opensParagraph = visible && text.at(stretch.at) === "\n";
+    nearby = opensParagraph ? [] : nearby.filter((effect) => endOf(effect.stretch) >= reach);
+    if (stretch.at >= from) findings.push(...clashesWith(story, text, nearby, stretch));
+    const endsParagraph = visible && text.at(endOf(stretch) - 1) === "\n";
+    const deeds = visible ? [stretch.typedLast] : stretch.deleted;
+    nearby = endsParagraph ? [] : nearby.concat(deeds.map((deed) => ({ deed, stretch })));
     // Markers take no room, so only this bounds how many are within reach.
     let surplus = nearby.length - MAX_NEARBY;
-    if (surplus > 0) nearby = nearby.filter((deed) => deed.piece.length > 0 || surplus-- <= 0);
+    if (surplus > 0)
+      nearby = nearby.filter((effect) => effect.stretch.length > 0 || surplus-- <= 0);
   }
   return findings;
 }
 
 /** The other author may have seen the start of a run, so what counts is its last key that they meet. */
-function clashesWith(story: Authorship, text: Excerpt, nearby: Deed[], piece: Piece): Finding[] {
+function clashesWith(
+  story: Authorship,
+  text: Excerpt,
+  nearby: Effect[],
+  stretch: Stretch,
+): Finding[] {
   const findings: Finding[] = [];
-  for (const deleter of piece.length > 0 ? [undefined] : piece.deleted) {
+  for (const deleter of stretch.length > 0 ? [undefined] : stretch.deleted) {
     for (let index = nearby.length - 1; index >= 0; index--) {
-      const left = nearby[index] as Deed;
-      if (left.stamp.author === (deleter ?? piece.typed).author) continue;
-      const right = { stamp: deleter ?? piece.typedAt(text.reachOn(endOf(left.piece))), piece };
+      const left = nearby[index] as Effect;
+      if (left.deed.author === (deleter ?? stretch.typed).author) continue;
+      const right = {
+        deed: deleter ?? stretch.typedAt(text.reachOn(endOf(left.stretch))),
+        stretch,
+      };
       if (!clash(story, left, right)) continue;
       findings.push(finding(text, left, right));
       break;
@@ -59,31 +68,32 @@ function clashesWith(story: Authorship, text: Excerpt, nearby: Deed[], piece: Pi
   return findings;
 }
 
-function clash(story: Authorship, a: Deed, b: Deed): boolean {
-  const alsoDeleted = (piece: Piece, { author }: Stamp) =>
-    piece.deleted.some((stamp) => stamp.author.key === author.key);
-  const bothDelete = a.piece.length === 0 && b.piece.length === 0;
-  if (bothDelete && (alsoDeleted(a.piece, b.stamp) || alsoDeleted(b.piece, a.stamp))) return false;
-  const unnoticed = (deed: Deed, by: Deed) =>
-    deed.piece.length === 0 && story.concurrent(deed.piece.typed, by.stamp);
-  return story.concurrent(a.stamp, b.stamp) && !unnoticed(a, b) && !unnoticed(b, a);
+function clash(story: Authorship, a: Effect, b: Effect): boolean {
+  const alsoDeleted = (stretch: Stretch, { author }: Deed) =>
+    stretch.deleted.some((deed) => deed.author.key === author.key);
+  const bothDelete = a.stretch.length === 0 && b.stretch.length === 0;
+  if (bothDelete && (alsoDeleted(a.stretch, b.deed) || alsoDeleted(b.stretch, a.deed)))
+    return false;
+  const unnoticed = (effect: Effect, by: Effect) =>
+    effect.stretch.length === 0 && story.concurrent(effect.stretch.typed, by.deed);
+  return story.concurrent(a.deed, b.deed) && !unnoticed(a, b) && !unnoticed(b, a);
 }
 
-function finding(text: Excerpt, left: Deed, right: Deed): Finding {
-  const { at } = right.piece;
+function finding(text: Excerpt, left: Effect, right: Effect): Finding {
+  const { at } = right.stretch;
   return {
     at,
-    from: text.wordStart(Math.max(left.piece.at, at - MARK_LENGTH)),
-    to: text.wordEnd(Math.min(endOf(right.piece), at + MARK_LENGTH)),
-    stamps: [left.stamp, right.stamp],
+    from: text.wordStart(Math.max(left.stretch.at, at - MARK_LENGTH)),
+    to: text.wordEnd(Math.min(endOf(right.stretch), at + MARK_LENGTH)),
+    deeds: [left.deed, right.deed],
   };
 }
 
-function endOf(piece: Piece): number {
-  return piece.at + piece.length;
+function endOf(stretch: Stretch): number {
+  return stretch.at + stretch.length;
 }
 
-/** A stretch of the text, read by the story's positions. Beyond it there is nothing. */
+/** Some of the text, read by the story's positions. Beyond it there is nothing. */
 class Excerpt {
   readonly #from: number;
   readonly #text: string;

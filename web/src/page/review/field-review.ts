@@ -51,7 +51,7 @@ export class FieldReview {
   clashes(): FieldClash[] {
     const unchecked = this.#story
       .lostFieldValues()
-      .filter(({ set }) => !this.#options.reviewed.hasOne({ stamps: [set] }));
+      .filter(({ set }) => !this.#options.reviewed.hasOne({ deeds: [set] }));
     return FIELD_NAMES.map((name) => ({
       name,
       lost: unchecked.filter((change) => change.name === name),
@@ -92,7 +92,7 @@ export class FieldReview {
   #card({ name, lost }: FieldClash): HTMLElement {
     const choose = (value?: string) => () => {
       if (value !== undefined) this.#story.setField(name, value);
-      this.#options.reviewed.add(lost.map(({ set }) => ({ stamps: [set] })));
+      this.#options.reviewed.add(lost.map(({ set }) => ({ deeds: [set] })));
       this.#options.onChecked();
     };
     // Each key is a change, so two people typing at once lose many. Their last says it all.

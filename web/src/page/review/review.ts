@@ -97,8 +97,8 @@ export class Review implements Pane {
         button({ class: "button" }, () => this.#editClash(), "Edit"),
         button({ class: "tool" }, () => this.#checkAll(), "Mark all"),
       ],
-      concerns: ({ findings }, stamp) =>
-        findings.some(({ stamps }) => stamps.some((other) => story.concurrent(stamp, other))),
+      concerns: ({ findings }, deed) =>
+        findings.some(({ deeds }) => deeds.some((other) => story.concurrent(deed, other))),
       onStep: (place) => this.#goTo(place, this.#clashStepper),
     });
     this.#missedStepper = new Stepper(story, this.#missed, {
@@ -107,7 +107,7 @@ export class Review implements Pane {
       explanation: "These changes arrived when you reconnected.",
       whenEmpty: "You have missed nothing in the text.",
       actions: [button({ class: "button" }, () => this.#forgetMissed(), "Clear highlights")],
-      concerns: (_, stamp) => this.#absences.missed(stamp),
+      concerns: (_, deed) => this.#absences.missed(deed),
       onStep: (place) => this.#goTo(place, this.#missedStepper),
     });
     this.element = element(
@@ -276,8 +276,8 @@ export class Review implements Pane {
     if (this.#missed.size > 0) changed.push(count(this.#missed.size, "place"));
     if (changed.length === 0) return;
     const users = new Set(fields.map(({ set }) => set.author.user));
-    for (const { stamps } of this.#missed.findings()) {
-      for (const { author } of stamps) users.add(author.user);
+    for (const { deeds } of this.#missed.findings()) {
+      for (const { author } of deeds) users.add(author.user);
     }
     const review = () => {
       this.#notices.set("return", undefined);

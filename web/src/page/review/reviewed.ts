@@ -1,8 +1,8 @@
-import type { Stamp } from "../../laptop";
+import type { Deed } from "../../laptop";
 import { recall, remember } from "../preferences";
 import type { Finding } from "./survey";
 
-type Clash = Pick<Finding, "stamps">;
+type Clash = Pick<Finding, "deeds">;
 
 /** Past this the oldest are forgotten, and so are marked again: the safe way to be wrong. */
 const MAX_SINGLES = 2_000;
@@ -26,25 +26,25 @@ export class Reviewed {
   }
 
   has(clash: Clash): boolean {
-    const isOld = ({ author, step }: Stamp) => step <= (this.#upTo.get(author.key) ?? -1);
-    return clash.stamps.every(isOld) || this.hasOne(clash);
+    const isOld = ({ author, step }: Deed) => step <= (this.#upTo.get(author.key) ?? -1);
+    return clash.deeds.every(isOld) || this.hasOne(clash);
   }
 
   /** Whether it was checked by itself, and not with all the others. */
-  hasOne({ stamps }: Clash): boolean {
-    return this.#singles.size > 0 && this.#singles.has(keyOf(stamps));
+  hasOne({ deeds }: Clash): boolean {
+    return this.#singles.size > 0 && this.#singles.has(keyOf(deeds));
   }
 
   add(findings: Iterable<Clash>): void {
-    const keys = [...findings].map(({ stamps }) => keyOf(stamps));
+    const keys = [...findings].map(({ deeds }) => keyOf(deeds));
     this.#singles = new Set([...this.#singles, ...keys].slice(-MAX_SINGLES));
     this.#keep();
   }
 
   /** `findings` must be every clash in the story that has not been checked. */
   addAll(findings: Iterable<Clash>): void {
-    for (const { stamps } of findings) {
-      for (const { author, step } of stamps) {
+    for (const { deeds } of findings) {
+      for (const { author, step } of deeds) {
         this.#upTo.set(author.key, Math.max(step, this.#upTo.get(author.key) ?? -1));
       }
     }
@@ -56,6 +56,6 @@ export class Reviewed {
   }
 }
 
-function keyOf(stamps: readonly Stamp[]): string {
-  return stamps.map(({ author, step }) => `${author.key}:${step}`).join(" ");
+function keyOf(deeds: readonly Deed[]): string {
+  return deeds.map(({ author, step }) => `${author.key}:${step}`).join(" ");
 }

@@ -1,4 +1,4 @@
-import type { Anchor, Stamp, Story } from "../../laptop";
+import type { Caret, Deed, Story } from "../../laptop";
 import { type Child, element, fill, say } from "../element";
 import { iconButton } from "../icons";
 import { figure } from "../phrases";
@@ -12,7 +12,7 @@ export interface StepperOptions {
   explanation: string;
   whenEmpty: string;
   actions: Child[];
-  concerns(place: Place, stamp: Stamp): boolean;
+  concerns(place: Place, deed: Deed): boolean;
   onStep(place: Place): void;
 }
 
@@ -27,13 +27,13 @@ export class Stepper {
   readonly #passage = element("div", { "aria-live": "polite" });
   readonly #card: HTMLElement;
   /** Places come and go, so the one in hand is remembered by where it is. */
-  #inHand: Anchor;
+  #inHand: Caret;
 
   constructor(story: Story, survey: Survey, options: StepperOptions) {
     this.#story = story;
     this.#survey = survey;
     this.#options = options;
-    this.#inHand = story.anchorAt(0);
+    this.#inHand = story.caretAt(0);
     this.#card = element(
       "div",
       { class: "card" },
@@ -70,7 +70,7 @@ export class Stepper {
   }
 
   take(place: Place): void {
-    this.#inHand = this.#story.anchorAt(place.to);
+    this.#inHand = this.#story.caretAt(place.to);
   }
 
   refresh(): void {
@@ -81,7 +81,7 @@ export class Stepper {
     if (!place) return;
     say(this.#counter, `${figure(this.#index() + 1)} of ${figure(this.#survey.size)}`);
     const drawn = element("div");
-    fill(drawn, ...passage(this.#story, place, (stamp) => concerns(place, stamp)));
+    fill(drawn, ...passage(this.#story, place, (deed) => concerns(place, deed)));
     // A screen reader reads the passage out each time that it is replaced.
     if (!drawn.isEqualNode(this.#passage.firstChild)) fill(this.#passage, drawn);
   }

@@ -1,12 +1,12 @@
 import type { Text } from "@codemirror/state";
-import type { Anchor, Change, Stamp, Story } from "../../laptop";
+import type { Caret, Change, Deed, Story } from "../../laptop";
 
 /** Something worth a look, found at `at`, about the text from `from` to `to`. */
 export interface Finding {
   at: number;
   from: number;
   to: number;
-  stamps: readonly Stamp[];
+  deeds: readonly Deed[];
 }
 
 /** Reports, in the order of the text, the findings whose `at` is from `from` to `to` inclusive. */
@@ -19,11 +19,11 @@ export interface Place {
   findings: readonly Finding[];
 }
 
-type Anchoring = Pick<Story, "anchorAt" | "positionOf">;
+type Anchoring = Pick<Story, "caretAt" | "positionOf">;
 
 interface PinnedPlace {
-  start: Anchor;
-  end: Anchor;
+  start: Caret;
+  end: Caret;
   findings: readonly Finding[];
 }
 
@@ -45,8 +45,8 @@ export class Survey {
   readonly #story: Anchoring;
   readonly #finder: Finder;
   #places: PinnedPlace[] = [];
-  #waiting: { start: Anchor; end: Anchor }[] = [];
-  #sweep: { from: Anchor } | undefined;
+  #waiting: { start: Caret; end: Caret }[] = [];
+  #sweep: { from: Caret } | undefined;
   #sweepAgain = false;
 
   constructor(story: Anchoring, finder: Finder) {
@@ -66,7 +66,7 @@ export class Survey {
   sweep(): void {
     this.#waiting = [];
     if (this.#sweep) this.#sweepAgain = true;
-    else this.#sweep = { from: this.#story.anchorAt(0) };
+    else this.#sweep = { from: this.#story.caretAt(0) };
   }
 
   clear(): void {
@@ -75,7 +75,7 @@ export class Survey {
 
   changed(from: number, to: number): void {
     if (this.#waiting.length >= MAX_WAITING || to - from > 8 * SWEEP_LENGTH) this.sweep();
-    else this.#waiting.push({ start: this.#story.anchorAt(from), end: this.#story.anchorAt(to) });
+    else this.#waiting.push({ start: this.#story.caretAt(from), end: this.#story.caretAt(to) });
   }
 
   /** Notes changes that the story has just made in turn, even those that came to nothing. */
@@ -105,7 +105,7 @@ export class Survey {
       const from = this.#at(this.#sweep.from);
       const to = from + SWEEP_LENGTH;
       this.look(doc, from, to);
-      this.#sweep = to < doc.length ? { from: this.#story.anchorAt(to) } : undefined;
+      this.#sweep = to < doc.length ? { from: this.#story.caretAt(to) } : undefined;
       if (!this.#sweep && this.#sweepAgain) {
         this.#sweepAgain = false;
         this.sweep();
@@ -120,8 +120,8 @@ export class Survey {
     const from = Math.max(0, Math.min(rangeFrom, old[0]?.from ?? rangeFrom));
     const to = Math.min(doc.length, Math.max(rangeTo, old.at(-1)?.to ?? rangeTo));
     const found = gather(this.#finder(doc, from, to)).map((place) => ({
-      start: this.#story.anchorAt(Math.max(place.from, this.place(first - 1)?.to ?? 0)),
-      end: this.#story.anchorAt(
+      start: this.#story.caretAt(Math.max(place.from, this.place(first - 1)?.to ?? 0)),
+      end: this.#story.caretAt(
         Math.min(place.to, this.place(first + old.length)?.from ?? doc.length),
       ),
       findings: place.findings,
@@ -164,7 +164,7 @@ export class Survey {
     }
   }
 
-  #at(anchor: Anchor): number {
+  #at(anchor: Caret): number {
     return this.#story.positionOf(anchor) ?? 0;
   }
 }

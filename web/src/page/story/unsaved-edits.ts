@@ -1,9 +1,9 @@
-import type { Piece, Story } from "../../laptop";
+import type { Story, Stretch } from "../../laptop";
 import { FIELD_LABELS, FIELD_NAMES } from "../fields";
 
 const CONTEXT_LENGTH = 40;
 
-type Source = Pick<Story, "length" | "text" | "pieces" | "fieldChange" | "firstUnsaved">;
+type Source = Pick<Story, "length" | "text" | "stretches" | "fieldChange" | "firstUnsaved">;
 
 interface Passage {
   verb: "Typed" | "Deleted";
@@ -20,8 +20,8 @@ export function describeUnsavedEdits(story: Source): string[] {
     return isUnsaved ? `${FIELD_LABELS[name]} set to:\n${change.value}` : [];
   });
   const passages: Passage[] = [];
-  for (const piece of story.pieces(0, story.length)) {
-    const next = unsavedPartOf(story, piece);
+  for (const stretch of story.stretches(0, story.length)) {
+    const next = unsavedPartOf(story, stretch);
     const last = passages.at(-1);
     if (next && last?.verb === next.verb && last.end === next.at) {
       last.text += next.text;
@@ -36,16 +36,17 @@ export function describeUnsavedEdits(story: Source): string[] {
   );
 }
 
-function unsavedPartOf(story: Source, piece: Piece): Passage | undefined {
-  const saved = Math.max(0, story.firstUnsaved(piece.typed.author) - piece.typed.step);
-  const end = piece.at + piece.length;
-  if (piece.length > 0) {
-    const text = saved === Infinity ? "" : [...piece.text].slice(saved).join("");
+function unsavedPartOf(story: Source, stretch: Stretch): Passage | undefined {
+  const saved = Math.max(0, story.firstUnsaved(stretch.typed.author) - stretch.typed.step);
+  const end = stretch.at + stretch.length;
+  if (stretch.length > 0) {
+    const text = saved === Infinity ? "" : [...stretch.text].slice(saved).join("");
     return text === "" ? undefined : { verb: "Typed", at: end - text.length, end, text };
   }
-  if (piece.deleted.some(({ author, step }) => step < story.firstUnsaved(author))) return undefined;
+  if (stretch.deleted.some(({ author, step }) => step < story.firstUnsaved(author)))
+    return undefined;
   // What was typed and taken back was never in the saved story.
-  const text = [...piece.text].slice(0, saved).join("");
+  const text = [...stretch.text].slice(0, saved).join("");
   return text === "" ? undefined : { verb: "Deleted", at: end, end, text };
 }
 
