@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// For each author, how many steps a replica has, with no gap. Immutable.
 ///
@@ -101,6 +103,11 @@ public final class Version {
       map.put(authors[i], counts[i]);
     }
     return Collections.unmodifiableMap(map);
+  }
+
+  /// The same with no copy, for a caller who may stop early.
+  public Stream<Map.Entry<Author, Integer>> stream() {
+    return IntStream.range(0, authors.length).mapToObj(i -> Map.entry(authors[i], counts[i]));
   }
 
   public boolean isEmpty() {

@@ -288,8 +288,7 @@ final class Link {
   }
 
   private boolean isAcknowledged(Offer offer) {
-    return offer.ends().counts().entrySet().stream()
-        .allMatch(end -> acknowledged(end.getKey()) >= end.getValue());
+    return offer.ends().stream().allMatch(end -> acknowledged(end.getKey()) >= end.getValue());
   }
 
   private int acknowledged(Author author) {

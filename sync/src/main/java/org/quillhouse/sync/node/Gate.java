@@ -36,7 +36,7 @@ final class Gate {
           new Testimony(report ->
               Stream.concat(
                   Testimony.each(report.unsaved(), copy::hasSaved),
-                  Testimony.each(report.saved().counts().entrySet(), copy::hasSaved))));
+                  Testimony.each(report.saved().stream(), copy::hasSaved))));
     }
   }
 

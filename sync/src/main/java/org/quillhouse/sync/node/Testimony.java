@@ -47,7 +47,11 @@ final class Testimony {
 
   /// A demand for each of `items`.
   static <T> Stream<BooleanSupplier> each(Collection<T> items, Predicate<T> holds) {
-    return items.stream().map(item -> () -> holds.test(item));
+    return each(items.stream(), holds);
+  }
+
+  static <T> Stream<BooleanSupplier> each(Stream<T> items, Predicate<T> holds) {
+    return items.map(item -> () -> holds.test(item));
   }
 
   void hear(Report report) {

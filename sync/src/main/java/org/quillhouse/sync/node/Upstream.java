@@ -241,8 +241,7 @@ final class Upstream {
         vote -> copy.hasOnDisk(vote) || copy.barred().contains(vote.author());
     return Stream.of(
             Testimony.each(
-                report.saved().counts().entrySet(),
-                steps -> copy.hasSaved(steps) && copy.hasOnDisk(steps)),
+                report.saved().stream(), steps -> copy.hasSaved(steps) && copy.hasOnDisk(steps)),
             Testimony.each(report.barred(), author -> copy.barred().contains(author)),
             Stream.<BooleanSupplier>of(story::hasDisputesOnDisk),
             Testimony.each(report.unsaved(), isKept),
