@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
-import org.quillhouse.node.config.Pem;
+import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.NodeView;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Role;
@@ -27,12 +27,7 @@ public final class AdminClient implements AutoCloseable {
 
   public AdminClient(ClusterFolder folder) {
     String ca = folder.clusterFile().ca();
-    var builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(TIMEOUT);
-    http = (ca == null ? builder : builder.sslContext(Pem.trusting(Path.of(ca)))).build();
+    http = NodeClient.builder(ca == null ? null : Path.of(ca)).connectTimeout(TIMEOUT).build();
     tokens = new Tokens(folder.secret(), InstantSource.system());
   }
 

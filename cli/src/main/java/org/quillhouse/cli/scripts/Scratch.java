@@ -3,8 +3,8 @@ package org.quillhouse.cli.scripts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.UUID;
+import org.quillhouse.node.disk.FolderTree;
 
 /// The folder of a laptop that is needed for only one command.
 final class Scratch {
@@ -21,11 +21,7 @@ final class Scratch {
   private static void discard(Path folder) {
     try {
       Path doomed = Files.move(folder, folder.resolveSibling("discarded-" + UUID.randomUUID()));
-      try (var files = Files.walk(doomed)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
+      FolderTree.delete(doomed);
     } catch (IOException e) {
       System.err.println("Could not delete " + folder + ": " + e);
     }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.Pem;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Role;
 
@@ -60,9 +60,8 @@ record Target(String story, LaptopOptions options, @Nullable Path ca) {
 
   /// Asks each server in turn for `/api/stories/STORY/what`, until one says more than "not now".
   Optional<Answer> ask(String what) throws InterruptedException {
-    var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     int distrusted = 0;
-    try (var http = (ca == null ? builder : builder.sslContext(Pem.trusting(ca))).build()) {
+    try (var http = NodeClient.builder(ca).build()) {
       for (String server : options.servers()) {
         var request =
             HttpRequest.newBuilder(URI.create(server + "/api/stories/" + story + "/" + what))

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -30,6 +31,15 @@ public final class NodeClient {
 
   public NodeClient(NodeConfig config) {
     this.config = config;
+  }
+
+  /// How anybody's HTTP client reaches nodes, whose certificates `ca` has signed if it is given.
+  public static HttpClient.Builder builder(@Nullable Path ca) {
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    return ca == null ? builder : builder.sslContext(Pem.trusting(ca));
   }
 
   /// The answer as JSON, or nothing if it is anything but 200, or does not come.
@@ -75,16 +85,11 @@ public final class NodeClient {
 
   private synchronized HttpClient http() {
     if (http == null) {
-      var builder =
-          HttpClient.newBuilder()
-              .version(HttpClient.Version.HTTP_1_1)
-              .proxy(HttpClient.Builder.NO_PROXY)
+      http =
+          builder(config.tls() == null ? null : config.tls().ca())
               .executor(Executors.newVirtualThreadPerTaskExecutor())
-              .connectTimeout(TIMEOUT);
-      if (config.tls() != null) {
-        builder.sslContext(Pem.trusting(config.tls().ca()));
-      }
-      http = builder.build();
+              .connectTimeout(TIMEOUT)
+              .build();
     }
     return http;
   }

@@ -3,13 +3,13 @@ package org.quillhouse.node.membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.disk.FolderTree;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,10 +66,6 @@ public final class MemberFolder {
     // Not a constant, so that `init` does not wait for logging to start.
     Logger log = LoggerFactory.getLogger(MemberFolder.class);
     log.warn("This node's member of ZooKeeper {}. Starting it again, empty", why);
-    try (var files = Files.walk(folder)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
+    FolderTree.delete(folder);
   }
 }

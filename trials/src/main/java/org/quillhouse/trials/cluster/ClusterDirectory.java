@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.config.Pem;
+import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Role;
 import tools.jackson.databind.JsonNode;
@@ -53,9 +53,7 @@ public class ClusterDirectory implements AutoCloseable {
     JsonNode description = describe(this.dir);
     nodes = nodesOf(description);
     ca = description.path("ca").isString() ? Path.of(description.get("ca").asString()) : null;
-    var client =
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(HTTP_TIMEOUT);
-    http = (ca == null ? client : client.sslContext(Pem.trusting(ca))).build();
+    http = NodeClient.builder(ca).connectTimeout(HTTP_TIMEOUT).build();
     issuer = new Tokens(new ClusterFolder(this.dir).secret(), InstantSource.system());
     adminToken = token("trials", "admin");
   }
