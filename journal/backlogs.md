@@ -11,7 +11,7 @@ The others' seen p99 was 150 to 235 ms. The reporter's own laptop also stood sti
 | A smaller window on the laptop | A train needs the large one, and fifty windows do not know of each other. Not built. |
 | A fixed rate at intake | Twenty reporters with 40,000 scattered edits each would break the promise of five seconds. Not built. |
 | **Slices at intake, only while a crowd types** | Chosen: see `Backlog`. When typing stops so does the pacing. Each node counts the backlogs in the saved stream (`Traffic`), so they share one pace with no new message. |
-| Fetch a batch's leaves before placing it (7fb77a9, gone in f65cf64) | 5 to 15% off a merge, on alternate replicas in one busy process. Not worth a second way to read the index. |
+| Fetch a batch's leaves before placing it (7fb77a9, gone in f65cf64) | 5 to 15% off a merge, on alternate replicas in one busy process. Not worth a second way to read the index. It came back (1c56edc) once the tree was in flat arrays. |
 
 On the laptop, `Download` applies a watched chunk in slices, and does not order an unwatched one until the end. A short tie is now stepped through and not sorted (2ce7f04),
 which took a merge from 750 to 655 bytes of garbage an edit; its time was lost in the noise.

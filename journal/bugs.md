@@ -28,7 +28,7 @@ Each bug in code that had been committed or was thought finished, in the order i
 | The page froze for 6 s on opening the big story. | Who had seen what was worked out for every burst at the first question, and slowly when many were concurrent. | The first run of `bench browser` |
 | The text crept down the screen while others typed above it. | Lines were not whole pixels high, and scrolling is. | A screenshot |
 | A forgery could stop a shard from being refilled. | A newcomer had to take a side in each dispute before it was fit, also in one where it had barred the author. | The simulator's second version, seed 116367 |
-| On a starved machine, a rack that had been killed and restarted still had old copies 10.8 s after it was ready, and a save took 8 s in a rolling restart. | A new JVM is slow to catch up, started Helix just then, and was hung up on in mid-handshake. The last two are fixed. **It still misses on a machine as starved as that**: see [fault-runs.md](fault-runs.md). | The fault run, seed 5, `rack-loss` |
+| On a starved machine, a rack that had been killed and restarted still had old copies 10.8 s after it was ready, and a save took 8 s in a rolling restart. | A new JVM is slow to catch up, started Helix just then, and was hung up on in mid-handshake. The last two are fixed. That was not enough: see [fault-runs.md](fault-runs.md) and [restarting.md](restarting.md). | The fault run, seed 5, `rack-loss` |
 | A browser never sent unsaved edits that lay behind a damaged entry of its log, until the page was loaded again. | Once a node has filled the gap, the log is replayed from its start. A read that was already under way moved the cursor back to the end. | The first run of the whole suite, on a busy machine |
 | The desk's search missed stories of a shard that had just moved, and did not say so. | Copied stories got the three seconds of grace that are meant for new ones. | `FindingStoriesTest` |
 | A new story's headline could take minutes to reach the desk. | A story rested in proportion to the time that reading it took, and the first reading loads the classes. | A browser test |

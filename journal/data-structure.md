@@ -19,7 +19,7 @@ any subtree are then one search. Nothing recurses on the Fugue tree, so 200,000 
 
 **No set of all siblings.** We planned a sorted set with an entry for every run. It turned out that the
 same searches step from one sibling to the next, and that an author's own child never needs a
-comparison. So only a tie of four or more gets a set, when it is first met.
+comparison. So a tie gets a set only once a newcomer has had to step over eight siblings.
 
 **Pieces stop at multiples of 256 steps.** That makes the index from id to leaf a plain array of short
 blocks, however often a paste is cut, and packs a piece in one `long`.
@@ -124,3 +124,6 @@ Seven bugs were planted, one at a time: joining a delete to a later target, keep
 walk, a depth off by one in the walk, signed comparison of names, not lowering a branch's depths, taking
 an old burst for the latest, and trusting the remembered run after a remote edit. The random tests caught
 each within 60 seeds.
+
+They missed a real one for as long as the cursor had existed ([bugs.md](bugs.md)). It took leaves that had been split out of order, and a remote delete of a whole piece
+between two look-ups by position. A test with 20,000 scattered keys meets it at the 4,343rd.

@@ -32,7 +32,7 @@ The first three were rejected on paper, not built. A stamp holds a time and the 
 authors' *bursts*, which is usually one entry. Those entries are real prerequisites, so Lamport time is
 derived by each replica and never sent. The price is precision: having seen the start of a burst counts
 as having seen it, and a burst lasts up to ten seconds. `BurstsTest` checks that, for whole bursts, the
-stamps say exactly who had what.
+stamps say exactly who had what. The page's review [goes further](merge-review.md#two-misses-that-tests-found).
 
 ## One codec, two layouts
 

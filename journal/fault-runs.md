@@ -7,7 +7,7 @@ the CRDT. [docs/promises.md](../docs/promises.md) says what it does and what it 
 ## A restarted rack on a starved machine
 
 After `rack-loss`, copies still differed 10.8 s after the last node was ready (run 8). Nothing was lost and no answer was wrong.
-The test has not been changed. The product has, but **on a machine as starved as that it still misses the five seconds**: see the row "All but the wait".
+The test has not been changed. The product has, but **after this first attempt it still missed the five seconds**: see the row "All but the wait".
 [restarting.md](restarting.md) has the second attempt, which did better, and [healing.md](healing.md) the third.
 
 **Where the seconds went.** The kernel's figures for each thread showed the core's thread waiting about ten times as long as it ran.
@@ -39,7 +39,7 @@ and pinned cores were shared with that, so no two runs were starved alike. Times
 | All | TLS, 4 cores | 55.5, 72.9 | 11.0, 11.3 | 16.4, 16.8 | **broken** |
 
 The five seconds count from `/ready`, so holding that back moves the start of the clock, and the last row but one shows that this is
-much of the gain. It also broke the meaning of `/ready`, since the node took laptops meanwhile. So it was removed, and that row is the code as it stands. What the other changes gave, each alone, was not measured.
+much of the gain. It also broke the meaning of `/ready`, since the node took laptops meanwhile. So it was removed, and that row is the code as it then stood. What the other changes gave, each alone, was not measured.
 
 Even with that wait it failed when a node is so starved that it takes about a minute to start, where a busy machine takes 1.2 s. Seven of the eight nodes
 then vouched for no shard when their 5 s ran out. It held with starts of up to 22 s, marginally at 21 to 27 s, and was not tried between.

@@ -11,10 +11,8 @@ is the same on both, so it was saved, though what it refers to was not, and mean
 Now an edit is saved only after all that it refers to. And a laptop may refer only to saved edits and to its own user's, so that nobody else's
 typing can hang on a dispute. At first homes did not apply that stricter test to each other, because it would deadlock: after a restart a home's log was all unsaved, a peer
 would hold those edits until they were saved, and they cannot be saved until that peer has them and vouches. That was a mistake, and the simulator found a forgery taking an honest edit off a
-disk with it. Now the test is the same everywhere, and a log that is read back counts as saved whatever another user's edit was built on.
-
-The simulator then showed that the stricter test is needed between homes after all ([simulator.md](simulator.md#forgeries)). The deadlock goes once a home
-reads its log as evidence: an edit that is there was taken when what it needs of other users was saved.
+disk with it ([simulator.md](simulator.md#forgeries)). Now the test is the same everywhere. The deadlock goes once a home reads its log as evidence: an edit that is
+there was taken when what it needs of other users was saved.
 
 ## R5: "all three set it aside" let two contents win
 

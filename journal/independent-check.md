@@ -2,7 +2,7 @@
 
 By someone who wrote none of the product or its tests. It repeats [the check of a75ed88](fault-runs.md#an-independent-check-of-a75ed88).
 
-The commit checked is **1f364de**. Each run was made once. No saved edit was lost and no answer was wrong. **The five seconds were missed at full size, and that is not mended.**
+The commit checked is **1f364de**. Each run was made once. No saved edit was lost and no answer was wrong. **The five seconds were missed at full size.** [healing.md](healing.md) says what was done about that afterwards.
 Product code changed afterwards, in `sync/node` and two routes; the runs at full size do not cover that.
 
 ## The fault run at full size

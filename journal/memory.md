@@ -42,7 +42,7 @@ One run each, on a shared machine at a load average of 120 to 190, with the defa
   HTTP, and none died. Their resident memory was then 660 to 800 MB. Our first estimate of what building a text takes, 100 bytes an edit, refused that read; it is now 60.
 - Three nodes took in 100,000 stories at 540 a second, which is each node's share of a million on thirty. The largest was 780 MB resident. One that we looked at had
   only 85 MB live: G1 had grown the heap to its limit and kept it. A restart was ready in 6.0 s, against 2.3 s with an empty disk. A wiped node vouched for
-  all its shards again after 65 s and 71 s of CPU, having made 178,000 copies, since it copies from both peers at once.
+  all its shards again after 65 s and 71 s of CPU, having made 178,000 copies, since it then copied from both peers at once.
 
 ## Holding the collector to half the heap
 
@@ -56,4 +56,4 @@ Nearly all of that was garbage, which G1 leaves until the heap is almost full. O
 | **`G1ReservePercent=50`**, so that marking starts at half, and little growth | 495 to 512 | 379 to 418 |
 
 We first blamed the young generation. It was the old one, filled by stories that linger for 20 s. A heap of 256 MB would make the bound certain, since the rest of a node is 165 to 270 MB,
-but would refuse edits to a story of 20M characters. **Reading that story's text over HTTP still takes a node to 624 to 669 MB**, because it builds a second history and a tree.
+but would refuse edits to a story of 20M characters. **Reading that story's text over HTTP took a node to 624 to 669 MB**, because it built a second history and a tree. Since 13fe67f it builds neither.

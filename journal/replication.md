@@ -30,14 +30,14 @@ The third also closed a hole for free. An edit moves into the history only after
 
 The first sketch had every node count, guests too, since that saves a guest one hop between racks: a few tenths of a millisecond, out of 20. But a guest
 that only watches never sees the unsaved edit, so it would need both the votes and a stream; and with 27 guests on a hot story each vote would go out 29
-times instead of twice. So only homes count. A guest learns what is saved from the homes' streams, and is to them exactly what a laptop is to it.
+times instead of twice. So at first only homes counted, and a guest still counts [only for its own laptops' edits](fan-out.md#a-guest-counts-its-own-votes). It learns the rest from the homes' streams, and is to them exactly what a laptop is to it.
 
 A home's own vote is just one of the three. So a home with a slow disk acknowledges its laptops at the speed of the other two.
 
 ## How many homes a guest follows
 
 One would be enough, and a third of the traffic. But then a guest must notice that its home has paused, and noticing is what makes the worst wait. It follows all
-three, and drops the repeats by comparing two integers. Only a long backlog comes from one home, with the other two links parked until it is done or stalls.
+three, and drops the repeats by comparing two integers. In a busy story the two homes in other racks gather their copies for 25 ms (`Rota`). Only a long backlog comes from one home, with the other two links parked until it is done or stalls.
 
 ## Who sends an edit to whom
 

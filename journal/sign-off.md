@@ -75,9 +75,10 @@ The guess that work off the core's thread is free was wrong. In the first build 
 | --- | --- |
 | One rebuild at a time, and keep excerpts by their hash | Built first. It bounds the heap, but each new sign-off costs what it did. |
 | Keep the order in the core | Every keystroke would pay for it, on every node. |
-| **Keep the replica between reads, and read it at a version** | Chosen: `Press`, which `/text` uses too. Pages never change, so a later read applies only the tail. It borrows from the node's memory, an eighth at most, for two minutes. |
+| Keep the replica between reads, and read it at a version | Built second, and the figures below are its. A later read applied only the tail, but a second copy stayed in memory for two minutes. |
+| **Walk the node's own history, frozen at one moment** | Chosen (13fe67f): `Manuscript`, which `/text` and the index use too. It keeps nothing. |
 
-Sign-offs alone now come from the core's own list. The check that a version holds all that its edits refer to went with the rebuild: the text at any version is well defined, and the hash guards it.
+Sign-offs alone now come from the core's own list. The check that a version holds all that its edits refer to went with the rebuild, since the hash seemed to guard it. That was [a bug](bugs.md), and the check is back.
 
 `bench beside --nodes 3 --runs 2 --seconds 20 --warm-up 5`, on a quiet machine of 32 cores. One laptop types 100 keys a second into the big story. The worse of two runs, before and after:
 

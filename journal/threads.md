@@ -9,19 +9,19 @@ a million deliveries out, a rack's laptops all reconnect at once, and in earlier
 
 | Threads | Do |
 | --- | --- |
-| core | The decisions, and the sockets to other nodes |
-| 1 to 4 lanes | Laptops' sockets and HTTP |
+| core | The decisions, the sockets to other nodes, and the first 128 of laptops and HTTP |
+| Up to 3 lanes | The other sockets of laptops and HTTP |
 | 1 writer, 3 readers | The disk, and decoding what is read |
 | 1 for nodes, 1 to 4 for visitors | The arithmetic of TLS handshakes |
 | virtual, and 2 for texts | HTTP answers, and building a story's text |
 
 Two other shapes were weighed and not built, so there are no figures for them. With every socket on the core, a keystroke crosses no thread, but a thousand writes or one TLS
 handshake hold up everybody. With every socket on lanes, a keystroke through a guest crosses threads four more times between nodes. Other nodes are few and are on
-the path of each save; laptops are many and are at its ends. So the first are on the core and the second are not.
+the path of each save; laptops are many and are at its ends. So the first are on the core, and at first none of the second were.
 
 - **A turn of the core ends with its writes**: one for each connection, and one wake-up for each lane. A lane is filled to 128 connections before the next is used.
 - **Netty runs tasks until none is left**, so a task that schedules its own next slice would keep out the sockets. `CoreLoop` has its own queue for those, which runs one generation a turn.
-- **Laptops are served one message each in turn**, for a millisecond at most. A socket with 64 KB unhandled is not read, so a flood waits in its sender's TCP window.
+- **Laptops are served one message each in turn**, for a millisecond, or as long as the line was left waiting. A socket with 64 KB unhandled is not read, so a flood waits in its sender's TCP window.
 - **The kernel may hold only 128 KB unsent** for a socket. Otherwise it takes megabytes, and the core cannot see that a reader is behind.
 
 The first version gave each turn's bytes for a laptop a buffer of their own. For a reader that has stalled, that is a buffer, a promise and a listener for every few dozen bytes, none of them counted.
