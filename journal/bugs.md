@@ -75,7 +75,7 @@ Each bug in code that had been committed or was thought finished, in the order i
 | In Java, a key or a delete could land beside its position, just after a delete elsewhere had come in. All copies agreed on the wrong place, so no check that compares them could see it. | The tree remembers where it last found a position. A delete of the first piece of a leaf said that it was changing "the place before", which is in the leaf *numbered* before. If the memory was there, and that leaf came later in the text, it was kept. | Reading; `ReplicaTest` |
 | An old or empty disk was never found out if its first start died before hearing a peer. It could then give an old read, or save a second content. | That start had written a run higher than any that peers remembered: see [holes-in-the-rules.md](holes-in-the-rules.md#r11-an-old-disk-could-be-copied-before-it-was-found-out). | The simulator, seed 60001483 at 16af2a9; `OldDiskTest` |
 | A home that was refilling its disk dropped forged steps that it had just helped to save. | It forgot its votes whenever it opened new links while unfit, and not only on finding its disk old. | The simulator, seed 1719, once its allowance for a lost vote was narrowed |
-| Visitors with no token could keep the core from a turn for 0.77 s, which is long enough for other nodes to count it out. | Once the first lane ran on the core, so did joining bodies sent in chunks of one byte. Smaller reads did not help, since Netty reads a half-closed socket to its end. With at most 256 parts a turn, the same 120 sockets cost 0.15 s. Tiny TLS records were not tried. | Reading, and then trying it; `PublicPortTest` |
+| Visitors with no token could keep the core from a turn for 0.77 s, which is long enough for other nodes to count it out. | Once the first lane ran on the core, so did joining bodies sent in chunks of one byte. Smaller reads did not help, since Netty reads a half-closed socket to its end. With at most 256 parts a turn, the same 120 sockets cost 0.15 s. TLS records of one byte still cost it 0.2 s, and floods of whole messages up to 0.44 s, on shared cores. | Reading, and then trying it; `PublicPortTest` |
 | After a cut, each laptop shook hands with three or four nodes, just when they were busiest. | All its dials got through together, and only a welcome ended the others. | Profiling `desk-cut`: see [healing.md](healing.md) |
 | On a full machine a node took seconds to get once round its laptops. | They had a millisecond of each turn, however long the rest took. | The record of `desk-cut`; `PublicPortTest` |
 | A laptop that was used to a busy cluster could stay 3.6 s more on a connection that a cut had stalled. | Any message ended a silence, even the only one that TCP got through. | Two stragglers in `desk-cut` at full size; `LaptopFailsOverTest` |

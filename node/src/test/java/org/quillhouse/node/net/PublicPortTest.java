@@ -206,8 +206,14 @@ final class PublicPortTest {
                     + "0\r\n\r\n")
                 .getBytes(US_ASCII);
     Socket client = open();
-    client.getOutputStream().write(request.apply(100));
-    assertThat(client.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("200");
+    var in = new DataInputStream(client.getInputStream());
+    for (int i = 0; i < 5; i++) {
+      client.getOutputStream().write(request.apply(100));
+      var answer = new StringBuilder();
+      while (answer.indexOf("<one>") < 0) {
+        answer.append((char) in.readUnsignedByte());
+      }
+    }
 
     open().getOutputStream().write(request.apply(2_000));
 
