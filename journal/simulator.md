@@ -42,6 +42,7 @@ if together they come to more than one seed in 500, plus five.
 What a [lost vote](lost-votes.md) allows is counted too, as `allowed`. One theme brings it about on purpose, so it has a wider cap: one use in 25 seeds, plus 15. It is allowed only for a forger
 who has offered two contents, and whose steps were lost with a home of that story while not both other homes had them. At first any lost disk in the run would do, for every forger and story.
 That hid a [bug](bugs.md), and a limit that the design did not state: a home that votes on one story before it is fit, and then restarts, cannot tell its own votes (seed 60010894).
+With that fixed, and an old disk that the same search found, the 30,000 seeds from 60,000,000 all passed at f8844b3, with 846 allowances and 41 excuses.
 
 The first was once any read of any story, from a rollback and half a second of any silence until the disk was made good. That covered part of 5% of all runs.
 
