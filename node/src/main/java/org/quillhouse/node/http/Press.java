@@ -1,10 +1,16 @@
 package org.quillhouse.node.http;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.quillhouse.node.net.CoreBusyException;
@@ -22,10 +28,21 @@ import org.quillhouse.text.Manuscript;
 public final class Press {
   private static final int SHORT_BYTES = 1 << 20;
 
+  /// What was last asked for of a story, which serves all who asked before and still wait. Were
+  /// each to keep its own, they could keep alive many histories that the node had dropped and read
+  /// again.
+  private record Latest(Manuscript story, long asked, int readers) {
+    Latest with(int moreReaders) {
+      return new Latest(story, asked, readers + moreReaders);
+    }
+  }
+
   private final CoreLoop core;
   private final Node node;
   private final ExecutorService shortStories = thread("text-short");
   private final ExecutorService longStories = thread("text-long");
+  private final Map<String, Latest> latest = new ConcurrentHashMap<>();
+  private final AtomicLong asks = new AtomicLong();
 
   public Press(CoreLoop core, Node node) {
     this.core = core;
@@ -35,8 +52,16 @@ public final class Press {
   /// Reads all that was saved anywhere before this call (R10), unless there is no such story.
   public <T> Optional<T> saved(String story, Function<Manuscript, T> reader)
       throws InterruptedException, CoreBusyException {
-    Reading<Manuscript> reading = core.await(answer -> node.readText(story, answer));
-    return read(contentOf(reading), reader);
+    OptionalLong bytes = joinReadersOf(story);
+    if (bytes.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          run(bytes.getAsLong(), () -> reader.apply(requireNonNull(latest.get(story)).story())));
+    } finally {
+      latest.computeIfPresent(story, (_, it) -> it.readers() == 1 ? null : it.with(-1));
+    }
   }
 
   /// Reads this node's own copy, if it has one. That may hold edits that will never be saved.
@@ -44,7 +69,7 @@ public final class Press {
       throws InterruptedException, CoreBusyException {
     Optional<Manuscript> inMemory = core.ask(() -> node.localText(story));
     if (inMemory.isPresent()) {
-      return read(inMemory, reader);
+      return Optional.of(run(inMemory.get().bytesToRead(), () -> reader.apply(inMemory.get())));
     }
     Reading<List<byte[]>> reading = core.await(answer -> node.readLocal(story, answer));
     List<byte[]> batches = contentOf(reading).orElse(List.of());
@@ -64,11 +89,18 @@ public final class Press {
     };
   }
 
-  private <T> Optional<T> read(Optional<Manuscript> story, Function<Manuscript, T> reader)
-      throws InterruptedException {
-    return story.isEmpty()
-        ? Optional.empty()
-        : Optional.of(run(story.get().bytesToRead(), () -> reader.apply(story.get())));
+  /// Returns the memory that reading will take, unless there is no such story.
+  private OptionalLong joinReadersOf(String story) throws InterruptedException, CoreBusyException {
+    long asked = asks.incrementAndGet();
+    Optional<Manuscript> found = contentOf(core.await(answer -> node.readText(story, answer)));
+    if (found.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    latest.merge(
+        story,
+        new Latest(found.get(), asked, 1),
+        (had, mine) -> had.asked() > asked ? had.with(1) : mine.with(had.readers()));
+    return OptionalLong.of(found.get().bytesToRead());
   }
 
   private <T> T run(long bytes, Supplier<T> work) throws InterruptedException {
