@@ -40,3 +40,28 @@ The price is that a reporter among a crowd is saved about 230 ms later, and with
 **Fifty still miss by far.** Two hundred laptops in one process must place 30 million edits, which at 4 µs is 120 core-seconds, while the nodes take nine of the 32 cores. We had
 hoped that 32,000 edits a second would fit, and the generator's lateness shows that it does not. A laptop with a core of its own would be busy for an eighth of the time, but that has not been
 measured. Building the order afresh and telling a watcher only the difference would halve the work; it is not built, since it stops the laptop's thread for 50 ms or more.
+
+## Letting keys overtake, after all
+
+We built what the first table had dismissed (806aa84, gone in be8635a). A watching laptop put each long streak in its author's queue and applied it in slices, so a key that referred to a backlog dragged along only part of that one.
+With a quarter of the laptops on eight cores it worked: after the first moment no loop stood still for over 24 ms, against 105. At full size it lost. Fifty reporters, 30 nodes and 32 cores, times in ms:
+
+| Rest between slices | Caught up | The others: saved p99 | Seen p99 | On every typist's screen | The laptops' cores |
+| --- | --- | --- | --- | --- | --- |
+| **No overtaking** | 5,762, 5,327 | 2,351, 1,486 | 2,875, 1,785 | 4,098, 3,801 | 9.2, 9.3 |
+| 1 ms | 8,671 | 1,352 | 4,428 | 9,254 | 14.3 |
+| 3 ms | 6,215, 5,963 | 730, 625 | 2,400, 2,122 | 8,222, 7,567 | 12.9, 12.2 |
+| 8 ms | 6,382, 6,355 | 763, 989 | 2,910, 1,242 | 11,572, 11,599 | 11.7, 11.7 |
+| 16 ms, and longer slices for downloads | 5,361 | 744 | 903 | 17,295 | 11.1 |
+
+Queued edits live long enough for the collector to copy them: its share of the machine went from 2% to 6 or 8%. No setting came near 50 ms, and each made the last screen at least twice as late. We added that column
+so that putting work off could not pass for doing it. The benchmark also stopped noting a time for each of the reporters' two million steps, which it had never used; that spares the laptops' process some memory.
+
+What stayed:
+
+- A scattered edit is [a quarter to a third cheaper](data-structure.md).
+- A backlog of this size sets many readers compacting their files at once, so a compaction now rests ten times as long between slices (9b135a0). Its gain was lost in the noise.
+- The typists had everything at 4 s and the reporters only at 5.5. We take it that a download got one slice for each turn of a loop whose turns had grown long. After a long turn it now applies all that has come (ae04bd7).
+
+**The others still wait seconds, not 50 ms.** The same load on each loop, with a quarter of the laptops on eight cores and 3 nodes, gave a seen p99 of 146 ms and was caught up in 3.3 s. So something does not grow with the cores.
+A fifth of the machine is idle while the loops are late, and up to an eighth is clearing new pages; we suspect [the heap's growth](opening.md), but G1 did no better in one run (1,750 ms). An edit still leaves 500 bytes of garbage.

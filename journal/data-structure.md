@@ -127,3 +127,21 @@ each within 60 seeds.
 
 They missed a real one for as long as the cursor had existed ([bugs.md](bugs.md)). It took leaves that had been split out of order, and a remote delete of a whole piece
 between two look-ups by position. A test with 20,000 scattered keys meets it at the 4,343rd.
+
+## Nodes as numbers
+
+With many copies in a process, a scattered edit is all cache misses, and a copy was about 22,000 objects for the collector to trace. Now leaves, branches and the index lie in a few large arrays (`TreeNodes`, 4c09883).
+Leaves and branches have one layout, so one piece of code splits both.
+
+Eight threads, each with 8 to 16 copies of the big story under ZGC, took 108,000 reporters' edits in slices of 128 and reported every position. The machine was shared, so each pair ran one after the other. CPU for an edit, in µs:
+
+| Try | Before | After |
+| --- | --- | --- |
+| Arrays in place of objects | 3.9, 4.4 | 2.9, 3.3 |
+| Fetching a slice's leaves together (1c56edc) | 2.9, 2.3, 3.6, 3.2, 3.2 | 2.4, 2.2, 2.8, 2.8, **3.4** |
+
+We had expected the second to give far more than its tenth, [as we had once before](backlogs.md). It stays this time, because fifty reporters are within about a tenth of their target.
+
+A copy that is hot in the cache gains nothing, and may lose a tenth. Side by side, old against new, the least of many runs: the tally 14.0 and 13.5 ms against 13.4 and 13.9, replay 18.8 and 25.6 against 20.8 and 27.3, and 100,000 authors 256 and 345
+against 256 and 261. One `bench text` of each, on that busy machine, had "one by one" at 19 against 29 ms and the tally at 31 against 40; both missed the 200 ms for 100,000 authors. The peers were not run again.
+A story that was received live takes 13.4 MB where it took 12.3, since a leaf now has a fixed size.

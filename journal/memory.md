@@ -56,4 +56,22 @@ Nearly all of that was garbage, which G1 leaves until the heap is almost full. O
 | **`G1ReservePercent=50`**, so that marking starts at half, and little growth | 495 to 512 | 379 to 418 |
 
 We first blamed the young generation. It was the old one, filled by stories that linger for 20 s. A heap of 256 MB would make the bound certain, since the rest of a node is 165 to 270 MB,
-but would refuse edits to a story of 20M characters. **Reading that story's text over HTTP took a node to 624 to 669 MB**, because it built a second history and a tree. Since 13fe67f it builds neither.
+but would refuse edits to a story of 20M characters. **Reading that story's text over HTTP took a node to 624 to 669 MB**, because it built a second history and a tree.
+
+## Reading a text without a second copy
+
+A log is only ever appended to, so another thread can read its beginning with no lock. A `Manuscript` is such a view of the node's own history, and one walk of it writes the UTF-8 (13fe67f). The answer then goes out a megabyte at a time (c6cea5a).
+Three nodes that had just started, on a shared machine; the peak of the node that was asked, in MB, for each run:
+
+| The story of 20M characters | b7cdf68 | 13fe67f | With slices |
+| --- | --- | --- | --- |
+| A laptop has it open | 415 | | 400, 424 |
+| Then three reads, in turn | **684** | | 407, 427 |
+| Then four at once | **717** | | 415, 431 |
+| One of those three, s | 1.7 to 2.0 | | 1.0 to 1.4 |
+| Nobody has it open: seven reads in turn; three with slices | **633** | **581**, **514**, **554** | 481 |
+| Then four at once | **703** | **686**, **554**, **646** | **603** |
+| 25 reads in 10 s | | | **708** |
+
+**With nobody in it, the limit is still missed.** A story that large leaves memory at once, so it is read from disk for each request, in 2 s, and that alone took the other homes to between 477 and 564 MB.
+It also meant that a queue of readers could keep many dropped histories alive, unaccounted, so those who wait now share the latest (3db1d89). We first had each ask again at its turn, and forty reads did not end in two minutes.

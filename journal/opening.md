@@ -83,3 +83,23 @@ so it gains less. The browser has one copy, which stays in the cache, and the tw
 Offered 200,000 events a second on the shared machine, it printed 105,000 before all these changes and 169,000 after, side by side. We have no quiet figure.
 
 Merging has [its own entry](backlogs.md).
+
+## The collector is the limit
+
+Deletes now skip the objects too, a stamp's Lamport time is found without a long search, and the [tree is a few arrays](data-structure.md) (d0b66e5). Reading the pages allocates 17 MB where it did 23, and took 78 ms of CPU against 107
+with eight threads at it (shared). Ordering is no quicker: 113 against 105.
+
+That did little for `quillhouse laptops`. ZGC's heap is a file in memory, which it lengthens with `fallocate`, under that file's lock. In one profile an eighth of all the time was threads spinning for such a lock. We infer that the heap grows at one thread's
+speed, about 2 GB a second here, however many cores wait; and 600 copies are 7 GB before any garbage. On 32 cores with 6 nodes, in a new JVM each time:
+
+| The laptops' collector | 600 at once, s | Resident, GB | Why not |
+| --- | --- | --- | --- |
+| **ZGC** | 6.8, 7.7 | 10.7, 11.1 | |
+| ZGC, compiling with less inlining | 6.7 | 10.9 | No gain |
+| ZGC, five minor collections a second | 6.4 | 9.2 | Little gain, which every keystroke would pay for |
+| Shenandoah, huge pages, two settings | 5.3, 5.7 | 17 | Little gain |
+| G1, huge pages, six settings | 3.7 to 4.8 | 15 to 21 | Under 0.6 of the desk it stopped all laptops for 15 to 35 ms at a time, and up to 106 |
+| Parallel, huge pages | 4.0 | 13 | It stops them too |
+
+So that command keeps ZGC and **misses the target by more than twice**. Somebody who times no keys can set `QUILLHOUSE_JAVA_OPTS="-XX:+UseG1GC -XX:+UseTransparentHugePages"`.
+What is left to try is to keep the tree's arrays outside the heap. Putting the order off until the first key would shorten the figure and not the wait, so it was not done.
