@@ -33,6 +33,7 @@ final class Lane {
   private final Strangers<Visit> strangers;
   private final Set<Visit> laptops = new HashSet<>();
   private final AtomicInteger connections = new AtomicInteger();
+  private final AtomicInteger introduced = new AtomicInteger();
   private final AtomicLong unfinishedBytes = new AtomicLong();
   private final AtomicLong unsentBytes = new AtomicLong();
 
@@ -85,6 +86,11 @@ final class Lane {
     return strangers.size();
   }
 
+  /// The strangers, and the connections that are still on their way here.
+  int unintroduced() {
+    return connections.get() - introduced.get();
+  }
+
   long unfinishedBytes() {
     return unfinishedBytes.get();
   }
@@ -120,12 +126,14 @@ final class Lane {
   void renew(Visit visit, Channel socket) {
     if (strangers.remove(visit) || laptops.remove(visit)) {
       strangers.add(visit, socket);
+      introduced.set(laptops.size());
     }
   }
 
   void onIntroduced(Visit visit) {
     if (strangers.remove(visit)) {
       laptops.add(visit);
+      introduced.set(laptops.size());
     }
   }
 
@@ -166,6 +174,7 @@ final class Lane {
     visit.onClosed();
     strangers.remove(visit);
     laptops.remove(visit);
+    introduced.set(laptops.size());
     connections.decrementAndGet();
   }
 }

@@ -19,7 +19,10 @@ public final class PublicPort {
   private static final int MAX_LANES = 4;
 
   /// A lane is filled to this before the next is used, since each costs the core a wake-up.
-  static final int LIGHT_LOAD = 128;
+  private static final int LIGHT_LOAD = 128;
+
+  /// Few enough that those without a token, whatever they send, cannot keep the core from its work.
+  static final int STRANGERS_ON_THE_CORE = 16;
 
   private static final Comparator<Lane> EMPTIEST_FIRST = Comparator.comparingInt(Lane::connections);
 
@@ -94,6 +97,7 @@ public final class PublicPort {
     }
     int lightLoad = Math.min(LIGHT_LOAD, maxConnections / (8 * lanes.size()));
     lanes.stream()
+        .skip(lanes.getFirst().unintroduced() < STRANGERS_ON_THE_CORE ? 0 : 1)
         .filter(lane -> lane.connections() < lightLoad)
         .findFirst()
         .orElseGet(this::emptiest)

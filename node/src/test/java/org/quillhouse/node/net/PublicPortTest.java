@@ -37,7 +37,7 @@ import org.quillhouse.sync.Receiver;
 /// The lanes and the core's loop on real sockets, with a test in the place of the core's decisions.
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass(name = "after {0} others")
-@ValueSource(ints = {0, PublicPort.LIGHT_LOAD})
+@ValueSource(ints = {0, PublicPort.STRANGERS_ON_THE_CORE})
 final class PublicPortTest {
   private final List<Throwable> broken = new CopyOnWriteArrayList<>();
   private final CoreLoop core = new CoreLoop(broken::add);
