@@ -11,7 +11,7 @@ the home where its readers are, it costs two offers and two votes. Packets are w
 - **Steer everybody.** Not built: 1,350 readers on one home is 340,000 writes a second for that node.
 - **Steer small audiences** (a689d31). A second or two after an open, the node names the story's first sound home, if that has fewer than 64 of its laptops. A laptop with only that story open dials it once, and moves
   if it is welcomed. Large audiences stay spread over guests.
-- **Let each guest follow one home closely and the others lazily.** Six packets and no moving. Not built: a paused home would then cost its guests' typists 250 ms, and at the time cost them nothing. `Rota` later did it for busy stories, with a standby of 25 ms.
+- **Let each guest follow one home closely and the others lazily.** Six packets and no moving. Not built then: a paused home would have cost its guests' typists 250 ms. Busy stories [have it now](wake-ups.md).
 
 ## The figures
 

@@ -15,9 +15,9 @@ a million deliveries out, a rack's laptops all reconnect at once, and in earlier
 | 1 for nodes, 1 to 4 for visitors | The arithmetic of TLS handshakes |
 | virtual, and 2 for texts | HTTP answers, and building a story's text |
 
-Two other shapes were weighed and not built, so there are no figures for them. With every socket on the core, a keystroke crosses no thread, but a thousand writes or one TLS
+Two other shapes were weighed and not built at first. With every socket on the core, a keystroke crosses no thread, but a thousand writes or one TLS
 handshake hold up everybody. With every socket on lanes, a keystroke through a guest crosses threads four more times between nodes. Other nodes are few and are on
-the path of each save; laptops are many and are at its ends. So the first are on the core, and at first none of the second were.
+the path of each save; laptops are many and are at its ends. So the first are on the core, and at first none of the second were. [Measuring](wake-ups.md) showed that to be half wrong.
 
 - **A turn of the core ends with its writes**: one for each connection, and one wake-up for each lane. A lane is filled to 128 connections before the next is used.
 - **Netty runs tasks until none is left**, so a task that schedules its own next slice would keep out the sockets. `CoreLoop` has its own queue for those, which runs one generation a turn.

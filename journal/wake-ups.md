@@ -4,8 +4,8 @@
 
 With 30 nodes and 4,200 laptops on one machine of 32 cores, `desk` saw the hot story at p99 120 to 300 ms, though six cores were idle. Every profile was flat.
 
-Dividing each thread's time by how often it was woken showed why. A node's core spent **180 µs in our own code for each wake-up**, and its disk thread 130 µs on a write of three small keys.
-The same core, kept busy, takes 31 µs for a whole keystroke. We infer that a thread wakes with cold caches and predictors, and pays for each line of code that it touches. So we stopped looking for slow code, and counted wake-ups.
+Dividing each thread's time by how often it was woken showed why. A node's core spent **180 µs outside the kernel for each wake-up**, and its disk thread 130 µs on a write of three small keys.
+The same core, kept busy, takes about 30 µs for a whole keystroke. We infer that a thread wakes with cold caches and predictors, and pays for each line of code that it touches. So we stopped looking for slow code, and counted wake-ups.
 
 ## What changed
 
@@ -20,7 +20,7 @@ The host's speed varied twofold within minutes, so each trial says how it was co
 | `hot` on 3 nodes with cores to spare, on a lane's thread | 3.6, 4.7 | 4.8, 5.2 | 7.7, 8.4 | |
 | On the core | 4.7, 3.8 | 5.0, 4.4 | 8.0, 7.5 | |
 
-It has a price. Visitors without a token could now keep the core from its work, [for up to 0.77 s](bugs.md). So only 16 of those are let onto it at a time (1a04bef), and the rest go to the other lanes. We did not time the floods again after that.
+It has a price. A review found that 120 visitors without a token could now keep the core from its work, [for up to 0.77 s](bugs.md). So bodies in crumbs are refused, and only 16 such visitors are let onto it at a time (1a04bef), and the rest go to the other lanes. We did not time the floods again after that.
 
 **A guest is hurried to by one home, not three** (af41748). In a busy story two packets of every three only repeated the first. Now the home in the guest's own rack sends at once, and the other two every 25 ms.
 If that home stops unnoticed, its guests' readers wait those 25 ms, or up to 250 for the last keys before a lull. Typists do not, since their guest counts votes. We had [turned this down](steering.md) before guests did that.
@@ -46,7 +46,7 @@ Together, and with [the flat tree](data-structure.md), in three runs of each in 
 | Seen p50 | 73, 58, 55 | 14.6, 13.4, 13.0 |
 | Seen p99 | 212, 152, 121 | 33.6, 31.2, 29.0 |
 
-Two later runs, on another host, had 24 ms to save and 43 to 45 to be seen. None of this has been measured on separate machines.
+A later run, on another host, had 24 ms to save and 43 to be seen. None of this has been measured on separate machines.
 
 ## What lost, or was left
 
