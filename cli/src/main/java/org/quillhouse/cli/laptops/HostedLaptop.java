@@ -125,12 +125,15 @@ final class HostedLaptop implements LaptopListener {
   private ObjectNode digest(Story story, Order order) {
     Digest digest = Digest.of(story, digests.get(story.id()));
     digests.put(story.id(), digest);
-    return order
-        .reply()
-        .put("length", story.length())
-        .put("sha256", digest.sha256())
-        .put("unsaved", story.unsaved())
-        .put("unchangedSince", story.unchangedSince().toString());
+    ObjectNode reply =
+        order
+            .reply()
+            .put("length", story.length())
+            .put("sha256", digest.sha256())
+            .put("unsaved", story.unsaved());
+    return order.flag("since")
+        ? reply.put("unchangedSince", story.unchangedSince().toString())
+        : reply;
   }
 
   private void close(Story story) {

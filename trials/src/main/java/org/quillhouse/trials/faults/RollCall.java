@@ -184,7 +184,7 @@ final class RollCall {
 
   private CompletableFuture<Copy> copyOn(Journalist journalist, Story story) {
     return journalist
-        .send("digest", "story", story.id())
+        .send("digest", "story", story.id(), "since", true)
         .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
         .handle((reply, _) ->
             reply == null || reply.has("error")
