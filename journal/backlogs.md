@@ -65,3 +65,20 @@ What stayed:
 
 **The others still wait seconds, not 50 ms.** The same load on each loop, with a quarter of the laptops on eight cores and 3 nodes, gave a seen p99 of 146 ms and was caught up in 3.3 s. So something does not grow with the cores.
 A fifth of the machine is idle while the loops are late, and up to an eighth is clearing new pages; we suspect [the heap's growth](opening.md), but G1 did no better in one run (1,750 ms). An edit still leaves 500 bytes of garbage.
+
+## Old against new
+
+b7cdf68 and c0786e5, three runs of each in turn, with 30 nodes on a 32-core machine that ran nothing else of ours. Times are in ms.
+
+| | b7cdf68 | c0786e5 | Target |
+| --- | --- | --- | --: |
+| One reporter: caught up | 793, 804, 787 | 777, 679, 714 | 2,000 |
+| The others: saved p99 | 13, 15, 20 | **101**, 33, **62** | 50 |
+| Seen p99 | 23, 24, 45 | **167**, **51**, **107** | 50 |
+| Fifty: saved | 4,753, **5,131**, **5,164** | 3,935, 4,024, 4,115 | 5,000 |
+| Caught up | **8,971**, **8,509**, **8,558** | **5,951**, **5,387**, **5,384** | 5,000 |
+| The others: seen p99 | **6,189**, **5,370**, **5,206** | **2,031**, **2,279**, **2,660** | 50 |
+
+**One reporter now disturbs the others more than before**, and did on eight cores too (290 to 559 against 175 to 246). It is not ae04bd7, without which we saw 220 and 72, nor the nodes' ahead-of-time cache, without which 55 and 200;
+one more run as it stands gave 136. Nor did ae04bd7 help the fifty, who took 5,971 and 5,421 without it. The two runs above with no overtaking had 21 and 20, on another machine, and did not fetch a live batch's leaves together (`Copy.apply`). So we suspect that
+this code, which the first backlog runs cold on every laptop at once, costs more than it saves. That has not been tested, and the nodes changed between the two commits too.

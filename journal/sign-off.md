@@ -93,6 +93,9 @@ Sign-offs alone now come from the core's own list. The check that a version hold
 **It is still not free**: about 2 ms at the p99, and a worst key of 24 ms, probably from the rebuilds that are left: the first read, and the index's. On a machine at a load of 190 to 260, the p99 went from 33 to 62 ms with
 signing off before, and from 24 to 31 and 21 to 26 after. There a node reached 448 MB, and 510 with a flight recording: slow pauses make G1 grow the heap, whatever is live.
 
+Since a read is [a view of the node's own history](memory.md), the core no longer encodes the story's tail for it, and the index builds no tree. [Three runs](../docs/performance.md) have the p99 within 0.7 ms of a node with nothing else to do, and the worst key beside the index
+at 5 to 8 ms, against 27 to 40. The price is a walk of the whole story at each read: the chore takes about a third longer.
+
 ## What the tests catch
 
 `FeedTest` fails when a writer does not look again at its volume, and when a reader finishes only the story's half of a dead writer's work. Both were planted to see that.
