@@ -189,7 +189,7 @@ succeeded. That is now allowed, only for a user with such a try, and is a stated
 
 **At full size**, on a quiet machine of 32 cores, the run kept 24 cores busy on average and took up to 78 GB. Setting up took 82 s and a round 39 s on average. After each of the 19 rounds all copies came to match,
 and no process died unasked. The run then passed its limit of 15 minutes while it was checking, and the verdict was not kept, so nothing is known of the other promises. Looking at every copy took 3.4 to 18.8 s,
-so at this size it proves the five seconds for only some of the stories. The other eleven kinds were not reached. [A later check](independent-check.md) got a verdict for 29 of 33 kinds.
+so at this size it proves the five seconds for only some of the stories. The other eleven kinds were not reached. [The latest check](independent-check.md) got a verdict for 34 of 36 kinds.
 
 ## On separate machines, with real power cuts
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With 30 nodes and 4,200 laptops on one machine of 32 cores, [the independent check](independent-check.md) saw copies differ 5.8 s after `desk-cut` and 5.0 s after `power-cut`.
+With 30 nodes and 4,200 laptops on one machine of 32 cores, [an earlier independent check](independent-check.md#earlier-checks) saw copies differ 5.8 s after `desk-cut` and 5.0 s after `power-cut`.
 A restarted rack on four cores had missed the five seconds too ([restarting.md](restarting.md)). Nobody knew where the time went.
 
 We laid each laptop's events from the record beside the kernel's figures for every thread, second by second, and profiled the two seconds after the heal.
@@ -12,6 +12,7 @@ We laid each laptop's events from the record beside the kernel's figures for eve
 **The check was in its own way.** It asked every copy for its digest from half a second into the quiet. At full size that takes some 20 cores or more for a second, and the reads as long again.
 Copies now say when they last changed, and nothing looks until the five seconds are over (fbd31b8). With that alone, `desk-cut` took 2.3 and 3.2 s, and `power-cut` 0.5 s.
 We did not repeat the old check at full size, and its host had also withheld a tenth of the processor. So that the looking caused the miss is an inference.
+[A later check](independent-check.md) put the looking back, on the final code: it cost about a second, and the promise held.
 
 That left too little slack, and the record showed three faults of the product:
 

@@ -1,84 +1,85 @@
 # The independent check, after the last fixes
 
-By someone who wrote none of the product or its tests. It repeats [the check of a75ed88](fault-runs.md#an-independent-check-of-a75ed88).
+By someone who wrote none of the product or its tests. It checks **1a04bef**, and **c0786e5**, the one later change to the product: a `digest` gives its time only when asked. Each run was made once.
 
-The commit checked is **1f364de**. Each run was made once. No saved edit was lost and no answer was wrong. **The five seconds were missed at full size.** [healing.md](healing.md) says what was done about that afterwards.
-Product code changed afterwards, in `sync/node` and two routes; the runs at full size do not cover that.
+**Every promise held in every run.** 34 of the 36 kinds of round got a verdict at full size, and the slowest copy matched 3.3 s into the quiet. `keeper-cut-off` and `none` were **not run**, for want of time.
 
 ## The fault run at full size
 
-30 nodes and 4,200 laptops on one virtual machine of 32 cores, without TLS: `faults --hot-characters 100000 --seconds 3 --faults …`. 29 of the 33 kinds got a verdict.
+30 nodes and 4,200 laptops on one virtual machine of 32 cores, of which they kept 21 to 23 busy: `faults --hot-characters 100000 --seconds 3 --faults …`.
 
-| Faults | Saved edits checked | Verdict |
-| --- | --: | --- |
-| `kill`, `pause`, `rack-loss`, `blackout`, `failed-disks`, `back-to-front`, `forgery`, `crowded-gap`, `laptops-offline`, `dead-node`, `node-swapped`, `wiped-disk`, `old-disk`, `lone-witness`, `old-witness`, `two-disks-lost`, `failed-disk`, `rolling-restart`, `laptops-killed`, `laptops-restored` | 1,816,897 | held |
-| `none` | 60,490 | held |
-| `node-cut`, `keeper-cut-off`, `long-rack-cut`, `desk-cut`, `one-way-cut`, `partial-cut`, `three-way-cut`, `power-cut` | 2,080,079 | **FIVE_SECONDS broken** for 31 stories; all else held |
-| `keeper-cuts` | | **No verdict**: stopped at 574 s, in the seventh of its ten cuts, with no incident until then |
-| `rack-power-cut`, `laptops-power-cut`, `mixed` | | **Not run**, for want of time |
+| Run | Rounds, and the seconds until the last copy matched | Saved edits checked |
+| --- | --- | --: |
+| 1a04bef | `desk-cut` 2.2, `power-cut` 1.2, `rack-power-cut` 0.6; `laptops-power-cut`, `mixed`, `stuck-disk`, `long-merge` and `flood` 0.2 or less | 1,143,727 |
+| 1a04bef, polled from 0.5 s as the old run did | `desk-cut` **3.3**, `power-cut` 2.1 | 148,661 |
+| 1a04bef | `keeper-cuts` 0.1 | 1,813,771 |
+| 1a04bef, `--tls --seconds 10` | `desk-cut` 2.6, `three-way-cut` 2.2, `node-cut` 1.0, `laptops-offline` 0.9, `kill` 0.8; `rack-loss`, `blackout`, `pause`, `old-witness`, `lone-witness`, `old-disk`, `wiped-disk`, `forgery`, `crowded-gap` and `laptops-killed` 0.5 or less | 1,218,831 |
+| c0786e5 | `long-rack-cut` 0.9, `failed-disks` 0.8; `rolling-restart`, `one-way-cut`, `partial-cut`, `two-disks-lost`, `node-swapped`, `dead-node`, `failed-disk`, `back-to-front` and `laptops-restored` 0.5 or less | 1,425,092 |
 
-- **The miss.** The verdict prints eight cases, all after `desk-cut`: a few laptops of each story still differed 5.0 to 5.8 s into the quiet. Some of the 31 may be from `power-cut`.
-  The machine was short of processor: that run kept 22 cores busy on average, its host withheld a tenth of their time, and with only one node cut off the median save took 2 s.
-  So 4,200 laptops reconnecting on the nodes' own cores may be the cause. That is a guess, and the record was not kept.
-- **Where it held, the five seconds are not always proved**, since the run could not look at every story in time. Rounds that are not in this table were seen to match by 4.8 s.
-
-| Round | Last seen to differ, s | All seen to match by, s | Stories seen to match by 5 s |
-| --- | --: | --: | --: |
-| `desk-cut` | **5.8** | 8.5 | 8% |
-| `power-cut` | **5.0** | 13.4 | 4% |
-| `keeper-cut-off` | 3.1 | 8.5 | 16% |
-| `old-witness`; `lone-witness` | 3.0; 3.0 | 7.9; 6.9 | 26%; 42% |
-| `long-rack-cut` | 2.0 | 6.8 | 32% |
-| `three-way-cut`; `node-cut` | 3.4; 3.0 | 6.1; 5.5 | 47%; 70% |
-| `failed-disks` | 3.0 | 5.9 | 56% |
-
-- **Slow, within its limits.** `keeper-cut-off` took 434 s, and its worst save 20 s. In `keeper-cuts` the uncut nodes took 20 to 54 s to be in Helix for good, where the run allows 60.
-- With a hot story of 100,000 characters, `laptops-offline` makes 8,000 edits and not 40,000. Nothing here had TLS, or the default 500,000.
+- `flood` drew 1,930 refusals. `long-merge` killed its home with 6,094 of the 40,000 edits saved, and the rest took 2.8 s.
+- In `keeper-cuts` the uncut nodes were in Helix for good after 9 to 14 s. The stuck disk's node left after 69 s, where the run allows 75.
+- **Saves are slow on a machine this full.** The median was 232 ms in `stuck-disk` and 128 ms in `back-to-front`, where two homes are always well. The worst, 30 s, was in `old-witness`, which takes two away.
+- The hot story had 100,000 characters, not the default 500,000, so `laptops-offline` made 8,000 edits. The host withheld almost no processor, which flatters these times beside the last check's.
 
 ## A second driver
 
-Nine nodes and 110 laptops, on 16 cores of a shared machine, with the shipped options. Two runs, of 25 rounds each: kills, pauses of one home and of two, a lost rack, wiped and rolled-back
-disks (also of the only witness that answers), killed and offline laptops, and a blackout with `inspect`. About 40 people typed into one gap throughout. Each run also merged 40,000 offline edits
-with two million characters while a home was killed, and twice had twelve laptops paste 9 million characters each while a node, or two racks, were paused.
+A throwaway load and checker, written for the last check from the commands, HTTP and JSON lines alone, and extended for this one. It times the five seconds by its own polling.
+Nine nodes and about 110 laptops on 12 cores, 40 of them typing into one gap: kills, pauses of one home and of two, a lost rack, wiped and rolled-back disks (also of the only witness that answers),
+killed and offline laptops, a blackout with `inspect`, floods, and 40,000 offline edits merged with two million characters while a home is killed. It cuts no packets.
 
-**All held**: 307,697 saved edits and 11,513 reads. Copies matched within 1.3 s of every round. No flood drew a refusal, so that half of the overload promise was **not exercised**.
+| Commit | Rounds | Saved edits | Reads | Refusals, all retryable | Last copy seen to match | Verdict |
+| --- | --: | --: | --: | --: | --: | --- |
+| 1a04bef | 25 | 161,135 | 6,190 | 1,813 | 0.48 s | held |
+| c0786e5 | 13 | 96,658 | 2,964 | none drawn | 0.13 s | held |
 
-One more run, of 13 rounds, was on 1ca442a, which has the later changes. All held: 100,414 saved edits, and copies matched within 0.4 s.
-
-A rehearsal on cb5f7b0, with the same product code, reported one split run. The checker was wrong: the two million characters had been put, on purpose, inside a paste that their author had seen.
-That one paste is now exempt from them. The checker caught each of four doctored records: a lost letter, a shredded run, an old read and an edit on one disk.
+Its checker caught each of five doctored records: a lost letter, a shredded run, an old read, an edit on one disk, and a copy that lies about when it changed.
 
 ## What is promised, and what holds a record against it
 
-Numbers are those of [promises.md](../docs/promises.md). "Second driver" is a throwaway load and checker, written for this check from the commands, HTTP and JSON lines alone.
+Numbers are those of [promises.md](../docs/promises.md).
 
 | Promise | The fault run's checker | Second driver |
 | --- | --- | --- |
 | A saved edit is on two disks (1) and survives (2) | Yes. It inspects as many stories as there are nodes. | Yes |
 | No silent loss (3); exactly once (4); a laptop's disk (5) | Yes | Yes, without forgery or power cuts |
 | The same bytes (6) | Yes, by digests | Yes |
-| Within five seconds (7) | **In part.** It fails only on a difference seen at 5 s or later, and its count of cases includes copies that it first saw after that. The clock starts at `/ready`. | Yes, from `/ready` too |
-| Exact deletes (8); the right place (9) | Yes. The selection is the one that the laptop reports. | The same |
-| Whole runs (10) | Yes, where the record proves that the intruder had not seen the letter | Yes |
+| Within five seconds (7) | Every copy, by its holder's word. The clock starts when all nodes are ready and the last typist has stopped. | Yes, by polling, from the same start |
+| Exact deletes (8); the right place (9); whole runs (10) | Yes, from what each laptop reports that it saw | The same |
 | Own edits (11); fresh reads (12) | Yes | Yes, but not a first open |
 | Watchers' events (13); running (14); healing (15) | Yes; events on a sample of laptops | Only that no process dies |
-| Overload is delay or a retryable refusal (3, 17) | **No**: it never overloads a node | Only delay |
-| 40,000 offline edits against two million characters | **No**: its hot story is at most 500,000, and no node fails meanwhile | Yes, with a home killed in the merge |
+| Overload is delay or a retryable refusal (3, 17) | Yes, in `flood`, which fails if it draws none | Yes |
+| 40,000 offline edits against two million characters | Yes, in `long-merge`, but with two minutes to match | Yes, within the five seconds |
 | Sign-offs, the feed, fields, `put`, revocation (18 to 22) | Yes, but no withdrawal under embargo | No |
-| Roles and TLS (16), bounds (17), sign-in (23), backup (24), search (25), the editor | **No.** Only tests with no desk's load. | No |
+| Roles and TLS (16), other bounds (17), sign-in (23), backup (24), search (25), the editor | **No.** Only tests with no desk's load. | No |
 
 **Nothing checks:** a restore that is interrupted; an upgrade between builds; that alerts fire; the systemd sandbox; torn writes on real disks; a real screen reader; any browser but Chromium;
-and 150 typists in two million characters under faults with every character followed.
+a flood of edits that must be held back, on real processes; and 150 typists in two million characters under faults with every character followed.
 
-## Changed tests, read again
+## The new way of timing five seconds (fbd31b8)
+
+A fault run failed, and then the run was changed, so this needs a second reader. It used to poll from half a second into the quiet. Now it looks after five, and asks each copy when it last changed.
+
+- **The old run was wrong as a test.** It could pass with 96% of the stories unseen. The new one times every copy, and still fails on any difference that it sees late.
+- **But the change also took load away**, and the old misses were true of the machine as it was loaded then. So a pass of the new run could not alone show that they are mended.
+  The second row of the first table puts the polling back (two constants in `RollCall`) and keeps the exact times. Polling cost about a second, and **the promise held with it**. On that evidence the change is sound.
+- **A late copy slips through only if its holder understates the time**, naming one after the story's last edit, and has caught up before it is looked at. Every path by which a node's or a laptop's text changes
+  notes the time, and the time is read after the text. The second driver polled 20 copies ten times a second throughout its faults: in 74,414 changes that it saw, no holder gave too early a time.
+  A path added later without that note would be caught only sometimes.
+
+## Other changed tests, read again
 
 | Change | Verdict |
 | --- | --- |
-| `LostVotes.passOrExplain` (c4d461f) | As strict: the same two comparisons, now counted. The count has **no cap**. |
-| A laptop stranded "in doubt" (c4d461f) | Stricter, and still **wider than the design**: any disk lost earlier in the run allows it, not only one of that story's homes during the dispute. |
-| The simulator's other changes (11b07b3, 5c30ee0, dc7b4a4, f9f7df9) | They only add staged cases, and loosen nothing. One (5c30ee0) pins a limit, and does not mend it. |
-| More tests on C1 alone (0d9e8e7) | The same assertions and limits. But the suite's fault run, like its crash tests, does not use the compiler that ships; only runs by hand do. |
-| Trials make their own tokens (d816fe4) | As strict, with the command's own code. `CommandsTest` and the browser tests still run `token`. The fault run is no longer quite a black box. |
-| `ConvergenceTest` (a0383f6) | Sound. It drops the order of sign-offs, whose reader was removed; it now holds their set against what was made, and adds the order of field changes. |
-| `replica.test.ts`, steps for bursts (6aa557b) | Stricter: vector clocks for the first and last step of every edit, where it had only stamped edits. Steps inside an edit are not tried. |
-| `ScriptsTest` (198ea3b) | As strict about the text, and adds six tries at once. It no longer shows that a repeat *finishes* an earlier try, since the refused one leaves nothing; EXACT_PUTS kills tries for that. |
+| `ElectorateTest` (b57f1e0) | Stricter. Two expectations changed, and both keep an emptied member out where it was let in. It now waits for as long as another lags, and no test bounds that. |
+| The allowance for a lost vote (85ef286) | Much stricter: one story and one forger, not any lost disk in the run, and with a cap. |
+| The same (f8844b3) | **Looser than 85ef286, after a seed failed.** It allows for a home that restarts before it is fit, and counts contents offered, not stored. It is still far narrower than before either, and touches only a forger's text and those shown it. But that case is a **stated limit, not a fix**. |
+| One dial again (16af2a9) | Stricter on the count. The clock is held while the tab starts, so the start's own timing is left to `failover.test.ts`. |
+| `LaptopFailsOverTest` (bad83f3); `PublicPortTest` (d0b72b9, 38263b5, 8900388, 8c4e422, 1a04bef) | They only add cases, and the port's run on both kinds of lane. None asserts the limit of 16 strangers on the core's loop. |
+| `flood`, `long-merge`, `stuck-disk` (169ae7d) | New, and they loosen nothing. If its kill comes too late, `long-merge` prints `NOT TESTED` and does not fail. `stuck-disk` takes the node's log for its leaving Helix. |
+| `ConvergenceTest`, `BurstsTest`, `ReplicaTest`, `TempoTest`, `ProofTest`, `RareMovesTest`, `CommandsTest` | As strict. They follow renamed code, and drop only assertions on methods that were removed. |
+
+## Earlier checks
+
+The first was [of a75ed88](fault-runs.md#an-independent-check-of-a75ed88). The second, of 1f364de, got a verdict for 29 of 33 kinds at full size. Nothing was lost and no answer was wrong, but **the five seconds were missed** for 31 stories:
+copies differed 5.8 s after `desk-cut` and 5.0 s after `power-cut`, on a host that withheld a tenth of the processor. It saw as few as 4% of the stories in time, `keeper-cuts` did not finish, and no flood drew a refusal.
+It also found the allowance for a lost vote too wide and without a cap, and that the suite's fault and crash tests do not use the compiler that ships. [healing.md](healing.md) and [simulator.md](simulator.md) say what was done about the five seconds and the allowance.
