@@ -81,4 +81,10 @@ b7cdf68 and c0786e5, three runs of each in turn, with 30 nodes on a 32-core mach
 
 **One reporter now disturbs the others more than before**, and did on eight cores too (290 to 559 against 175 to 246). It is not ae04bd7, without which we saw 220 and 72, nor the nodes' ahead-of-time cache, without which 55 and 200;
 one more run as it stands gave 136. Nor did ae04bd7 help the fifty, who took 5,971 and 5,421 without it. The two runs above with no overtaking had 21 and 20, on another machine, and did not fetch a live batch's leaves together (`Copy.apply`). So we suspect that
-this code, which the first backlog runs cold on every laptop at once, costs more than it saves. That has not been tested, and the nodes changed between the two commits too.
+this code, which the first backlog runs cold on every laptop at once, costs more than it saves. The nodes changed between the two commits too.
+
+We then tried it, without settling it. The others' seen p99 was 150, 72, 162 and 49 ms with the fetching, and 35, 30, 36, 70, 111 and 87 without; the runs differed in length, and in the one close pair it was 49 with and 111 without.
+Two of the first four also had a node's laptops off its core, or all three homes hurrying, so neither of those is the cause. The fetching stays.
+
+**The fifty depend on the laptops' heap, or on the hour.** The table's runs had `-Xmx24g`, `--seconds 12` and `--warm-up 5`. Twenty minutes later, with the default heap, they took 16.4 s as the code stands and 11.9 to 17.9 s in five runs without the fetching.
+b7cdf68 was not run that way then.

@@ -46,7 +46,7 @@ Together, and with [the flat tree](data-structure.md), in three runs of each in 
 | Seen p50 | 73, 58, 55 | 14.6, 13.4, 13.0 |
 | Seen p99 | 212, 152, 121 | 33.6, 31.2, 29.0 |
 
-A later run, on another host, had 24 ms to save and 43 to be seen. None of this has been measured on separate machines.
+A later run, on another host, had 24 ms to save and 43 to be seen. None of this has been measured on separate machines. No test pins the limit of 16, or whom a home hurries to.
 
 ## What lost, or was left
 
