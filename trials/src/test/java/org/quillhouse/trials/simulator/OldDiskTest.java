@@ -19,11 +19,7 @@ class OldDiskTest {
   private static final String STORY = "budget";
 
   private final Timeline time = new Timeline(null);
-  private final World world =
-      new World(
-          new Mix(9, 1, List.of(STORY), 0, 20, 10, List.of(), 0, 0, 500, 500, 500),
-          new Dice(1),
-          time);
+  private final World world = Stage.calm(STORY, time);
   private final Cluster cluster = world.cluster;
   private Server rolledBack;
   private Server behind;

@@ -20,11 +20,7 @@ class RareMovesTest {
   private static final int SHARD = Shards.of(STORY);
 
   private final Timeline time = new Timeline(null);
-  private final World world =
-      new World(
-          new Mix(9, 1, List.of(STORY), 0, 20, 10, List.of(), 0, 0, 500, 500, 500),
-          new Dice(1),
-          time);
+  private final World world = Stage.calm(STORY, time);
   private final Cluster cluster = world.cluster;
   private final Placement first = cluster.placementOf(STORY);
   private final List<Server> homes = new ArrayList<>();
