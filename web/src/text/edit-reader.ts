@@ -2,7 +2,15 @@ import type { AuthorTable } from "./author-table";
 import type { ByteReader } from "./byte-reader";
 import { checkArgument } from "./checks";
 import type { Columns } from "./columns";
-import { deleteEdit, type Edit, fieldEdit, insertEdit, type Stamp, signOffEdit } from "./edit";
+import {
+  annotationEdit,
+  deleteEdit,
+  type Edit,
+  fieldEdit,
+  insertEdit,
+  type Stamp,
+  signOffEdit,
+} from "./edit";
 import { folded, Head } from "./head";
 import { type Id, id, idRange } from "./id";
 
@@ -39,7 +47,9 @@ export class EditReader {
     const kind = head & Head.KIND;
     switch (kind) {
       case Head.FIELD:
-        return fieldEdit(author, number, stamp, text.readString(), text.readString());
+        return head & Head.ANNOTATION
+          ? annotationEdit(author, number, stamp, (head & Head.PRIVILEGED) !== 0, text.readString())
+          : fieldEdit(author, number, stamp, text.readString(), text.readString());
       case Head.SIGN_OFF:
         return signOffEdit(author, number, stamp, text.readString());
       case Head.DELETE_FORWARD:

@@ -37,6 +37,13 @@ export class EditWriter {
         this.#writeStart(edit, Head.SIGN_OFF);
         this.#out.text.writeString(edit.statement);
         break;
+      case "annotation":
+        this.#writeStart(
+          edit,
+          Head.FIELD | Head.ANNOTATION | (edit.privileged ? Head.PRIVILEGED : 0),
+        );
+        this.#out.text.writeString(edit.body);
+        break;
     }
     this.#next.set(edit.author, edit.end);
   }

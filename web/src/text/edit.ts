@@ -11,12 +11,13 @@ const MAX_SECONDS = 2 ** 40;
 const MAX_NAME_BYTES = 128;
 const MAX_VALUE_BYTES = 16 * 1024;
 const MAX_STATEMENT_BYTES = 256 * 1024;
+const MAX_BODY_BYTES = 16 * 1024;
 
 /**
  * Consecutive steps of one author, as `docs/encoding.md` defines them. The functions that make an
  * edit throw `RangeError` for one that could never be valid.
  */
-export type Edit = Insert | Delete | Field | SignOff;
+export type Edit = Insert | Delete | Field | SignOff | Annotation;
 
 export type Side = "left" | "right";
 
@@ -61,6 +62,14 @@ export interface Field extends Steps {
 export interface SignOff extends Steps {
   readonly kind: "sign-off";
   readonly statement: string;
+}
+
+/** A remark about the story, such as "I have checked this sentence". The CRDT does not read it. */
+export interface Annotation extends Steps {
+  readonly kind: "annotation";
+  /** Nodes take such an annotation only from an editor or an admin (R9). */
+  readonly privileged: boolean;
+  readonly body: string;
 }
 
 export function insertEdit(
@@ -122,6 +131,18 @@ export function signOffEdit(
   return { kind: "sign-off", author, number, end, stamp, statement };
 }
 
+export function annotationEdit(
+  author: Author,
+  number: number,
+  stamp: Stamp | undefined,
+  privileged: boolean,
+  body: string,
+): Annotation {
+  const end = checkedEnd(author, number, 1, stamp);
+  checkArgument(fitsUtf8(body, MAX_BODY_BYTES), "an annotation is too long or not Unicode");
+  return { kind: "annotation", author, number, end, stamp, privileged, body };
+}
+
 /** Whether the first character is the right child of the author's step before it. */
 export function continuesRun({ author, number, parent, side }: Insert): boolean {
   return side === "right" && parent?.author === author && parent.number === number - 1;
@@ -152,6 +173,7 @@ export function slice(edit: Edit, from: number, to: number): Edit {
     }
     case "field":
     case "sign-off":
+    case "annotation":
       return edit;
   }
 }
@@ -175,6 +197,8 @@ function contentWeight(edit: Edit): number {
       return edit.name.length + edit.value.length;
     case "sign-off":
       return edit.statement.length;
+    case "annotation":
+      return edit.body.length;
   }
 }
 

@@ -18,6 +18,10 @@ export const Head = {
   NEXT_NUMBER: 0x20,
   OWN_TARGET: 0x40,
   SIZE_ONE: 0x80,
+
+  // The same two bits, in the head of a field.
+  ANNOTATION: 0x40,
+  PRIVILEGED: 0x80,
 } as const;
 
 /** Steps before their author's `next` count down from it. Folding twice gives the step back. */

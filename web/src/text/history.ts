@@ -3,6 +3,7 @@ import { type AuthorLog, isDelete, lowestDeleted, NO_BURST, type Span } from "./
 import { AuthorLogs } from "./author-logs";
 import { Bursts } from "./bursts";
 import {
+  type Annotation,
   BASE_WEIGHT,
   continuesRun,
   type Delete,
@@ -64,8 +65,8 @@ export class History {
     return this.logs.all.map((log) => log.author).filter((author) => author.user === user);
   }
 
-  /** Every field change and sign-off, in the order of their arrival. */
-  get notes(): readonly (Field | SignOff)[] {
+  /** Every field change, sign-off and annotation, in the order of their arrival. */
+  get notes(): readonly (Field | SignOff | Annotation)[] {
     return this.#notes.all;
   }
 

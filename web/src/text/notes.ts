@@ -1,5 +1,5 @@
 import { type Author, compareAuthors } from "./author";
-import type { Field, SignOff } from "./edit";
+import type { Annotation, Field, SignOff } from "./edit";
 
 interface Setting {
   readonly field: Field;
@@ -14,14 +14,14 @@ interface Settings {
 }
 
 /**
- * One story's edits that are not text: field changes and sign-offs. They are few, and kept whole.
+ * One story's edits that are not text: field changes, sign-offs and annotations, kept whole.
  * Of two changes to a field, the one with the higher Lamport time wins, and then the higher id.
  */
 export class Notes {
-  readonly all: (Field | SignOff)[] = [];
+  readonly all: (Field | SignOff | Annotation)[] = [];
   readonly #fields = new Map<string, Settings>();
 
-  add(edit: Field | SignOff, lamport: number): void {
+  add(edit: Field | SignOff | Annotation, lamport: number): void {
     this.all.push(edit);
     if (edit.kind !== "field") return;
     const setting = { field: edit, lamport };

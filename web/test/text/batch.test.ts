@@ -42,6 +42,19 @@ test("a whole story is read from either form", () => {
   expect(() => decodeBatch(only("packed.hex"), 500)).toThrow(MalformedError);
 });
 
+test("annotations are read and written byte for byte, and leave the text alone", () => {
+  const edits = decodeBatch(only("annotations.hex"), 100);
+  const replica = new Replica();
+  for (const edit of edits) replica.apply(edit);
+
+  expect(edits).toMatchObject([
+    { kind: "annotation", privileged: false, body: "é" },
+    { kind: "annotation", privileged: true, body: "ok" },
+  ]);
+  expect(encodeBatch(pages(replica, Infinity).flat())).toEqual(only("annotations.hex"));
+  expect(replica.text()).toBe("");
+});
+
 test("bad batches are refused, and leave the table of authors as it was", () => {
   for (const batch of golden("text", "malformed.hex")) {
     const table = new AuthorTable();

@@ -16,7 +16,7 @@ final class AuthorLog {
     INSERT_LEFT,
     DELETE_FORWARD,
     DELETE_BACKWARD,
-    /// A field change or a sign-off, whose target step is its place in the history's [Notes].
+    /// An edit that is not text. Its target step is its place in the history's [Notes].
     NOTE
   }
 

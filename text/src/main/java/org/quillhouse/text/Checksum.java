@@ -14,6 +14,7 @@ public record Checksum(long key) {
   private static final int SIGN_OFF = 6;
   private static final int STAMP = 7;
   private static final int NAME = 8;
+  private static final int ANNOTATION = 9;
 
   public long of(Edit edit) {
     long author = absorb(0, edit.author());
@@ -44,6 +45,10 @@ public record Checksum(long key) {
           absorbStep(absorb(absorb(absorb(first, FIELD), field.name()), field.value()), number, 0);
       case Edit.SignOff signOff ->
           absorbStep(absorb(absorb(first, SIGN_OFF), signOff.statement()), number, 0);
+      case Edit.Annotation annotation -> {
+        long state = absorb(absorb(first, ANNOTATION), annotation.body());
+        yield absorbStep(state, number, annotation.privileged() ? 1 : 0);
+      }
     };
   }
 

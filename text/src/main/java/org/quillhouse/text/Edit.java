@@ -5,7 +5,8 @@ import static org.quillhouse.text.Checks.checkArgument;
 import org.jspecify.annotations.Nullable;
 
 /// Consecutive steps of one author. Each inserted or deleted character is one step, and so is a
-/// field change or a sign-off, so edits can be cut and joined without changing what they mean.
+/// field change, a sign-off or an annotation, so edits can be cut and joined without changing what
+/// they mean.
 ///
 /// Constructors throw `IllegalArgumentException` for an edit that could never be valid.
 /// [Prerequisites] checks the rest, which depends on what the edit refers to.
@@ -180,6 +181,35 @@ public sealed interface Edit {
     @Override
     public int weight() {
       return weigh(stamp, statement.length());
+    }
+  }
+
+  /// A remark about the story, such as "I have checked this sentence". This module does not read
+  /// the `body`. Nodes take one that is `privileged` only from an editor or an admin (R9).
+  record Annotation(
+      Author author, int number, @Nullable Stamp stamp, boolean privileged, String body)
+      implements Edit {
+    public static final int MAX_BODY_BYTES = 16 * 1024;
+
+    public Annotation {
+      checkSteps(author, number, 1, stamp);
+      checkArgument(fits(body, MAX_BODY_BYTES), "an annotation is too long or not Unicode");
+    }
+
+    @Override
+    public int length() {
+      return 1;
+    }
+
+    @Override
+    public Annotation slice(int fromNumber, int toNumber) {
+      checkArgument(isWhole(this, fromNumber, toNumber), "an annotation is one step");
+      return this;
+    }
+
+    @Override
+    public int weight() {
+      return weigh(stamp, body.length());
     }
   }
 

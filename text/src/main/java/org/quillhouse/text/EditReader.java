@@ -17,6 +17,7 @@ final class EditReader {
   private final AuthorTable table;
   private final NextSteps next = new NextSteps();
   private int lastStamper = -1;
+  private int head;
 
   // The present edit.
   int author = -1;
@@ -49,7 +50,7 @@ final class EditReader {
 
   /// Moves to the next edit. The caller then takes either its `edit`, or its `plainText`.
   void advance() {
-    int head = in.heads().readByte();
+    head = in.heads().readByte();
     if ((head & Head.SAME_AUTHOR) == 0) {
       author = readAuthor(in.authors());
     }
@@ -67,7 +68,7 @@ final class EditReader {
       targetAuthor = author;
       targetStep = number - 1;
     } else if (kind != Head.AT_ROOT) {
-      readTarget(head);
+      readTarget();
     }
     size = (head & Head.SIZE_ONE) != 0 ? 1 : in.sizes().readInt();
   }
@@ -77,8 +78,12 @@ final class EditReader {
     Stamp stamp = stamp();
     Edit edit =
         switch (kind) {
-          case Head.FIELD ->
-              new Edit.Field(by, number, stamp, in.text().readString(), in.text().readString());
+          case Head.FIELD -> {
+            String first = in.text().readString();
+            yield (head & Head.ANNOTATION) != 0
+                ? new Edit.Annotation(by, number, stamp, (head & Head.PRIVILEGED) != 0, first)
+                : new Edit.Field(by, number, stamp, first, in.text().readString());
+          }
           case Head.SIGN_OFF -> new Edit.SignOff(by, number, stamp, in.text().readString());
           case Head.DELETE_FORWARD, Head.DELETE_BACKWARD -> {
             int to = targetStep + 1;
@@ -133,7 +138,7 @@ final class EditReader {
     lastStamper = author;
   }
 
-  private void readTarget(int head) {
+  private void readTarget() {
     if ((head & Head.OWN_TARGET) != 0) {
       targetAuthor = author;
       targetStep = number - 1 - in.targetSteps().readInt();

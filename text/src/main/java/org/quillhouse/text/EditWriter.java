@@ -37,6 +37,11 @@ final class EditWriter {
         writeStart(edit, Head.SIGN_OFF);
         out.text().writeString(signOff.statement());
       }
+      case Edit.Annotation annotation -> {
+        writeStart(
+            edit, Head.FIELD | Head.ANNOTATION | (annotation.privileged() ? Head.PRIVILEGED : 0));
+        out.text().writeString(annotation.body());
+      }
     }
     next.set(author, edit.end());
   }

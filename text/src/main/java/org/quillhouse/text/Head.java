@@ -19,5 +19,9 @@ final class Head {
   static final int OWN_TARGET = 0x40;
   static final int SIZE_ONE = 0x80;
 
+  // The same two bits, in the head of a field.
+  static final int ANNOTATION = 0x40;
+  static final int PRIVILEGED = 0x80;
+
   private Head() {}
 }

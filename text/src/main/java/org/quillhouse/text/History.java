@@ -229,7 +229,7 @@ public final class History implements Known {
     switch (edit) {
       case Edit.Insert insert -> append(log, insert);
       case Edit.Delete delete -> append(log, delete);
-      case Edit.Field _, Edit.SignOff _ -> {
+      case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> {
         open(log, edit, Kind.NOTE, AuthorLog.NOBODY, notes.size());
         log.extendWithHoles(1);
         notes.add(edit, bursts.lamport(log.lastBurst()));

@@ -11,8 +11,8 @@ import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// One story's edits that are not text: field changes and sign-offs. They are few, and kept whole.
-/// Of two, the later is the one with the higher Lamport time, and then the higher id.
+/// One story's edits that are not text: field changes, sign-offs and annotations, kept whole. Of
+/// two, the later is the one with the higher Lamport time, and then the higher id.
 final class Notes {
   private record Note(Edit edit, int lamport) {}
 

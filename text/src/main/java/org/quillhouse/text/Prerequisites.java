@@ -42,7 +42,7 @@ public final class Prerequisites {
             IdRange target = delete.target();
             yield obstacle(known, target.author(), target.from(), target.to());
           }
-          case Edit.Field _, Edit.SignOff _ -> null;
+          case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> null;
         };
     return obstacle != null ? obstacle : new Admission.Applied(edit);
   }

@@ -103,7 +103,7 @@ final class TextOrder {
           switch (edit) {
             case Edit.Insert insert -> insert.continuesRun() ? null : insert.parent();
             case Edit.Delete delete -> new Id(delete.target().author(), delete.target().from());
-            case Edit.Field _, Edit.SignOff _ -> null;
+            case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> null;
           };
       AuthorLog log = target == null ? null : logs.find(target.author());
       if (target != null && log != null && isInTree(log, target.number())) {

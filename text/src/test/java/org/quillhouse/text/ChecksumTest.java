@@ -51,6 +51,9 @@ class ChecksumTest {
             new Edit.Delete(ANA, 5, null, new IdRange(BEN, 0, 2), false),
             new Edit.Field(ANA, 5, null, "n", "o"),
             new Edit.Field(ANA, 5, null, "no", ""),
+            new Edit.Annotation(ANA, 5, null, false, "no"),
+            new Edit.Annotation(ANA, 5, null, true, "no"),
+            new Edit.Annotation(ANA, 5, null, true, "on"),
             new Edit.SignOff(ANA, 5, null, "no"));
 
     assertThat(rivals.stream().map(checksum::of)).doesNotHaveDuplicates();

@@ -64,6 +64,18 @@ class GoldenTest {
   }
 
   @Test
+  void annotationsAreWrittenAndReadByteForByte() throws IOException {
+    List<Edit> annotations =
+        List.of(
+            new Edit.Annotation(ana.author, 0, null, false, "é"),
+            new Edit.Annotation(ana.author, 1, new Stamp(100, List.of()), true, "ok"));
+    byte[] bytes = read("annotations.hex").getFirst();
+
+    assertThat(Batch.encode(annotations)).isEqualTo(bytes);
+    assertThat(Batch.decode(bytes, 100)).isEqualTo(annotations);
+  }
+
+  @Test
   void aVersionIsWrittenByteForByte() throws IOException {
     var out = new ByteWriter();
     zoe.replica.history().version().write(out);

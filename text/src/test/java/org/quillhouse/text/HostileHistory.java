@@ -66,6 +66,9 @@ final class HostileHistory {
       return new Edit.Field(author, number, stamp, pick(USERS), text(random, random.nextInt(4)));
     } else if (kind == 2) {
       return new Edit.SignOff(author, number, stamp, text(random, random.nextInt(4)));
+    } else if (kind == 28) {
+      String body = text(random, random.nextInt(4));
+      return new Edit.Annotation(author, number, stamp, random.nextBoolean(), body);
     } else if (kind > 28) {
       return new Edit.Delete(author, number, stamp, target(author), random.nextBoolean());
     }

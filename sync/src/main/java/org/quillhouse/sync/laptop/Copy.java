@@ -209,7 +209,7 @@ final class Copy {
       Edit edit = edits.get(i);
       Admission admission = listener == null ? replica.apply(edit) : replica.apply(edit, listener);
       if (admission instanceof Admission.Applied(Edit part)) {
-        changed |= !(part instanceof Edit.SignOff);
+        changed |= !(part instanceof Edit.SignOff || part instanceof Edit.Annotation);
         if (listener != null) {
           listener.onApplied(part);
         }

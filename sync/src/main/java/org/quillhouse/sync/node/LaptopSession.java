@@ -47,6 +47,9 @@ final class LaptopSession extends Session {
       link.refuse(false, "a laptop may send only its own user's edits");
     } else if (edits.stream().anyMatch(Edit.SignOff.class::isInstance)) {
       link.refuse(false, "a sign-off is made by request, not as an edit");
+    } else if (!pass().role().includes(Role.EDITOR)
+        && edits.stream().anyMatch(LaptopSession::isPrivileged)) {
+      link.refuse(false, "only an editor may make an editor's annotation");
     } else if (overdrawn) {
       link.refuse(true, Allowances.EXCEEDED);
     } else {
@@ -135,6 +138,10 @@ final class LaptopSession extends Session {
           .filter(link -> link.loadingMillis() > SLOW_LOAD_MILLIS)
           .forEach(link -> send(new Reply.Elsewhere(link.id)));
     }
+  }
+
+  private static boolean isPrivileged(Edit edit) {
+    return edit instanceof Edit.Annotation annotation && annotation.privileged();
   }
 
   private Doorman.Pass pass() {
