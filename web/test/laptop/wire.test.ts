@@ -22,7 +22,6 @@ test("requests are written byte for byte as Java writes them", () => {
     { kind: "offer", link: 1, standalone: false, batch },
     { kind: "offer", link: 1, standalone: true, batch },
     { kind: "here", link: 1, whereabouts: Uint8Array.of(1, 2, 3) },
-    { kind: "handBack", link: 1, batch },
   ];
 
   expect(requests.map(encodeRequest)).toEqual(golden("sync", "requests.hex"));
@@ -49,7 +48,6 @@ test("replies are read as Java means them", () => {
     { kind: "company", link: 1, presences },
     { kind: "nearer", link: 1, node: "n2" },
     { kind: "members", members },
-    { kind: "wanted", link: 1, steps: [{ author: last, number: 2 }] },
   ];
 
   expect(golden("sync", "replies.hex").map(decodeReply)).toEqual(replies);

@@ -1,4 +1,4 @@
-/// The commands that change a running cluster: `cluster add`, `retire`, `recover` and `believe`.
+/// The commands that change a running cluster: `cluster add`, `retire` and `recover`.
 ///
 /// They tell the nodes what is wanted and then only watch, so each can be interrupted and run
 /// again.

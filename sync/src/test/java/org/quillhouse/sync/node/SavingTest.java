@@ -22,7 +22,7 @@ class SavingTest {
 
   private final Replica laptop = new Replica();
   private final Copy copy = new Copy(CHECKSUM);
-  private final Tally tally = new Tally(copy);
+  private final Tally tally = new Tally(copy, (_, _) -> {});
 
   @Test
   void oneHomeSavesNothingHoweverOftenItVotes() {
@@ -79,24 +79,10 @@ class SavingTest {
   }
 
   @Test
-  void anEditIsNotSavedBeforeTheWordsThatItFollows() {
-    Edit first = offer(type(ANA, "Verdict: "));
-    Edit second = offer(type(ANA_AFTER_RESTART, "guilty"));
-
-    vote(0, second);
-    vote(1, second);
-    assertThat(savedText()).isEmpty();
-
-    vote(0, first);
-    vote(1, first);
-    assertThat(savedText()).isEqualTo("Verdict: guilty");
-  }
-
-  @Test
-  void nobodyBuildsOnAnotherUsersUnsavedWords() {
+  void nobodyBuildsOnAnotherAuthorsUnsavedWords() {
     offer(type(ANA, "Verdict: "));
 
-    Admission admission = copy.addUnsaved(type(BEN, "guilty"), 0, true);
+    Admission admission = copy.addUnsaved(type(ANA_AFTER_RESTART, "guilty"), 0, true);
 
     assertThat(admission).isInstanceOf(Admission.Missing.class);
   }
@@ -104,7 +90,7 @@ class SavingTest {
   @Test
   void savedWordsDisplaceOthersUnderTheSameIdAndSpareBystanders() {
     offer(type(ANA, "guilty"));
-    offer(type(ANA_AFTER_RESTART, " as charged"));
+
     Edit bystander = offer(new Replica().insert(BEN, 0, "Weather: fine", 0));
     Edit winner = new Replica().insert(ANA, 0, "exempt", 0);
 
@@ -112,9 +98,8 @@ class SavingTest {
 
     assertThat(savedText()).isEqualTo("exempt");
     assertThat(copy.unsaved(_ -> true)).containsExactly(bystander);
-    assertThat(copy.barred()).containsExactly(ANA, ANA_AFTER_RESTART);
-    long bars = CHECKSUM.of(ANA) + CHECKSUM.of(ANA_AFTER_RESTART);
-    assertThat(copy.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander) + bars);
+    assertThat(copy.barred()).containsExactly(ANA);
+    assertThat(copy.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander));
   }
 
   @Test
@@ -149,7 +134,7 @@ class SavingTest {
 
   /// `edit` is all of its author's steps so far.
   private void vote(int seat, Edit edit) {
-    tally.vote(seat, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)));
+    tally.vote(seat, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), true);
     tally.settle();
   }
 

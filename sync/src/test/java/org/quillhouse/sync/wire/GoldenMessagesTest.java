@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Role;
 import org.quillhouse.text.Author;
-import org.quillhouse.text.Id;
 import org.quillhouse.text.Version;
 
 /// Holds the messages between a laptop and a node to the bytes that browsers already speak. A
@@ -34,8 +33,7 @@ class GoldenMessagesTest {
             new Request.More(1),
             new Request.Offer(1, false, EMPTY_BATCH),
             new Request.Offer(1, true, EMPTY_BATCH),
-            new Request.Here(1, new byte[] {1, 2, 3}),
-            new Request.HandBack(1, EMPTY_BATCH));
+            new Request.Here(1, new byte[] {1, 2, 3}));
     List<byte[]> golden = read("requests.hex");
 
     assertThat(requests.stream().map(Requests::encode)).containsExactlyElementsOf(golden);
@@ -63,8 +61,7 @@ class GoldenMessagesTest {
             new Reply.Elsewhere(1),
             new Reply.Company(1, company),
             new Reply.Nearer(1, "n2"),
-            new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))),
-            new Reply.Wanted(1, List.of(new Id(new Author("ana", -1), 2))));
+            new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))));
     List<byte[]> golden = read("replies.hex");
 
     assertThat(replies.stream().map(Replies::encode)).containsExactlyElementsOf(golden);

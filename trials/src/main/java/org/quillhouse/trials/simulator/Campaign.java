@@ -17,13 +17,6 @@ final class Campaign {
   private static final int SPARE_EXCUSES = 5;
   private static final String EXCUSED = "excused: ";
 
-  /// What the design allows after a fault that runs bring about on purpose. It has a cap of its
-  /// own.
-  static final String ALLOWED = "allowed: ";
-
-  private static final int SEEDS_PER_ALLOWANCE = 25;
-  private static final int SPARE_ALLOWANCES = 15;
-
   /// How often the oracle was lenient in one way, and how often it may be.
   record Cap(String what, long used, long most) {
     boolean isExceeded() {
@@ -79,17 +72,15 @@ final class Campaign {
     return new TreeMap<>(seedsWith);
   }
 
-  /// For each excuse that was used and each thing that was allowed, in how many seeds.
+  /// For each excuse that was used, in how many seeds.
   synchronized Map<String, Long> leniencies() {
     Map<String, Long> leniencies = seedsWith();
-    leniencies.keySet().removeIf(what -> !what.startsWith(EXCUSED) && !what.startsWith(ALLOWED));
+    leniencies.keySet().removeIf(what -> !what.startsWith(EXCUSED));
     return leniencies;
   }
 
   synchronized List<Cap> caps() {
-    return List.of(
-        new Cap("excused", uses(EXCUSED), seeds / SEEDS_PER_EXCUSE + SPARE_EXCUSES),
-        new Cap("allowed", uses(ALLOWED), seeds / SEEDS_PER_ALLOWANCE + SPARE_ALLOWANCES));
+    return List.of(new Cap("excused", uses(EXCUSED), seeds / SEEDS_PER_EXCUSE + SPARE_EXCUSES));
   }
 
   synchronized String summary() {

@@ -45,7 +45,6 @@ final class Intruder {
           "=".repeat(shared)
               + String.valueOf((char) ('A' + dice.nextInt(6))).repeat(dice.nextInt(1, 4));
       var edit = new Edit.Insert(author, 0, new Stamp(0, List.of()), null, Side.RIGHT, text);
-      world.oracle.lostVotes.onForged(edit);
       int cut = dice.nextInt(edit.end());
       Life life = newLife();
       forgers.add(life);
@@ -63,7 +62,6 @@ final class Intruder {
   /// Gives `author`'s first steps this content at one server.
   void forge(String story, Server server, Author author, String text) {
     var edit = new Edit.Insert(author, 0, new Stamp(0, List.of()), null, Side.RIGHT, text);
-    world.oracle.lostVotes.onForged(edit);
     offer(open(newLife(), server, author.user(), story), List.of(edit));
   }
 

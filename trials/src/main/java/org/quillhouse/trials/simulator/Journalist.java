@@ -303,10 +303,7 @@ final class Journalist {
     @Override
     public void onRefused(String story, boolean retryable, String reason) {
       Violation.unless(
-          retryable
-              || reason.contains("revoked")
-              || world.oracle.lostVotes.explainStranding(story, reason),
-          () -> host + " is refused for good: " + reason);
+          retryable || reason.contains("revoked"), () -> host + " is refused for good: " + reason);
     }
   }
 }

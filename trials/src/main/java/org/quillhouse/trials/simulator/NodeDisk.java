@@ -88,7 +88,6 @@ final class NodeDisk implements Disk {
       underWay = null;
       server.neverFit.removeIf(shard -> platter.has(Layout.fitMark(shard)));
       world.time.note(() -> server + " has on disk " + world.oracle.describe(platter));
-      world.oracle.lostVotes.onWritten(platter, server.name());
       if (destructive) {
         world.oracle.checkDisks();
       }

@@ -222,13 +222,6 @@ class ChangingClusterTest {
     awaitJoined("n3", "n4", "n5");
   }
 
-  @Test
-  @Order(11)
-  void theOperatorIsToldIfThereIsNobodyToBelieve() {
-    assertThat(run("believe", "archived-0", "ana").stderr())
-        .contains("no laptop of ana is stranded");
-  }
-
   private static Launcher.Result run(String command, String... arguments) {
     var start = Stream.of("cluster", command, "--dir", cluster.dir().toString());
     return Launcher.run(Stream.concat(start, Stream.of(arguments)).toArray(String[]::new));

@@ -47,7 +47,6 @@ class SimulationTest {
             "sent: company",
             "sent: go elsewhere",
             "sent: new members",
-            "sent: hand it back",
             "sent: not now",
             "sent: try again");
     for (Trouble trouble : Trouble.values()) {

@@ -6,10 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.sync.node.Meter;
-import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.Reading;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Replica;
@@ -17,7 +14,7 @@ import org.quillhouse.text.Replica;
 /// R5 at its hardest. A forger gives one id two contents. The decider saves "guilty" with the
 /// supporter's vote, and Ana is shown it; the dissenter has "exempt". Then the supporter crashes,
 /// and forgets that anything was saved.
-class LostVoteTest {
+class ForkedIdTest {
   private static final String STORY = "verdict";
   private static final Author FORGER = new Author("forger", 1);
 
@@ -77,7 +74,7 @@ class LostVoteTest {
   }
 
   @Test
-  void aDeciderThatOnlyCrashedNeedsNoOperator() {
+  void whatWasShownOutlivesACrashOfBothItsHomes() {
     decider.start();
     pass(3);
     supporter.start();
@@ -86,15 +83,11 @@ class LostVoteTest {
     assertEverybodyHasWhatAnaWasShown();
   }
 
-  /// The journalist fails the test if she is refused for good.
   @Test
-  void nobodyIsStrandedWhileTheDeciderIsOnlyDown() {
+  void whatWasShownIsSavedAgainWhileTheDeciderIsStillDown() {
     supporter.start();
-    for (int second = 0; second < 10; second++) {
-      pass(1);
-      assertThat(nodes()).allMatch(node -> node.meter(Meter.LAPTOPS_STRANDED) == 0);
-    }
-    assertThat(ana.awaitsSaving()).isTrue();
+    pass(10);
+    assertThat(ana.awaitsSaving()).isFalse();
 
     decider.start();
     pass(5);
@@ -109,7 +102,8 @@ class LostVoteTest {
     pass(3);
     supporter.start();
 
-    assertNothingIsSavedUntilAnaIsBelieved();
+    pass(10);
+    assertEverybodyHasWhatAnaWasShown();
   }
 
   @Test
@@ -119,7 +113,8 @@ class LostVoteTest {
     world.time.runFor(300 * Timeline.MILLI);
     supporter.start();
 
-    assertNothingIsSavedUntilAnaIsBelieved();
+    pass(10);
+    assertEverybodyHasWhatAnaWasShown();
   }
 
   @Test
@@ -130,11 +125,12 @@ class LostVoteTest {
     cluster.evacuate(decider);
     world.time.runUntil(() -> cluster.unrest().isEmpty(), 60 * Timeline.SECOND);
 
-    assertNothingIsSavedUntilAnaIsBelieved();
+    pass(10);
+    assertEverybodyHasWhatAnaWasShown();
   }
 
   @Test
-  void theDoubtOutlivesEveryDiskThatKnewOfIt() {
+  void whatWasShownOutlivesEveryDiskThatItWasSavedOn() {
     supporter.start();
     for (Server home : List.of(decider, supporter, dissenter, decider)) {
       home.crash(true);
@@ -145,20 +141,7 @@ class LostVoteTest {
 
     cluster.servers().forEach(home -> intruder.forge(STORY, home, FORGER, "exempt"));
 
-    assertNothingIsSavedUntilAnaIsBelieved();
-  }
-
-  private void assertNothingIsSavedUntilAnaIsBelieved() {
     pass(10);
-    assertThat(nodes()).allMatch(node -> node.shards().get(Shards.of(STORY)).vouches());
-    assertThat(savedTexts()).containsExactly("", "", "");
-    assertThat(nodes().stream().mapToLong(node -> node.meter(Meter.LAPTOPS_STRANDED)).sum())
-        .isOne();
-    assertThat(nodes()).noneMatch(node -> node.believe(STORY, FORGER.user()));
-
-    assertThat(nodes().stream().filter(node -> node.believe(STORY, ana.user)).count()).isOne();
-    pass(2);
-
     assertEverybodyHasWhatAnaWasShown();
   }
 
@@ -167,7 +150,6 @@ class LostVoteTest {
     assertThat(shown).hasSizeGreaterThan("guilty".length());
     assertThat(savedTexts()).containsExactly(shown, shown, shown);
     assertThat(ana.awaitsSaving()).isFalse();
-    assertThat(nodes()).allMatch(node -> node.meter(Meter.LAPTOPS_STRANDED) == 0);
   }
 
   private List<String> savedTexts() {
@@ -185,10 +167,6 @@ class LostVoteTest {
     }
     pass(3);
     return texts;
-  }
-
-  private List<Node> nodes() {
-    return cluster.servers().stream().flatMap(server -> server.node().stream()).toList();
   }
 
   private void pass(int seconds) {
