@@ -1,4 +1,4 @@
-import type { Author, Caret, Edit, History, Replica } from "../text";
+import type { Author, Caret, Edit, History, Replica, Section } from "../text";
 import { Alarm } from "./alarm";
 import type { Clock } from "./clock";
 import { Listeners } from "./listeners";
@@ -67,13 +67,13 @@ export class Company {
     });
   }
 
-  here(anchor: number, head: number): void {
+  here(anchor: number, head: number, section: Section): void {
     const replica = this.#replica;
     this.#mine = {
       author: this.#author,
       count: replica.history.count(this.#author),
-      anchor: replica.caretAt(anchor),
-      head: replica.caretAt(head),
+      anchor: replica.caretAt(anchor, section),
+      head: replica.caretAt(head, section),
     };
     this.#announcing.ringBy(this.#announcedAtMillis + ANNOUNCE_GAP_MILLIS);
   }
@@ -121,7 +121,7 @@ export class Company {
 
   #positionsOf(said: Whereabouts): string {
     const { anchor, head } = selectionOf(said, this.#replica.history);
-    return `${this.#replica.positionOf(anchor)} ${this.#replica.positionOf(head)}`;
+    return JSON.stringify([anchor, head].map(({ left }) => left && this.#replica.placeAfter(left)));
   }
 }
 

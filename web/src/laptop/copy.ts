@@ -1,4 +1,4 @@
-import { type Author, type Change, Replica } from "../text";
+import { type Author, Replica, type SectionChange } from "../text";
 import { Company } from "./company";
 import { Inbox, type Slice } from "./inbox";
 import { Ledger } from "./ledger";
@@ -30,7 +30,7 @@ export class Copy {
   readonly inbox: Inbox;
   readonly stored: StoredStory;
   readonly company: Company;
-  readonly changeListeners = new Listeners<readonly Change[]>();
+  readonly changeListeners = new Listeners<readonly SectionChange[]>();
   readonly fieldListeners = new Listeners();
   readonly statusListeners = new Listeners();
   /** Resolves once what storage has of the story is in the replica. */

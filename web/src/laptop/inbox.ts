@@ -1,4 +1,4 @@
-import { type Change, type Edit, MalformedError, type Replica } from "../text";
+import { type Edit, MalformedError, type Replica, type SectionChange } from "../text";
 import { Alarm } from "./alarm";
 import type { Clock } from "./clock";
 
@@ -24,7 +24,7 @@ export interface Delivery {
 /** What one slice did. */
 export interface Slice {
   /** Undefined if nobody was watching the text. */
-  readonly changes: Change[] | undefined;
+  readonly changes: SectionChange[] | undefined;
   /** The edits that were new, of the live deliveries. */
   readonly live: Edit[];
   changedFields: boolean;

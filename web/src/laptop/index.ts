@@ -4,6 +4,7 @@ export type {
   Change,
   Deed,
   FieldChange,
+  Section,
   Stretch,
 } from "../text";
 export type { Clock } from "./clock";

@@ -11,9 +11,9 @@ export interface Span {
   end: number;
   /** An insert on that side of the target, a delete in that direction, or any other edit. */
   kind: "left" | "right" | "forward" | "backward" | "note";
-  /** Whose step the first step refers to; nobody's at the root, or for a note. */
+  /** Whose step the first step refers to; nobody's at a root, or for a note. */
   readonly target: AuthorLog | undefined;
-  /** That step, or a note's place among the history's notes. */
+  /** That step, the number of a root's section, or a note's place among the history's notes. */
   readonly targetStep: number;
   /** The span's place among all of the story's spans. Whatever it refers to came earlier. */
   readonly arrival: number;

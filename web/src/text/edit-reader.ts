@@ -13,6 +13,7 @@ import {
 } from "./edit";
 import { folded, Head } from "./head";
 import { type Id, id, idRange } from "./id";
+import { SECTIONS, type Section } from "./section";
 
 /** Reads the edits of one batch, as the mirror of `EditWriter`. */
 export class EditReader {
@@ -61,10 +62,20 @@ export class EditReader {
       }
       default: {
         let parent: Id | undefined;
+        let root: Section | undefined;
         if (kind === Head.CONTINUE) parent = id(author, number - 1);
         else if (kind !== Head.AT_ROOT) parent = this.#readTarget(head, number);
+        else if (head & Head.OTHER_ROOT) root = this.#readOtherRoot();
         const side = kind === Head.LEFT_OF ? "left" : "right";
-        return insertEdit(author, number, stamp, parent, side, text.readUtf8(this.#readSize(head)));
+        return insertEdit(
+          author,
+          number,
+          stamp,
+          parent,
+          side,
+          text.readUtf8(this.#readSize(head)),
+          root,
+        );
       }
     }
   }
@@ -81,6 +92,12 @@ export class EditReader {
     }
     this.#lastStamper = this.#author;
     return { epochSeconds: this.#lastSeconds, saw };
+  }
+
+  #readOtherRoot(): Section {
+    const number = this.#in.targetSteps.readInt();
+    checkArgument(0 < number && number < SECTIONS.length, "there is no such section");
+    return SECTIONS[number] as Section;
   }
 
   #readTarget(head: number, number: number): Id {

@@ -4,6 +4,7 @@ import type { ByteWriter } from "./byte-writer";
 import type { Columns } from "./columns";
 import { continuesRun, type Delete, type Edit, type Insert, type Stamp } from "./edit";
 import { folded, Head } from "./head";
+import { SECTIONS } from "./section";
 import { utf8 } from "./unicode";
 
 /** Writes the edits of one batch as `docs/encoding.md` describes. `EditReader` is its mirror. */
@@ -50,8 +51,11 @@ export class EditWriter {
 
   #writeInsert(edit: Insert): void {
     const text = utf8(edit.text);
-    const { parent } = edit;
-    if (!parent || continuesRun(edit)) {
+    const { parent, root } = edit;
+    if (root && root !== "body") {
+      this.#writeStart(edit, Head.AT_ROOT | Head.OTHER_ROOT | sizeFlag(text.length));
+      this.#out.targetSteps.writeVarint(SECTIONS.indexOf(root));
+    } else if (!parent || continuesRun(edit)) {
       this.#writeStart(edit, (parent ? Head.CONTINUE : Head.AT_ROOT) | sizeFlag(text.length));
     } else {
       const kind = edit.side === "left" ? Head.LEFT_OF : Head.RIGHT_OF;

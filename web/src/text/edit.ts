@@ -1,6 +1,7 @@
 import type { Author } from "./author";
 import { checkArgument } from "./checks";
 import { type Id, type IdRange, id, idRange, MAX_STEPS } from "./id";
+import type { Section } from "./section";
 import { codePointCount, fitsUtf8, offsetBy } from "./unicode";
 
 /** What any edit weighs before its text and its stamp are counted. */
@@ -38,10 +39,12 @@ interface Steps {
   readonly stamp: Stamp | undefined;
 }
 
-/** Hangs its first character on `parent` or the root, and each later one right of the one before. */
+/** Hangs its first character on `parent` or a `root`, and each later one right of the one before. */
 export interface Insert extends Steps {
   readonly kind: "insert";
   readonly parent: Id | undefined;
+  /** Only with no parent. */
+  readonly root: Section | undefined;
   readonly side: Side;
   readonly text: string;
 }
@@ -72,6 +75,7 @@ export interface Annotation extends Steps {
   readonly body: string;
 }
 
+/** @param section whose root it hangs on, if it has no `parent` */
 export function insertEdit(
   author: Author,
   number: number,
@@ -79,6 +83,7 @@ export function insertEdit(
   parent: Id | undefined,
   side: Side,
   text: string,
+  section: Section = "body",
 ): Insert {
   checkArgument(text !== "", "the text is empty");
   const end = checkedEnd(author, number, codePointCount(text), stamp);
@@ -87,7 +92,8 @@ export function insertEdit(
     parent?.author !== author || parent.number < number,
     "an insert refers to itself or to a later step",
   );
-  return { kind: "insert", author, number, end, stamp, parent, side, text };
+  const root = parent ? undefined : section;
+  return { kind: "insert", author, number, end, stamp, parent, root, side, text };
 }
 
 export function deleteEdit(
@@ -163,7 +169,7 @@ export function slice(edit: Edit, from: number, to: number): Edit {
       const start = offsetBy(edit.text, 0, from - number);
       const text = edit.text.slice(start, offsetBy(edit.text, start, to - from));
       return from === number
-        ? insertEdit(author, from, stamp, edit.parent, edit.side, text)
+        ? insertEdit(author, from, stamp, edit.parent, edit.side, text, edit.root)
         : insertEdit(author, from, stamp, id(author, from - 1), "right", text);
     }
     case "delete": {

@@ -17,6 +17,8 @@ export const Head = {
   SAME_AUTHOR: 0x10,
   NEXT_NUMBER: 0x20,
   OWN_TARGET: 0x40,
+  /** For an insert at a root, which has no target: the root is not the body's. */
+  OTHER_ROOT: 0x40,
   SIZE_ONE: 0x80,
 
   // The same two bits, in the head of a field.

@@ -19,6 +19,7 @@ import {
 } from "./edit";
 import { type Id, type IdRange, id, idRange } from "./id";
 import { Notes } from "./notes";
+import { SECTIONS } from "./section";
 
 /**
  * Every edit of one story, without the order of its text.
@@ -153,8 +154,10 @@ export class History {
 
   #spanForInsert(log: AuthorLog, edit: Insert): Span {
     if (!edit.stamp && continuesRun(edit)) return log.spanOf(log.count - 1);
-    const { parent, side } = edit;
-    return this.#open(log, side, parent && this.logs.of(parent.author), parent?.number ?? 0);
+    const { parent, root = "body", side } = edit;
+    return parent
+      ? this.#open(log, side, this.logs.of(parent.author), parent.number)
+      : this.#open(log, side, undefined, SECTIONS.indexOf(root));
   }
 
   #spanForDelete(log: AuthorLog, edit: Delete): Span {
@@ -186,9 +189,12 @@ export class History {
       case "left":
       case "right": {
         const text = log.characters.text(from, to);
-        return from === span.start
-          ? insertEdit(log.author, from, stamp, target && id(target.author, targetStep), kind, text)
-          : insertEdit(log.author, from, stamp, id(log.author, from - 1), "right", text);
+        if (from > span.start) {
+          return insertEdit(log.author, from, stamp, id(log.author, from - 1), "right", text);
+        }
+        return target
+          ? insertEdit(log.author, from, stamp, id(target.author, targetStep), kind, text)
+          : insertEdit(log.author, from, stamp, undefined, kind, text, SECTIONS[targetStep]);
       }
       case "forward":
       case "backward": {

@@ -9,6 +9,7 @@ export { type Edit, totalWeight } from "./edit";
 export type { History } from "./history";
 export type { Id } from "./id";
 export { type Caret, type FieldChange, Replica } from "./replica";
+export { SECTIONS, type Section } from "./section";
 export type { Deed, Stretch } from "./stretch";
-export type { Change } from "./text-order";
+export type { Change, SectionChange } from "./text-order";
 export { covers, raise, type Version, writeVersion } from "./version";

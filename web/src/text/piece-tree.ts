@@ -10,6 +10,7 @@ import {
   rightDepthAt,
 } from "./piece";
 import { blockEnd, PieceIndex } from "./piece-index";
+import { rootDepth, SECTIONS, type Section, sectionOf } from "./section";
 
 const BRANCH_SLOTS = 32;
 const NOBODY = new AuthorLog(Author.of("root", "0".repeat(16)), -1);
@@ -20,22 +21,30 @@ const NOBODY = new AuthorLog(Author.of("root", "0".repeat(16)), -1);
  * Each branch keeps the visible width below it and the least of each depth. So finding a position,
  * a character, or the nearest piece no deeper than a bound are all O(log pieces), and that last
  * search is how `TextOrder` steps over a whole subtree. Branches split and never merge.
+ *
+ * The three sections follow each other, each after a marker that stands for its root, and positions
+ * run on from one into the next. The body is first, so its positions need no offset.
  */
 export class PieceTree {
-  /** A marker that stands for the root of the Fugue tree. It is always first. */
-  readonly root = newPiece(NOBODY, 0, 1, NO_BURST, 0, 0, {
-    log: NOBODY,
-    step: 0,
-    burst: NO_BURST,
-    earlier: undefined,
-  });
+  readonly roots: Readonly<Record<Section, Piece>> = {
+    body: newRoot(0),
+    headline: newRoot(1),
+    note: newRoot(2),
+  };
   readonly #index = new PieceIndex();
-  #top = branchOver(this.root, this.root);
-  #last = this.root;
+  /** The visible length of each section, in UTF-16 units. */
+  readonly #widths: Record<Section, number> = { body: 0, headline: 0, note: 0 };
+  #top = branchOver(this.roots.body, this.roots.body);
+  #last = this.roots.body;
 
-  /** The visible length, in UTF-16 units. */
-  get width(): number {
-    return this.#top.width;
+  widthOf(section: Section): number {
+    return this.#widths[section];
+  }
+
+  /** The position at which `section` begins. */
+  startOf(section: Section): number {
+    if (section === "body") return 0;
+    return this.#widths.body + (section === "note" ? this.#widths.headline : 0);
   }
 
   /** The piece that holds a character, which must be here. */
@@ -80,7 +89,7 @@ export class PieceTree {
     return node.previous as Piece;
   }
 
-  /** The nearest piece at or before `piece` whose `depth` is at most `bound`. The root's are zero. */
+  /** The nearest piece at or before `piece` whose `depth` is at most `bound`. Its root is never deeper. */
   backTo(piece: Piece, depth: "rightDepth" | "leftDepth", bound: number): Piece {
     let node: AnyNode = piece;
     while (node[depth] > bound) {
@@ -123,6 +132,7 @@ export class PieceTree {
       end = pieceEnd(log, start, log.count);
       const depth = rightDepth + start - from;
       const added = newPiece(log, start, end, log.lastBurst, depth, leftDepth, undefined);
+      this.#widths[sectionOf(added)] += added.width;
       for (let branch = before.parent; branch; branch = branch.parent) {
         branch.width += added.width;
         branch.rightDepth = Math.min(branch.rightDepth, depth);
@@ -138,6 +148,11 @@ export class PieceTree {
     }
   }
 
+  /** Puts the root of `section` last, so that its characters can be appended. */
+  beginSection(section: Section): void {
+    if (section !== "body") this.#appendPiece(this.roots[section]);
+  }
+
   /** Puts some characters of one burst last. Until `finishAppending`, nothing else may be called. */
   append(
     log: AuthorLog,
@@ -151,16 +166,20 @@ export class PieceTree {
       end = pieceEnd(log, start, to);
       const depth = rightDepth + start - from;
       const piece = newPiece(log, start, end, burst, depth, leftDepth, undefined);
-      piece.previous = this.#last;
-      this.#last.next = piece;
-      this.#last = piece;
+      this.#appendPiece(piece);
       this.#index.add(piece);
     }
   }
 
+  #appendPiece(piece: Piece): void {
+    piece.previous = this.#last;
+    this.#last.next = piece;
+    this.#last = piece;
+  }
+
   /** Builds the branches over the pieces, half full, a level at a time. */
   finishAppending(): void {
-    let level: AnyNode = this.root;
+    let level: AnyNode = this.roots.body;
     do {
       let previous: Branch | undefined;
       for (let first: AnyNode | undefined = level; first; first = previous.last.next) {
@@ -174,11 +193,15 @@ export class PieceTree {
       this.#top = level.parent as Branch;
       level = this.#top;
     } while (level.next);
+    this.#widths.body = this.positionOf(this.roots.headline);
+    this.#widths.headline = this.positionOf(this.roots.note) - this.#widths.body;
+    this.#widths.note = this.#top.width - this.startOf("note");
   }
 
   /** Turns `piece` into markers, if it is not already, and notes who did. */
   delete(piece: Piece, deletion: Deletion): void {
     for (let branch = piece.parent; branch; branch = branch.parent) branch.width -= piece.width;
+    this.#widths[sectionOf(piece)] -= piece.width;
     piece.width = 0;
     piece.deletion = deletion;
     this.#joinWithNext(piece);
@@ -188,7 +211,14 @@ export class PieceTree {
   /** Checks every summary, link and index entry against the pieces. O(pieces). */
   checkInvariants(): void {
     checkBranch(this.#top);
-    for (let piece = this.root.next; piece; piece = piece.next) {
+    for (const section of SECTIONS) {
+      checkState(
+        this.positionOf(this.roots[section]) === this.startOf(section),
+        "a width is wrong",
+      );
+    }
+    for (let piece = this.roots.body.next; piece; piece = piece.next) {
+      if (piece.log === NOBODY) continue;
       const { log, from, to, units, deletion } = piece;
       checkState(piece.previous?.next === piece, "the pieces are not linked both ways");
       checkState(piece.next !== undefined || piece === this.#last, "the last piece is wrong");
@@ -240,6 +270,11 @@ export class PieceTree {
     parent.size--;
     this.#index.remove(next);
   }
+}
+
+function newRoot(section: number): Piece {
+  const deletion = { log: NOBODY, step: 0, burst: NO_BURST, earlier: undefined };
+  return newPiece(NOBODY, section, section + 1, NO_BURST, 0, rootDepth(section), deletion);
 }
 
 function isBranch(node: AnyNode): node is Branch {

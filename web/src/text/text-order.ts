@@ -6,6 +6,7 @@ import type { Delete, Insert, Side } from "./edit";
 import { type Id, id, MAX_STEPS } from "./id";
 import { type Piece, rightDepthAt } from "./piece";
 import { PieceTree } from "./piece-tree";
+import { type Section, sectionOf } from "./section";
 import { TreeWalk } from "./tree-walk";
 
 /** Fewer siblings than this are found again by stepping from one to the next. */
@@ -19,6 +20,11 @@ export interface Change {
   at: number;
   deleted: number;
   inserted: string;
+}
+
+/** A change, and the section that its position is in. */
+export interface SectionChange extends Change {
+  readonly section: Section;
 }
 
 /** The children on one side of one parent that go by id. They all have these depths. */
@@ -60,27 +66,36 @@ export class TextOrder {
     }
   }
 
-  /** The visible character that ends at `position`, or the root. */
-  leftOf(position: number): { piece: Piece; step: number } {
-    if (position === 0) return { piece: this.tree.root, step: 0 };
-    const { piece, start } = this.tree.pieceAt(position - 1);
-    return { piece, step: piece.from + Math.ceil((position - start) / piece.units) - 1 };
+  /** The visible character that ends at `position`, or the section's root. */
+  leftOf(section: Section, position: number): { piece: Piece; step: number } {
+    if (position === 0) {
+      const root = this.tree.roots[section];
+      return { piece: root, step: root.from };
+    }
+    const inTree = this.tree.startOf(section) + position;
+    const { piece, start } = this.tree.pieceAt(inTree - 1);
+    return { piece, step: piece.from + Math.ceil((inTree - start) / piece.units) - 1 };
   }
 
-  checkBetweenCharacters(position: number): void {
-    const { width } = this.tree;
+  checkBetweenCharacters(section: Section, position: number): void {
+    const width = this.tree.widthOf(section);
     if (!Number.isInteger(position) || position < 0 || position > width) {
       throw new RangeError(`position ${position} is outside a text of length ${width}`);
     }
     if (position < width) {
-      const { piece, start } = this.tree.pieceAt(position);
-      checkArgument((position - start) % piece.units === 0, "the position splits a character");
+      const inTree = this.tree.startOf(section) + position;
+      const { piece, start } = this.tree.pieceAt(inTree);
+      checkArgument((inTree - start) % piece.units === 0, "the position splits a character");
     }
   }
 
   /** Rule R1, for a character that `author` types at `position`. */
-  parentAt(author: Author, position: number): { parent: Id | undefined; side: Side } {
-    const { piece, step } = this.leftOf(position);
+  parentAt(
+    author: Author,
+    section: Section,
+    position: number,
+  ): { parent: Id | undefined; side: Side } {
+    const { piece, step } = this.leftOf(section, position);
     const left = position === 0 ? undefined : id(piece.log.author, step);
     if (left?.author !== author) {
       if (step + 1 < piece.to) return { parent: id(piece.log.author, step + 1), side: "left" };
@@ -92,18 +107,24 @@ export class TextOrder {
     return { parent: left, side: "right" };
   }
 
-  /** How many visible units there are up to and including a character. */
-  positionAfter({ author, number }: Id): number {
+  /** A character's section, and how many visible units that has up to and including it. */
+  placeAfter({ author, number }: Id): { section: Section; position: number } {
     const piece = this.tree.find(this.#logs.of(author), number);
     const within = piece.deletion ? 0 : (number - piece.from + 1) * piece.units;
-    return this.tree.positionOf(piece) + within;
+    return { section: sectionOf(piece), position: this.#positionOf(piece) + within };
   }
 
   /** Rule R2, for the edit that `log` has just been given. */
-  insert(log: AuthorLog, { number, parent, side, text }: Insert, changes?: Change[]): void {
+  insert(
+    log: AuthorLog,
+    { number, parent, root = "body", side, text }: Insert,
+    changes?: SectionChange[],
+  ): void {
     const { tree } = this;
-    const piece = parent ? tree.find(this.#logs.of(parent.author), parent.number) : tree.root;
-    const parentStep = parent?.number ?? 0;
+    const piece = parent
+      ? tree.find(this.#logs.of(parent.author), parent.number)
+      : tree.roots[root];
+    const parentStep = parent?.number ?? piece.from;
     const rightDepth = rightDepthAt(piece, parentStep) + (side === "right" ? 1 : 0);
     const leftDepth = piece.leftDepth + (side === "left" ? 1 : 0);
     if (side === "right" && piece.log === log) {
@@ -124,34 +145,45 @@ export class TextOrder {
     }
     if (changes) {
       const first = tree.find(log, number);
-      const at = tree.positionOf(first) + (number - first.from) * first.units;
-      changes.push({ at, deleted: 0, inserted: text });
+      const at = this.#positionOf(first) + (number - first.from) * first.units;
+      changes.push({ section: sectionOf(first), at, deleted: 0, inserted: text });
     }
   }
 
   /** Makes markers for the edit that `log` has just been given. */
-  delete(log: AuthorLog, { number, target }: Delete, changes?: Change[]): void {
+  delete(log: AuthorLog, { number, target }: Delete, changes?: SectionChange[]): void {
     this.#mark(log.spanOf(number), target.from, target.to, changes);
   }
 
-  #mark({ log, start, burst, target }: Span, from: number, to: number, changes?: Change[]): void {
+  #mark(
+    { log, start, burst, target }: Span,
+    from: number,
+    to: number,
+    changes?: SectionChange[],
+  ): void {
     const { tree } = this;
-    let change: Change | undefined;
+    let change: SectionChange | undefined;
     for (let step = from; step < to; ) {
       const piece = tree.startAt(tree.find(target as AuthorLog, step), step);
       tree.cut(piece, to);
       step = piece.to;
       if (changes) {
-        const at = tree.positionOf(piece);
+        const section = sectionOf(piece);
+        const at = this.#positionOf(piece);
         // Neighbouring pieces are reported as one change.
-        if (change?.at !== at) {
-          change = { at, deleted: 0, inserted: "" };
+        if (change?.at !== at || change.section !== section) {
+          change = { section, at, deleted: 0, inserted: "" };
           changes.push(change);
         }
         change.deleted += piece.width;
       }
       tree.delete(piece, { log, step: start, burst, earlier: piece.deletion });
     }
+  }
+
+  /** Counted from the start of the piece's own section. */
+  #positionOf(piece: Piece): number {
+    return this.tree.positionOf(piece) - this.tree.startOf(sectionOf(piece));
   }
 
   /** Places `log`'s run from `from` on among its siblings, whose subtrees stop at `end`. */

@@ -1,6 +1,7 @@
 import { compareAuthors } from "./author";
 import type { AuthorLog, Span } from "./author-log";
 import type { PieceTree } from "./piece-tree";
+import { rootDepth, SECTIONS } from "./section";
 
 // A child is 64 bits: its parent's place among all steps, its group there, and its place in that.
 const LOW = new Uint8Array(Uint32Array.of(1).buffer)[0] === 1 ? 0 : 1;
@@ -34,7 +35,7 @@ const ITEM = 8;
 export class TreeWalk {
   readonly #tree: PieceTree;
   readonly #logs: readonly AuthorLog[];
-  /** By author's index, the place of their step 0 among all steps. The root's place is 0. */
+  /** By author's index, the place of their step 0 among all steps. The roots come before them. */
   readonly #firstPlaces: number[] = [];
   readonly #spans: Int32Array;
   readonly #children: Uint32Array;
@@ -51,7 +52,7 @@ export class TreeWalk {
     this.#logs = logs;
     this.#spans = new Int32Array((spans.length + 1) * STRIDE);
     const nextNumbers: number[] = [];
-    let [place, number] = [1, 0];
+    let [place, number] = [SECTIONS.length as number, 0];
     for (const log of logs.toSorted((a, b) => compareAuthors(a.author, b.author))) {
       this.#firstPlaces[log.index] = place;
       nextNumbers[log.index] = number;
@@ -75,7 +76,7 @@ export class TreeWalk {
       this.#spans[at + BURST] = burst;
       if (kind !== "left" && kind !== "right") continue;
       const group = kind === "left" ? LEFT_CHILD : target === log ? OWN_CHILD : OTHERS_CHILD;
-      const parent = target ? (this.#firstPlaces[target.index] as number) + targetStep : 0;
+      const parent = (target ? (this.#firstPlaces[target.index] as number) : 0) + targetStep;
       const placeInGroup = group === OWN_CHILD ? PLACE_MASK - number : number;
       children[2 * count + HIGH] = parent;
       children[2 * count++ + LOW] = (group << GROUP_SHIFT) | placeInGroup;
@@ -98,9 +99,14 @@ export class TreeWalk {
   }
 
   #walk(): void {
-    const underRoot = this.#spans[FIRST_CHILD] as number;
-    for (let child = underRoot - 1; child >= 0; child--) this.#pushChild(child, 1, 0);
-    while (this.#top > 0) this.#expand();
+    const underRoots = this.#spans[FIRST_CHILD] as number;
+    for (const [number, section] of SECTIONS.entries()) {
+      for (let child = underRoots - 1; child >= 0; child--) {
+        if (this.#parentOf(child) === number) this.#pushChild(child, 1, rootDepth(number));
+      }
+      this.#tree.beginSection(section);
+      while (this.#top > 0) this.#expand();
+    }
     this.#tree.finishAppending();
   }
 

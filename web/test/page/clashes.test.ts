@@ -3,7 +3,7 @@ import fc from "fast-check";
 import { expect, test } from "vitest";
 import { findClashes } from "../../src/page/review/clashes";
 import { Survey } from "../../src/page/review/survey";
-import { Author, type Change, Replica } from "../../src/text";
+import { Author, Replica, type SectionChange } from "../../src/text";
 
 /** One person's copy, with the survey that their page would keep of it. */
 class Writer {
@@ -43,7 +43,7 @@ class Writer {
   }
 
   receive({ replica: { history } }: Writer): void {
-    const changes: Change[] = [];
+    const changes: SectionChange[] = [];
     const edits = history.lacking((author) => this.replica.history.count(author), 1e9);
     for (const edit of edits) this.replica.apply(edit, changes);
     this.survey.received(changes);

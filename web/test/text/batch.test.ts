@@ -9,6 +9,7 @@ import {
   MalformedError,
   packBatch,
   Replica,
+  SECTIONS,
   writeVersion,
 } from "../../src/text";
 import { golden, toHex } from "./support/golden";
@@ -32,6 +33,14 @@ test("live typing is read and written byte for byte, and gives the story that Ja
   expect(writeVersion(new ByteWriter(), replica.history.version()).toBytes()).toEqual(
     only("version.hex"),
   );
+});
+
+test("an insert at each root is read and written byte for byte", () => {
+  golden("text", "roots.hex").forEach((batch, number) => {
+    const edits = decodeBatch(batch, 100);
+    expect(edits).toMatchObject([{ root: SECTIONS[number], text: "Hi" }]);
+    expect(encodeBatch(edits)).toEqual(batch);
+  });
 });
 
 test("a whole story is read from either form", () => {

@@ -22,8 +22,8 @@ test("the order is that of an independent implementation", () => {
       const replica = replicas[who] as Replica;
       const author = Author.of("writer", who.toString(16).padStart(16, "0"));
       if (does === "receive") receive(replica, replicas[at] as Replica);
-      else if (does === "insert") perform(replica, author, { at, text: what }, 0);
-      else perform(replica, author, { from: at, to: at + what }, 0);
+      else if (does === "insert") perform(replica, author, { section: "body", at, text: what }, 0);
+      else perform(replica, author, { section: "body", from: at, to: at + what }, 0);
     }
 
     for (const to of replicas) {

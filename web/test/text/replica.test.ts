@@ -1,6 +1,14 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { type Author, type Change, type Edit, type Id, Replica, totalWeight } from "../../src/text";
+import {
+  type Author,
+  type Edit,
+  type Id,
+  Replica,
+  SECTIONS,
+  type SectionChange,
+  totalWeight,
+} from "../../src/text";
 import { NaiveText } from "./support/naive-text";
 import {
   AUTHORS,
@@ -20,24 +28,27 @@ const [ANA, , BEN] = AUTHORS as [Author, Author, Author];
 class Writer {
   readonly replica = new Replica();
   readonly model = new NaiveText();
-  shown = "";
+  readonly shown = { body: "", headline: "", note: "" };
 
   receive(edits: Edit[]): void {
     for (const edit of edits) {
-      const changes: Change[] = [];
+      const changes: SectionChange[] = [];
       const admission = this.replica.apply(edit, changes);
       expect(admission.kind).toBe("applied");
       this.model.apply(edit);
-      for (const { at, deleted, inserted } of changes) {
-        this.shown = this.shown.slice(0, at) + inserted + this.shown.slice(at + deleted);
+      for (const { section, at, deleted, inserted } of changes) {
+        const shown = this.shown[section];
+        this.shown[section] = shown.slice(0, at) + inserted + shown.slice(at + deleted);
       }
     }
   }
 
   check(): void {
     this.replica.checkInvariants();
-    expect(this.replica.text()).toBe(this.model.text());
-    expect(this.replica.text()).toBe(this.shown);
+    for (const section of SECTIONS) {
+      expect(this.replica.textOf(section)).toBe(this.model.text(section));
+      expect(this.replica.textOf(section)).toBe(this.shown[section]);
+    }
   }
 }
 
@@ -61,16 +72,16 @@ function play(script: Move[]): { writers: Writer[]; made: Edit[] } {
       made.push(replica.setField(author, "slug", move.text, seconds));
       expect(replica.history.field("slug")?.value).toBe(move.text);
     } else {
-      for (const deed of carets.deeds(move, () => codePointsIn(replica))) {
-        const characters = [...writer.shown];
+      for (const deed of carets.deeds(move, () => codePointsIn(replica, move.section))) {
+        const characters = [...writer.shown[deed.section]];
         const edits = perform(replica, author, deed, seconds);
         if ("text" in deed) {
-          expect(edits[0]).toMatchObject(model.parentAt(author, deed.at));
+          expect(edits[0]).toMatchObject(model.parentAt(author, deed.section, deed.at));
           characters.splice(deed.at, 0, deed.text);
         } else {
           characters.splice(deed.from, deed.to - deed.from);
         }
-        writer.shown = characters.join("");
+        writer.shown[deed.section] = characters.join("");
         for (const edit of edits) model.apply(edit);
         made.push(...edits);
       }
@@ -125,7 +136,8 @@ test("a story that is ordered all at once is the same as one ordered edit by edi
       const [atOnce, byEdit] = [new Replica(), new Replica()];
       const characters = (replica: Replica) => {
         replica.checkInvariants();
-        return replica.stretches(0, replica.length).flatMap(({ text, typed, deleted }) => {
+        const stretches = SECTIONS.flatMap((section) => replica.stretches(0, Infinity, section));
+        return stretches.flatMap(({ text, typed, deleted }) => {
           const deleters = deleted.map(({ author }) => author.key).sort();
           return [...text].map((_, i) =>
             [typed.author.key, typed.step + i, typed.burst, deleters].join(),

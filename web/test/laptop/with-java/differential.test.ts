@@ -9,6 +9,7 @@ import {
   type Edit,
   packBatch,
   Replica,
+  SECTIONS,
   writeVersion,
 } from "../../../src/text";
 import { LAUNCHER } from "../../browser/support/cluster";
@@ -31,7 +32,7 @@ class JavaReplicas {
   async ask(
     { user, nonce }: Author,
     request: object,
-  ): Promise<{ batch: string; text: string; slug: string }> {
+  ): Promise<{ batch: string; texts: string[]; slug: string }> {
     this.#process.stdin.write(`${JSON.stringify({ user, nonce, ...request })}\n`);
     const line = await this.#lines.next();
     if (line.done) throw new Error("The Java replicas stopped");
@@ -63,7 +64,7 @@ class TwinDesk {
       const edit = replica.setField(author, "slug", move.text, this.#seconds);
       await this.#same(move.who, { does: "set", text: move.text }, [edit]);
     } else {
-      for (const deed of this.#carets.deeds(move, () => codePointsIn(replica))) {
+      for (const deed of this.#carets.deeds(move, () => codePointsIn(replica, move.section))) {
         const edits = perform(replica, author, deed, this.#seconds);
         await this.#same(move.who, { does: "text" in deed ? "insert" : "delete", ...deed }, edits);
       }
@@ -91,8 +92,8 @@ class TwinDesk {
     expect(javaEdits).toEqual(edits);
     // Deflate's output differs between libraries, but rows do not.
     if (reply.batch.startsWith("01")) expect(reply.batch).toBe(toHex(packBatch(edits)));
-    expect([reply.text, reply.slug]).toEqual([
-      replica.text(),
+    expect([reply.texts, reply.slug]).toEqual([
+      SECTIONS.map((section) => replica.textOf(section)),
       replica.history.field("slug")?.value ?? "",
     ]);
     return javaEdits;
@@ -112,7 +113,9 @@ test("Java and TypeScript make the same edits, and get the same story from each 
       for (const from of AUTHORS.keys()) await desk.receive(0, from, 1 << 20);
       for (const to of AUTHORS.keys()) await desk.receive(to, 0, 1 << 20);
 
-      expect(new Set(desk.replicas.map((replica) => replica.text())).size).toBe(1);
+      for (const section of SECTIONS) {
+        expect(new Set(desk.replicas.map((replica) => replica.textOf(section))).size).toBe(1);
+      }
     }),
     { numRuns: Number(process.env.RUNS ?? 150) },
   );

@@ -1,4 +1,4 @@
-import type { Author, Edit, Id } from "../../../src/text";
+import type { Author, Edit, Id, Section } from "../../../src/text";
 
 interface Character {
   id: Id | undefined;
@@ -10,13 +10,15 @@ interface Character {
 
 /** Rules R1 and R2 as they are written: a real tree, with an object for each character. */
 export class NaiveText {
-  readonly #root: Character = { id: undefined, text: "", deleters: [], left: [], right: [] };
+  readonly #roots = { body: newRoot(), headline: newRoot(), note: newRoot() };
   readonly #byId = new Map<string, Character>();
 
   /** Takes edits once each, in an order in which they apply. */
   apply(edit: Edit): void {
     if (edit.kind === "insert") {
-      let parent = edit.parent ? this.#get(edit.parent.author, edit.parent.number) : this.#root;
+      let parent = edit.parent
+        ? this.#get(edit.parent.author, edit.parent.number)
+        : this.#roots[edit.root as Section];
       [...edit.text].forEach((text, i) => {
         const id = { author: edit.author, number: edit.number + i };
         const child = { id, text, deleters: [], left: [], right: [] };
@@ -32,19 +34,23 @@ export class NaiveText {
   }
 
   /** Markers too. */
-  characters(): Character[] {
-    return walk(this.#root).slice(1);
+  characters(section: Section = "body"): Character[] {
+    return walk(this.#roots[section]).slice(1);
   }
 
-  text(): string {
-    return this.characters()
+  text(section: Section = "body"): string {
+    return this.characters(section)
       .map(({ text, deleters }) => (deleters.length > 0 ? "" : text))
       .join("");
   }
 
   /** R1, for a character that `author` types after `count` visible ones. */
-  parentAt(author: Author, count: number): { parent: Id | undefined; side: string } {
-    const all = walk(this.#root);
+  parentAt(
+    author: Author,
+    section: Section,
+    count: number,
+  ): { parent: Id | undefined; side: string } {
+    const all = walk(this.#roots[section]);
     const left = all.filter(({ deleters }) => deleters.length === 0)[count] as Character;
     return left.id?.author === author || left.right.length === 0
       ? { parent: left.id, side: "right" }
@@ -54,6 +60,10 @@ export class NaiveText {
   #get(author: Author, number: number): Character {
     return this.#byId.get(`${author.key}:${number}`) as Character;
   }
+}
+
+function newRoot(): Character {
+  return { id: undefined, text: "", deleters: [], left: [], right: [] };
 }
 
 function walk(node: Character, out: Character[] = []): Character[] {

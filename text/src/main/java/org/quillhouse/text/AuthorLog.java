@@ -7,7 +7,7 @@ import java.util.Arrays;
 /// A span is five ints and the characters are bytes, so there is no object for an edit, let alone
 /// for a character. Other authors are named by their index in the [History] that owns this log.
 final class AuthorLog {
-  /// The target author of a span at the root, or of one with no target.
+  /// The target author of a span at a root, or of one with no target.
   static final int NOBODY = -1;
 
   /// What a span does to its target. Later steps of an insert each follow the one before.
@@ -202,7 +202,7 @@ final class AuthorLog {
     return spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] >> KIND_BITS;
   }
 
-  /// What the span's first step refers to.
+  /// What the span's first step refers to. At a root, it is the number of the [Section].
   int targetStep(int span) {
     return spans[span * STRIDE + TARGET_STEP];
   }

@@ -1,6 +1,6 @@
 package org.quillhouse.text;
 
-/// Told how an edit changed the text, by position, as an editor needs it.
+/// Told how an edit changed the body, by position, as an editor needs it.
 @FunctionalInterface
 public interface ChangeListener {
   /// The `deleted` code points from `at` on were replaced by `inserted`. Each call speaks of the

@@ -1,5 +1,7 @@
 package org.quillhouse.text;
 
+import static java.util.Objects.requireNonNull;
+
 /// Tells whether two replicas hold the same contents under the same ids (R5).
 ///
 /// The checksum of some steps is the sum, modulo 2^64, of a keyed mix of each one. So it does not
@@ -88,7 +90,9 @@ public record Checksum(long key) {
   private long absorbPlace(long state, Edit.Insert insert) {
     Id parent = insert.parent();
     if (parent == null) {
-      return absorb(state, AT_ROOT);
+      Section root = requireNonNull(insert.root());
+      long atRoot = absorb(state, AT_ROOT);
+      return root == Section.BODY ? atRoot : absorb(atRoot, root.number());
     }
     if (insert.continuesRun()) {
       return state;

@@ -36,12 +36,19 @@ public sealed interface Edit {
   /// About the bytes that this costs to keep or send. Limits on batches are stated in it.
   int weight();
 
-  /// Puts `text`'s first character on one `side` of `parent`, or right of the root if that is null.
-  /// Each later character is the right child of the one before.
+  /// Puts `text`'s first character on one `side` of `parent`, or else right of the `root` of a
+  /// section. Each later character is the right child of the one before.
   record Insert(
-      Author author, int number, @Nullable Stamp stamp, @Nullable Id parent, Side side, String text)
+      Author author,
+      int number,
+      @Nullable Stamp stamp,
+      @Nullable Id parent,
+      @Nullable Section root,
+      Side side,
+      String text)
       implements Edit {
     public Insert {
+      checkArgument((parent == null) != (root == null), "an insert needs a parent or a root");
       checkArgument(!text.isEmpty(), "the text is empty");
       checkArgument(Unicode.isWellFormed(text), "the text has a lone surrogate");
       checkSteps(author, number, text.codePointCount(0, text.length()), stamp);
@@ -52,6 +59,17 @@ public sealed interface Edit {
             parent.number() < number || !parent.author().equals(author),
             "an insert refers to itself or to a later step");
       }
+    }
+
+    /// With no `parent`, an insert at the root of the body.
+    public Insert(
+        Author author,
+        int number,
+        @Nullable Stamp stamp,
+        @Nullable Id parent,
+        Side side,
+        String text) {
+      this(author, number, stamp, parent, parent == null ? Section.BODY : null, side, text);
     }
 
     @Override
@@ -75,7 +93,7 @@ public sealed interface Edit {
       int start = text.offsetByCodePoints(0, fromNumber - number);
       String part = text.substring(start, text.offsetByCodePoints(start, toNumber - fromNumber));
       return fromNumber == number
-          ? new Insert(author, number, stamp, parent, side, part)
+          ? new Insert(author, number, stamp, parent, root, side, part)
           : new Insert(author, fromNumber, null, new Id(author, fromNumber - 1), Side.RIGHT, part);
     }
 

@@ -31,7 +31,8 @@ final class EditReader {
 
   int sawCount;
 
-  /// An insert's parent, or the highest step that a delete aims at.
+  /// An insert's parent, or the highest step that a delete aims at. At a root, `targetStep` is the
+  /// number of the section.
   int targetAuthor;
 
   int targetStep;
@@ -67,7 +68,9 @@ final class EditReader {
     if (kind == Head.CONTINUE) {
       targetAuthor = author;
       targetStep = number - 1;
-    } else if (kind != Head.AT_ROOT) {
+    } else if (kind == Head.AT_ROOT) {
+      readRoot(head);
+    } else {
       readTarget();
     }
     size = (head & Head.SIZE_ONE) != 0 ? 1 : in.sizes().readInt();
@@ -93,7 +96,8 @@ final class EditReader {
           default -> {
             Id parent = kind == Head.AT_ROOT ? null : new Id(table.get(targetAuthor), targetStep);
             Side side = kind == Head.LEFT_OF ? Side.LEFT : Side.RIGHT;
-            yield new Edit.Insert(by, number, stamp, parent, side, in.text().readUtf8(size));
+            Section root = parent == null ? Section.numbered(targetStep) : null;
+            yield new Edit.Insert(by, number, stamp, parent, root, side, in.text().readUtf8(size));
           }
         };
     next.set(author, edit.end());
@@ -136,6 +140,12 @@ final class EditReader {
       saw[2 * i + 1] = readStep(in.sawSteps(), owner);
     }
     lastStamper = author;
+  }
+
+  private void readRoot(int head) {
+    boolean isBody = (head & Head.OTHER_ROOT) == 0;
+    targetStep = isBody ? 0 : in.targetSteps().readInt();
+    checkArgument(isBody || targetStep > 0, "the body is named as another section");
   }
 
   private void readTarget() {

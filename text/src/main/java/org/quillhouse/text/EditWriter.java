@@ -49,7 +49,11 @@ final class EditWriter {
   private void writeInsert(Edit.Insert insert) {
     byte[] text = insert.text().getBytes(UTF_8);
     Id parent = insert.parent();
-    if (parent == null || insert.continuesRun()) {
+    Section root = insert.root();
+    if (root != null && root != Section.BODY) {
+      writeStart(insert, Head.AT_ROOT | Head.OTHER_ROOT | sizeFlag(text.length));
+      out.targetSteps().writeVarint(root.number());
+    } else if (parent == null || insert.continuesRun()) {
       writeStart(insert, (parent == null ? Head.AT_ROOT : Head.CONTINUE) | sizeFlag(text.length));
     } else {
       int kind = insert.side() == Side.LEFT ? Head.LEFT_OF : Head.RIGHT_OF;

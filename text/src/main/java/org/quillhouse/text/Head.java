@@ -17,6 +17,10 @@ final class Head {
   static final int SAME_AUTHOR = 0x10;
   static final int NEXT_NUMBER = 0x20;
   static final int OWN_TARGET = 0x40;
+
+  /// For an insert at a root, which has no target: the root is not the body's.
+  static final int OTHER_ROOT = 0x40;
+
   static final int SIZE_ONE = 0x80;
 
   // The same two bits, in the head of a field.

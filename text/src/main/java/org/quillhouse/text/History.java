@@ -1,5 +1,6 @@
 package org.quillhouse.text;
 
+import static java.util.Objects.requireNonNull;
 import static org.quillhouse.text.Checks.checkArgument;
 
 import java.util.ArrayList;
@@ -244,7 +245,7 @@ public final class History implements Known {
       Kind kind = insert.side() == Side.LEFT ? Kind.INSERT_LEFT : Kind.INSERT_RIGHT;
       Id parent = insert.parent();
       if (parent == null) {
-        open(log, insert, kind, AuthorLog.NOBODY, 0);
+        open(log, insert, kind, AuthorLog.NOBODY, requireNonNull(insert.root()).number());
       } else {
         open(log, insert, kind, logs.of(parent.author()).index, parent.number());
       }
@@ -345,7 +346,9 @@ public final class History implements Known {
                     ? null
                     : new Id(logs.get(owner).author, log.targetStep(span));
         Side side = atStart && kind == Kind.INSERT_LEFT ? Side.LEFT : Side.RIGHT;
-        yield new Edit.Insert(log.author, from, stamp, parent, side, log.characters.text(from, to));
+        Section root = parent == null ? Section.numbered(log.targetStep(span)) : null;
+        yield new Edit.Insert(
+            log.author, from, stamp, parent, root, side, log.characters.text(from, to));
       }
       case DELETE_FORWARD, DELETE_BACKWARD -> {
         int lowest = log.lowestDeleted(span, from, to);

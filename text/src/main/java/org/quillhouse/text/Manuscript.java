@@ -3,12 +3,13 @@ package org.quillhouse.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.quillhouse.text.AuthorLog.Kind;
 
-/// A story's text and fields as they stood at one moment. It never changes, and any thread may read
-/// it while its [History] grows.
+/// A story's texts and fields as they stood at one moment. It never changes, and any thread may
+/// read it while its [History] grows.
 ///
 /// Logs are only ever appended to, so it shares their arrays and costs O(authors) to make. It keeps
 /// no order. Each read of the text is one [TreeWalk], in a fifth of the memory of a [Replica].
@@ -56,39 +57,96 @@ public final class Manuscript {
         .sum();
   }
 
+  /// The body.
   public String text() {
-    return text(0, Integer.MAX_VALUE);
+    return text(Section.BODY);
   }
 
-  /// As much of the text as lies from `from` up to `to`. O(story).
+  /// As much of the body as lies from `from` up to `to`. O(story).
   public String text(int from, int to) {
-    return new String(utf8(from, to), UTF_8);
+    return read(from, to, 0).body();
   }
 
+  public String text(Section section) {
+    return new String(utf8(section), UTF_8);
+  }
+
+  /// The body.
   public byte[] utf8() {
-    return utf8(0, Integer.MAX_VALUE);
+    return utf8(Section.BODY);
   }
 
-  private byte[] utf8(int from, int to) {
+  /// Parts of a story's three sections.
+  public record Texts(String body, String headline, String note) {}
+
+  /// The body from `from` up to `to`, and at most `othersLength` characters from the start of each
+  /// other section, in one walk.
+  public Texts read(int from, int to, int othersLength) {
+    var body = new Excerpt(from, to);
+    var headline = new Excerpt(0, othersLength);
+    var note = new Excerpt(0, othersLength);
+    walk(Map.of(Section.BODY, body, Section.HEADLINE, headline, Section.NOTE, note));
+    return new Texts(body.text(), headline.text(), note.text());
+  }
+
+  private byte[] utf8(Section section) {
+    var whole = new Excerpt(0, Integer.MAX_VALUE);
+    walk(Map.of(section, whole));
+    return whole.out.toBytes();
+  }
+
+  private void walk(Map<Section, Excerpt> wanted) {
     var markers = new Markers(logs);
-    var out = new ByteWriter();
-    out.resize(Math.clamp((long) to - from, 0, markers.visibleCount()));
-    var position = new int[1];
     TreeWalk.visit(
         logs,
         markers,
-        (piece, _, _) -> {
-          int start = Math.max(from, position[0]);
-          int step = Piece.step(Piece.first(piece)) + start - position[0];
-          position[0] += Piece.visible(piece);
-          int count = Math.clamp(to, 0, position[0]) - start;
-          if (count > 0) {
-            logs.get(Piece.author(Piece.first(piece)))
-                .characters
-                .writeUtf8(step, step + count, out);
+        new TreeWalk.Visitor() {
+          private Excerpt excerpt = new Excerpt(0, 0);
+
+          @Override
+          public void begin(Section section) {
+            excerpt = wanted.getOrDefault(section, new Excerpt(0, 0));
+            if (section == Section.BODY) {
+              excerpt.reserve(markers.visibleCount());
+            }
+          }
+
+          @Override
+          public void visit(long piece, int rightDepth, int leftDepth) {
+            excerpt.take(piece);
           }
         });
-    return out.toBytes();
+  }
+
+  /// Gathers a range of one section from its pieces.
+  private final class Excerpt {
+    private final ByteWriter out = new ByteWriter();
+    private final int from;
+    private final int to;
+    private int position;
+
+    Excerpt(int from, int to) {
+      this.from = from;
+      this.to = to;
+    }
+
+    void reserve(int atMost) {
+      out.resize(Math.clamp((long) to - from, 0, atMost));
+    }
+
+    void take(long piece) {
+      int start = Math.max(from, position);
+      int step = Piece.step(Piece.first(piece)) + start - position;
+      position += Piece.visible(piece);
+      int count = Math.clamp(to, 0, position) - start;
+      if (count > 0) {
+        logs.get(Piece.author(Piece.first(piece))).characters.writeUtf8(step, step + count, out);
+      }
+    }
+
+    String text() {
+      return new String(out.toBytes(), UTF_8);
+    }
   }
 
   private boolean isSelfContained() {

@@ -12,10 +12,23 @@ final class Piece {
   private static final int STEP_BITS = 28;
   private static final int KEY_SHIFT = BLOCK_BITS + 1;
 
-  /// The key of the root, which belongs to no author.
-  static final long ROOT = key((1 << 26) - 1, 0);
+  /// The key of the body's root. Roots belong to no author.
+  private static final long FIRST_ROOT = key((1 << 26) - 1, 0);
 
   private Piece() {}
+
+  static long root(Section section) {
+    return FIRST_ROOT + section.number();
+  }
+
+  static boolean isRoot(long key) {
+    return key >= FIRST_ROOT;
+  }
+
+  /// The marker that stands for the root of `section`.
+  static long ofRoot(Section section) {
+    return of(root(section), 1, true);
+  }
 
   static long key(int author, int step) {
     return ((long) author << STEP_BITS) | step;

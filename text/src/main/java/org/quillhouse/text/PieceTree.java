@@ -9,6 +9,8 @@ import static org.quillhouse.text.TreeNodes.pair;
 import static org.quillhouse.text.TreeNodes.place;
 import static org.quillhouse.text.TreeNodes.slot;
 
+import java.util.Arrays;
+
 /// All of a story's [Piece]s, markers included, in the order of the text: a B+ tree of [TreeNodes].
 ///
 /// Each piece carries two *depths*: the numbers of right and of left edges between the root of the
@@ -18,8 +20,10 @@ import static org.quillhouse.text.TreeNodes.slot;
 /// that last search is how [TextOrder] steps over a whole subtree.
 ///
 /// A piece is addressed by its *place*, an int made of a leaf's number and a slot. Places last only
-/// until the next change. Place 0 is always a marker that stands for the root. Nothing is ever
-/// removed, so nodes split and never merge.
+/// until the next change. Nothing is ever removed, so nodes split and never merge.
+///
+/// The three [Section]s follow each other, each after a marker that stands for its root, and
+/// positions run on from one into the next. The body is first, so its positions need no offset.
 final class PieceTree {
   static final int NOWHERE = -1;
 
@@ -35,7 +39,9 @@ final class PieceTree {
   private final LeafIndex index = new LeafIndex();
   private int lastLeaf = nodes.add(true);
   private int top = lastLeaf;
-  private int length;
+
+  /// The visible characters of each section, by its number.
+  private final int[] lengths = new int[Section.COUNT];
 
   /// Typing stays in one spot, so a search by key first tries the last piece found.
   private int recentPlace;
@@ -46,8 +52,17 @@ final class PieceTree {
 
   private int cursorPosition;
 
-  PieceTree() {
-    nodes.insert(0, Piece.of(Piece.ROOT, 1, true), 0);
+  private PieceTree() {
+    nodes.insert(0, Piece.ofRoot(Section.BODY), 0);
+  }
+
+  static PieceTree empty() {
+    var tree = new PieceTree();
+    for (int number = 1; number < Section.COUNT; number++) {
+      Section section = Section.numbered(number);
+      tree.nodes.append(number, Piece.ofRoot(section), pair(section.rootDepth(), 0));
+    }
+    return tree;
   }
 
   /// The whole of `logs` in order, in O(spans).
@@ -60,9 +75,22 @@ final class PieceTree {
     return tree;
   }
 
-  /// The number of visible characters.
-  int length() {
-    return length;
+  /// The number of visible characters in `section`.
+  int length(Section section) {
+    return lengths[section.number()];
+  }
+
+  /// The position at which `section` begins.
+  int start(Section section) {
+    int position = 0;
+    for (int number = 0; number < section.number(); number++) {
+      position += lengths[number];
+    }
+    return position;
+  }
+
+  Section section(int place) {
+    return Section.atDepth(depth(place, LEFT));
   }
 
   long piece(int place) {
@@ -106,8 +134,17 @@ final class PieceTree {
         && Piece.contains(piece(recentPlace), key)) {
       return recentPlace;
     }
-    recentPlace = key == Piece.ROOT ? 0 : nodes.find(index.leafOf(key), key);
+    recentPlace = Piece.isRoot(key) ? findRoot(key) : nodes.find(index.leafOf(key), key);
     return recentPlace;
+  }
+
+  /// Roots are not in the index. They are the only pieces with a right depth of zero.
+  private int findRoot(long key) {
+    int place = 0;
+    while (Piece.first(piece(place)) != key) {
+      place = next(lastDeeperThan(place, 0));
+    }
+    return place;
   }
 
   /// The key of the visible character at `position`.
@@ -149,7 +186,7 @@ final class PieceTree {
   }
 
   /// The nearest piece at or before `place` whose depth on `side` is at most `bound`. There is
-  /// always one, since the root's are zero.
+  /// always one, since no piece of a section is less deep than its root.
   int backTo(int place, int side, int bound) {
     int node = node(place);
     int slot = nodes.scanBack(node, slot(place), side, bound);
@@ -201,7 +238,7 @@ final class PieceTree {
         index.add(key, node(at));
         lowerDepths(node(at), depths);
       }
-      addVisible(node(at), part);
+      addVisible(at, part);
       done += part;
     }
     recentPlace = at;
@@ -213,7 +250,7 @@ final class PieceTree {
     changing(slot(place) == 0 ? place : place - 1);
     long piece = piece(place);
     nodes.setItem(place, Piece.of(Piece.first(piece), Piece.length(piece), true));
-    addVisible(node(place), -Piece.length(piece));
+    addVisible(place, -Piece.length(piece));
     if (slot(place) + 1 < nodes.size(node(place))) {
       joinToPrevious(place + 1);
     }
@@ -246,17 +283,19 @@ final class PieceTree {
   /// Checks every summary, link and index entry against the pieces. O(pieces).
   void checkInvariants() {
     checkNode(top);
-    checkState((int) summary(top) == length, "the length is wrong");
+    var visible = new int[Section.COUNT];
     int before = NOWHERE;
     for (int place = 0; place != NOWHERE; before = place, place = next(place)) {
       checkState(previous(place) == before, "the leaves are not linked both ways");
       long piece = piece(place);
-      if (place != 0) {
+      visible[section(place).number()] += Piece.visible(piece);
+      if (!Piece.isRoot(Piece.first(piece))) {
         int leaf = node(place);
         checkState(index.leafOf(Piece.first(piece)) == leaf, "the index misses a piece's start");
         checkState(index.leafOf(Piece.last(piece)) == leaf, "the index misses a piece's end");
       }
     }
+    checkState(Arrays.equals(visible, lengths), "a section's length is wrong");
     checkState(node(before) == lastLeaf, "the last leaf is wrong");
   }
 
@@ -282,19 +321,30 @@ final class PieceTree {
     }
 
     @Override
+    public void begin(Section section) {
+      if (section != Section.BODY) {
+        append(Piece.ofRoot(section), pair(section.rootDepth(), 0));
+      }
+    }
+
+    @Override
     public void visit(long piece, int rightDepth, int leftDepth) {
-      length += Piece.visible(piece);
+      lengths[Section.atDepth(leftDepth).number()] += Piece.visible(piece);
       long depths = pair(leftDepth, rightDepth);
       if (continues(lastPiece, lastDepths, piece, depths)) {
         lastPiece = Piece.joined(lastPiece, piece);
         nodes.setItem(last, lastPiece);
-        return;
+      } else {
+        append(piece, depths);
+        filling.mark(Piece.first(piece));
       }
+    }
+
+    private void append(long piece, long depths) {
       last = slot(last) + 1 == APPENDED_SLOTS ? place(newLeafAfter(lastLeaf), 0) : last + 1;
       lastPiece = piece;
       lastDepths = depths;
       nodes.append(last, piece, depths);
-      filling.mark(Piece.first(piece));
     }
 
     void fillIndex() {
@@ -305,8 +355,11 @@ final class PieceTree {
     }
 
     private void putPieces(int leaf) {
-      for (int place = Math.max(1, place(leaf, 0)), end = lastIn(leaf); place <= end; place++) {
-        filling.put(Piece.first(piece(place)), leaf);
+      for (int place = place(leaf, 0), end = lastIn(leaf); place <= end; place++) {
+        long key = Piece.first(piece(place));
+        if (!Piece.isRoot(key)) {
+          filling.put(key, leaf);
+        }
       }
     }
   }
@@ -359,9 +412,9 @@ final class PieceTree {
     }
   }
 
-  private void addVisible(int leaf, int change) {
-    length += change;
-    for (int at = nodes.above(leaf); at != NONE; at = nodes.above(node(at))) {
+  private void addVisible(int place, int change) {
+    lengths[section(place).number()] += change;
+    for (int at = nodes.above(node(place)); at != NONE; at = nodes.above(node(at))) {
       nodes.setItem(at, nodes.item(at) + change);
     }
   }
@@ -419,7 +472,10 @@ final class PieceTree {
     nodes.moveRest(place(left, half), right);
     if (isLeaf) {
       for (int moved = place(right, 0), last = lastIn(right); moved <= last; moved++) {
-        index.move(Piece.first(piece(moved)), right);
+        long key = Piece.first(piece(moved));
+        if (!Piece.isRoot(key)) {
+          index.move(key, right);
+        }
       }
     } else {
       refile(place(right, 0));

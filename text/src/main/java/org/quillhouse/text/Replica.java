@@ -5,11 +5,13 @@ import static org.quillhouse.text.Checks.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// One copy of a story that can be read and edited: a [History], and the order of its text.
 ///
 /// Replicas with the same edits have the same text, whatever order those came in. Positions count
-/// code points. A bad argument gets an `IllegalArgumentException` and changes nothing.
+/// code points. A bad argument gets an `IllegalArgumentException` and changes nothing. A method
+/// that takes no [Section] speaks of the body.
 ///
 /// An edit or a look-up costs O(log n) and its own length. Edits applied with no listener are put
 /// in order by the next call that reads the text, so even reading is for one thread.
@@ -43,7 +45,7 @@ public final class Replica {
     return history.apply(edit);
   }
 
-  /// Applies `edit`, and tells `listener` what that did to the text.
+  /// Applies `edit`, and tells `listener` what that did to the body.
   public Admission apply(Edit edit, ChangeListener listener) {
     order.catchUp();
     Admission admission = history.apply(edit);
@@ -75,21 +77,45 @@ public final class Replica {
       parent = new Id(author, ownLeft);
     } else {
       checkRange(at, at);
-      TextOrder.Anchor anchor = order.anchorAt(author, at);
+      TextOrder.Anchor anchor = order.anchorAt(author, Section.BODY, at);
       parent = anchor.parent();
       side = anchor.side();
     }
-    var insert = new Edit.Insert(author, number, null, parent, side, text);
-    if (history.bursts.isStampDue(log, epochSeconds, insert.continuesRun())) {
-      Stamp stamp = history.bursts.newStamp(author, epochSeconds, null);
-      insert = new Edit.Insert(author, number, stamp, parent, side, text);
-    }
+    Edit.Insert insert =
+        stampedIfDue(new Edit.Insert(author, number, null, parent, side, text), log, epochSeconds);
     if (log == null) {
       log = history.logs.findOrAdd(author);
     }
     history.append(log, insert);
     run.typed(at, log, number, ownLeft >= 0 && ownLeft == number - 1);
     return insert;
+  }
+
+  /// Types `text` at position `at` of any section.
+  public Edit.Insert insert(
+      Author author, Section section, int at, String text, long epochSeconds) {
+    if (section == Section.BODY) {
+      return insert(author, at, text, epochSeconds);
+    }
+    checkRange(section, at, at);
+    TextOrder.Anchor anchor = order.anchorAt(author, section, at);
+    Section root = anchor.parent() == null ? section : null;
+    var bare =
+        new Edit.Insert(
+            author, history.count(author), null, anchor.parent(), root, anchor.side(), text);
+    Edit.Insert insert = stampedIfDue(bare, history.logs.find(author), epochSeconds);
+    history.append(insert);
+    return insert;
+  }
+
+  /// Deletes the characters from `from` up to `to` of any section.
+  public List<Edit> delete(Author author, Section section, int from, int to, long epochSeconds) {
+    if (section == Section.BODY) {
+      return delete(author, from, to, epochSeconds);
+    }
+    List<IdRange> targets = idsBetween(section, from, to);
+    checkArgument(from < to, "there is nothing to delete");
+    return deleteAll(author, targets, epochSeconds);
   }
 
   /// Deletes the characters from `from` up to `to`, and returns an edit for each range of ids.
@@ -119,7 +145,11 @@ public final class Replica {
   }
 
   public int length() {
-    return order.pieces().length();
+    return length(Section.BODY);
+  }
+
+  public int length(Section section) {
+    return order.pieces().length(section);
   }
 
   public String text() {
@@ -127,9 +157,17 @@ public final class Replica {
   }
 
   public String text(int from, int to) {
-    checkRange(from, to);
+    return text(Section.BODY, from, to);
+  }
+
+  public String text(Section section) {
+    return text(section, 0, length(section));
+  }
+
+  private String text(Section section, int from, int to) {
+    checkRange(section, from, to);
     var text = new TextBuilder(to - from);
-    forEachVisible(from, to, (log, start, end) -> text.append(log.characters, start, end));
+    forEachVisible(section, from, to, (log, start, end) -> text.append(log.characters, start, end));
     return text.toString();
   }
 
@@ -141,9 +179,14 @@ public final class Replica {
 
   /// The identities of the characters from `from` up to `to`, in the order of the text.
   public List<IdRange> idsBetween(int from, int to) {
-    checkRange(from, to);
+    return idsBetween(Section.BODY, from, to);
+  }
+
+  public List<IdRange> idsBetween(Section section, int from, int to) {
+    checkRange(section, from, to);
     var ranges = new ArrayList<IdRange>(1);
     forEachVisible(
+        section,
         from,
         to,
         (log, start, end) -> {
@@ -168,13 +211,19 @@ public final class Replica {
 
   public int positionOf(Caret caret) {
     checkArgument(knows(caret), "the caret's character has not arrived");
-    return caret.left() == null ? 0 : order.positionAfter(order.key(caret.left()));
+    // A caret in another section lies beyond the body.
+    return caret.left() == null
+        ? 0
+        : Math.min(length(), order.positionAfter(order.key(caret.left())));
   }
 
   /// Checks the order against the history, for tests. O(story).
   public void checkInvariants() {
     order.pieces().checkInvariants();
-    checkState(history.manuscript().text().equals(text()), "a walk gives another text");
+    for (Section section : Section.values()) {
+      checkState(
+          history.manuscript().text(section).equals(text(section)), "a walk gives another text");
+    }
     long weight = 0;
     var again = new History();
     for (Edit edit : history.lacking(Version.EMPTY, Integer.MAX_VALUE)) {
@@ -182,6 +231,15 @@ public final class Replica {
       weight += edit.weight();
     }
     checkState(weight == history.weight(), "the weight is wrong");
+  }
+
+  private Edit.Insert stampedIfDue(Edit.Insert bare, @Nullable AuthorLog log, long epochSeconds) {
+    if (!history.bursts.isStampDue(log, epochSeconds, bare.continuesRun())) {
+      return bare;
+    }
+    Stamp stamp = history.bursts.newStamp(bare.author(), epochSeconds, null);
+    return new Edit.Insert(
+        bare.author(), bare.number(), stamp, bare.parent(), bare.root(), bare.side(), bare.text());
   }
 
   private Edit deleteFirst(Author author, IdRange target, long epochSeconds) {
@@ -212,12 +270,12 @@ public final class Replica {
     void visit(AuthorLog log, int from, int to);
   }
 
-  private void forEachVisible(int from, int to, StepsVisitor visitor) {
+  private void forEachVisible(Section section, int from, int to, StepsVisitor visitor) {
     if (from == to) {
       return;
     }
     PieceTree pieces = order.pieces();
-    long key = pieces.keyAt(from);
+    long key = pieces.keyAt(pieces.start(section) + from);
     int place = pieces.find(key);
     for (int rest = to - from; ; ) {
       int count = Math.min(rest, (int) (Piece.last(pieces.piece(place)) - key) + 1);
@@ -232,7 +290,11 @@ public final class Replica {
   }
 
   private void checkRange(int from, int to) {
-    int length = length();
+    checkRange(Section.BODY, from, to);
+  }
+
+  private void checkRange(Section section, int from, int to) {
+    int length = length(section);
     if (from < 0 || from > to || to > length) {
       String range = from == to ? "position " + from : "the range from " + from + " to " + to;
       throw new IllegalArgumentException(range + " is outside a text of length " + length);

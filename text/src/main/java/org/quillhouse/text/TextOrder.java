@@ -37,7 +37,7 @@ final class TextOrder {
 
   private final History history;
   private final AuthorLogs logs;
-  private PieceTree tree = new PieceTree();
+  private PieceTree tree = PieceTree.empty();
 
   /// The siblings that go by id, under twice their parent's key plus their side.
   private final Map<Long, Siblings> longTies = new HashMap<>();
@@ -75,7 +75,7 @@ final class TextOrder {
     }
   }
 
-  /// Takes in `edit`, which is all that is new in the history, and says what it did to the text.
+  /// Takes in `edit`, which is all that is new in the history, and says what it did to the body.
   void follow(Edit edit, ChangeListener listener) {
     int author = behind[0];
     if (edit instanceof Edit.Insert insert && insert.continuesRun() && runs.isOpen(author)) {
@@ -141,9 +141,12 @@ final class TextOrder {
     }
   }
 
-  /// Rule R1, for a character that `author` types at `position`.
-  Anchor anchorAt(Author author, int position) {
-    long left = position == 0 ? Piece.ROOT : pieces().keyAt(position - 1);
+  /// Rule R1, for a character that `author` types at `position` of `section`.
+  Anchor anchorAt(Author author, Section section, int position) {
+    long left =
+        position == 0
+            ? Piece.root(section)
+            : pieces().keyAt(pieces().start(section) + position - 1);
     Id leftId = position == 0 ? null : id(left);
     if (leftId == null || !leftId.author().equals(author)) {
       int place = pieces().find(left);
@@ -196,12 +199,15 @@ final class TextOrder {
         if (from > log.start(span)) {
           placeRun(first, to - from, first - 1, RIGHT);
         } else {
+          int step = log.targetStep(span);
           long parent =
-              owner == AuthorLog.NOBODY ? Piece.ROOT : Piece.key(owner, log.targetStep(span));
+              owner == AuthorLog.NOBODY
+                  ? Piece.root(Section.numbered(step))
+                  : Piece.key(owner, step);
           int side = log.kind(span) == AuthorLog.Kind.INSERT_LEFT ? LEFT : RIGHT;
           placeRun(first, to - from, parent, side);
         }
-        if (listener != null) {
+        if (listener != null && tree.section(tree.find(first)) == Section.BODY) {
           int at = positionInTreeAfter(tree.find(first), first) - 1;
           runs.shift(at, to - from);
           runs.open(Piece.key(log.index, to - 1), at + to - from);
@@ -299,7 +305,7 @@ final class TextOrder {
       long last = Math.min(first + count - 1, Piece.last(tree.piece(place)));
       if (!Piece.isDeleted(tree.piece(place))) {
         place = tree.cutAfter(tree.cutBefore(place, key), last);
-        if (listener != null) {
+        if (listener != null && tree.section(place) == Section.BODY) {
           int position = tree.positionOf(place);
           if (position != at && unreported > 0) {
             reportDeleted(at, unreported, listener);

@@ -39,6 +39,9 @@ final class TreeWalk {
   private int top;
 
   interface Visitor {
+    /// Comes before the pieces of each section, even if it has none.
+    void begin(Section section);
+
     /// Takes the next [Piece] of the text, which may be markers, and its depths.
     void visit(long piece, int rightDepth, int leftDepth);
   }
@@ -53,14 +56,14 @@ final class TreeWalk {
     this.visitor = visitor;
     inOrder = logs.indexesInOrder();
     spanCount = Arrays.stream(inOrder).map(index -> logs.get(index).spanCount()).sum();
-    // The root comes last as a span with no steps, and one more ends its children.
+    // The roots come last as one span with no steps, and one more ends their children.
     spans = new int[(spanCount + 2) * STRIDE];
     children = new long[spanCount];
     sortChildren(fileChildren());
   }
 
   /// Files each insert with the others whose parent has the same author, and returns where each
-  /// such heap ends. The root's is at 0, and an author's at its index plus one.
+  /// such heap ends. The roots' is at 0, and an author's at its index plus one.
   private int[] fileChildren() {
     var next = new int[logs.size() + 1];
     for (int index : inOrder) {
@@ -133,8 +136,25 @@ final class TreeWalk {
     }
   }
 
+  /// A child of a root has its section's number where another has its parent's step.
   private void walk() {
-    pushSpan(spanCount, 0, 0);
+    int first = spans[spanCount * STRIDE + FIRST_CHILD];
+    int limit = spans[(spanCount + 1) * STRIDE + FIRST_CHILD];
+    for (Section section : Section.values()) {
+      int end = first;
+      while (end < limit && parentStep(children[end]) == section.number()) {
+        end++;
+      }
+      for (int i = end - 1; i >= first; i--) {
+        pushSpan(spanOf(children[i]), 1, section.rootDepth());
+      }
+      visitor.begin(section);
+      drain();
+      first = end;
+    }
+  }
+
+  private void drain() {
     while (top > 0) {
       top -= ITEM;
       expand(

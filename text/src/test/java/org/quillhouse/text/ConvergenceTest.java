@@ -142,7 +142,9 @@ class ConvergenceTest {
             Replica.load(List.of(first.snapshot())))) {
       replica.checkInvariants();
       assertThat(ids(replica.idsBetween(0, replica.length()))).isEqualTo(model.ids());
-      assertThat(replica.text()).isEqualTo(model.text());
+      for (Section section : Section.values()) {
+        assertThat(replica.text(section)).isEqualTo(model.text(section));
+      }
       assertThat(replica.history().version()).isEqualTo(Version.EMPTY.with(edits));
       assertThat(replica.history().fields()).isEqualTo(first.history().fields());
       assertThat(replica.history().fieldChanges()).isEqualTo(first.history().fieldChanges());

@@ -74,7 +74,8 @@ final class HostileHistory {
     }
     String text = text(random, 1 + random.nextInt(random.nextInt(50) == 0 ? 600 : 4), letters);
     if (kind == 0) {
-      return new Edit.Insert(author, number, stamp, null, Side.RIGHT, text);
+      Section root = characters.isEmpty() ? Section.BODY : pick(List.of(Section.values()));
+      return new Edit.Insert(author, number, stamp, null, root, Side.RIGHT, text);
     } else if (kind < 10 && number > 0 && history.areCharacters(author, number - 1, number)) {
       return new Edit.Insert(author, number, stamp, new Id(author, number - 1), Side.RIGHT, text);
     }

@@ -3,6 +3,7 @@ package org.quillhouse.text;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,13 +38,16 @@ final class Model {
   }
 
   private final Rule rule;
-  private final Node root = new Node(null, 0);
+  private final Map<Section, Node> roots = new EnumMap<>(Section.class);
   private final Map<Id, Node> nodes = new HashMap<>();
   private final Map<Author, Integer> counts = new HashMap<>();
 
   Model(Rule rule, List<? extends Edit> edits) {
     this.rule = rule;
-    root.deleted = true;
+    for (Section section : Section.values()) {
+      roots.put(section, new Node(null, 0));
+      root(section).deleted = true;
+    }
     edits.forEach(this::apply);
   }
 
@@ -54,7 +58,10 @@ final class Model {
   void apply(Edit edit) {
     counts.put(edit.author(), edit.end());
     if (edit instanceof Edit.Insert insert) {
-      Node parent = insert.parent() == null ? root : node(insert.parent());
+      Node parent =
+          insert.parent() == null
+              ? root(Objects.requireNonNull(insert.root()))
+              : node(insert.parent());
       Side side = insert.side();
       int number = insert.number();
       for (int character : insert.text().codePoints().toArray()) {
@@ -73,8 +80,8 @@ final class Model {
 
   /// The edit that typing would make. It is not applied.
   Edit.Insert insert(Author author, int at, String text) {
-    List<Node> all = walk();
-    Node left = at == 0 ? root : visible().get(at - 1);
+    List<Node> all = walk(Section.BODY);
+    Node left = at == 0 ? root(Section.BODY) : visible().get(at - 1);
     int number = counts.getOrDefault(author, 0);
     return left.right.isEmpty() || isOwn(left, author)
         ? new Edit.Insert(author, number, null, left.id, Side.RIGHT, text)
@@ -94,12 +101,17 @@ final class Model {
 
   /// How many visible characters there are up to and including `id`.
   int positionAfter(Id id) {
-    List<Node> all = walk();
+    List<Node> all = walk(Section.BODY);
     return (int) all.stream().limit(all.indexOf(node(id)) + 1).filter(n -> !n.deleted).count();
   }
 
   String text() {
-    return visible().stream()
+    return text(Section.BODY);
+  }
+
+  String text(Section section) {
+    return walk(section).stream()
+        .filter(node -> !node.deleted)
         .map(node -> Character.toString(node.character))
         .collect(Collectors.joining());
   }
@@ -122,13 +134,17 @@ final class Model {
   }
 
   private List<Node> visible() {
-    return walk().stream().filter(node -> !node.deleted).toList();
+    return walk(Section.BODY).stream().filter(node -> !node.deleted).toList();
   }
 
-  private List<Node> walk() {
+  private Node root(Section section) {
+    return Objects.requireNonNull(roots.get(section));
+  }
+
+  private List<Node> walk(Section section) {
     record Visit(Node node, boolean withChildren) {}
     var order = new ArrayList<Node>();
-    var stack = new ArrayDeque<>(List.of(new Visit(root, true)));
+    var stack = new ArrayDeque<>(List.of(new Visit(root(section), true)));
     while (!stack.isEmpty()) {
       Visit visit = stack.pop();
       if (visit.withChildren()) {

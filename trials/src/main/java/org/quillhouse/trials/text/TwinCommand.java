@@ -8,13 +8,16 @@ import java.io.InputStreamReader;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.ByteReader;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.Section;
 import org.quillhouse.text.Version;
 import picocli.CommandLine.Command;
 import tools.jackson.databind.JsonNode;
@@ -23,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// Java replicas for the editor's differential fuzzer to drive, one for each author.
 ///
 /// Each line of stdin is a JSON request, and gets a line with the `batch` of edits that it made or
-/// asked for, in hex, and the replica's `text` and `slug` afterwards.
+/// asked for, in hex, and the replica's `texts` and `slug` afterwards.
 @Command(name = "twin", hidden = true)
 public final class TwinCommand implements Callable<Integer> {
   private static final HexFormat HEX = HexFormat.of();
@@ -40,7 +43,8 @@ public final class TwinCommand implements Callable<Integer> {
       Replica replica = replicas.computeIfAbsent(author, _ -> new Replica());
       String batch = HEX.formatHex(perform(request, author, replica));
       String slug = replica.history().fields().getOrDefault("slug", "");
-      Map<String, String> reply = Map.of("batch", batch, "text", replica.text(), "slug", slug);
+      List<String> texts = Stream.of(Section.values()).map(replica::text).toList();
+      Map<String, Object> reply = Map.of("batch", batch, "texts", texts, "slug", slug);
       System.out.writeBytes((JsonMapper.shared().writeValueAsString(reply) + "\n").getBytes(UTF_8));
       System.out.flush();
     }
@@ -51,11 +55,15 @@ public final class TwinCommand implements Callable<Integer> {
     long seconds = request.path("seconds").asLong(0);
     String text = request.path("text").asString("");
     byte[] bytes = HEX.parseHex(request.path("bytes").asString(""));
+    var section =
+        Section.valueOf(request.path("section").asString("body").toUpperCase(Locale.ROOT));
     List<? extends Edit> edits =
         switch (request.get("does").stringValue()) {
-          case "insert" -> List.of(replica.insert(author, number(request, "at"), text, seconds));
+          case "insert" ->
+              List.of(replica.insert(author, section, number(request, "at"), text, seconds));
           case "delete" ->
-              replica.delete(author, number(request, "from"), number(request, "to"), seconds);
+              replica.delete(
+                  author, section, number(request, "from"), number(request, "to"), seconds);
           case "set" -> List.of(replica.setField(author, "slug", text, seconds));
           case "give" -> {
             Version have = Version.read(new ByteReader(bytes));

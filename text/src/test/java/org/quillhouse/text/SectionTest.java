@@ -1,0 +1,83 @@
+package org.quillhouse.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.quillhouse.text.Section.BODY;
+import static org.quillhouse.text.Section.HEADLINE;
+import static org.quillhouse.text.Section.NOTE;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SectionTest {
+  private final Desk desk = Desk.withText("Body.");
+  private final Desk.Person ana = desk.person("ana");
+  private final Desk.Person ben = desk.person("ben");
+
+  @Test
+  void twoPeopleTypeInTheHeadlineAtOnceAndTheBodyStaysAsItWas() {
+    type(ana, HEADLINE, 0, "Train derails, 12");
+    ben.receive(ana);
+
+    type(ana, HEADLINE, 17, " dead");
+    type(ben, HEADLINE, 0, "URGENT: ");
+    type(ben, NOTE, 0, "More to come");
+
+    assertThat(desk.agreedText()).isEqualTo("Body.");
+    assertThat(ana.replica.history().manuscript().read(1, 4, 30))
+        .isEqualTo(new Manuscript.Texts("ody", "URGENT: Train derails, 12 dead", "More to come"));
+  }
+
+  @Test
+  void positionsInTheBodyDoNotReachTheHeadline() {
+    type(ana, HEADLINE, 0, "Toll rises");
+
+    assertThat(ana.replica.length()).isEqualTo(5);
+    assertThatIllegalArgumentException().isThrownBy(() -> ana.type(6, "x"));
+    assertThatIllegalArgumentException().isThrownBy(() -> ana.delete(4, 6));
+    assertThatIllegalArgumentException().isThrownBy(() -> type(ana, NOTE, 1, "x"));
+  }
+
+  @Test
+  void aListenerHearsOnlyOfTheBodyEvenWhenOneDeleteHitsBoth() {
+    ana.type(5, "ab");
+    type(ana, HEADLINE, 0, "cd");
+    var both = new Edit.Delete(ana.author, 4, null, new IdRange(ana.author, 1, 3), false);
+    ana.replica.apply(both);
+    var heard = new ArrayList<String>();
+
+    for (Edit edit : Desk.everything(ana.replica)) {
+      ben.replica.apply(edit, (at, deleted, inserted) -> heard.add(at + "-" + deleted + inserted));
+    }
+
+    assertThat(heard).containsExactly("5-0ab", "6-1");
+    assertThat(ben.replica.text(HEADLINE)).isEqualTo("d");
+  }
+
+  @Test
+  void theSameWordsUnderAnotherRootHaveAnotherChecksum() {
+    assertThat(Stream.of(Section.values()).map(root -> new Checksum(7).of(atRoot(root))))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anInsertAtEachRootIsWrittenAndReadByteForByte() throws IOException {
+    List<byte[]> golden = GoldenTest.read("roots.hex");
+    List<List<Edit>> edits =
+        Stream.of(BODY, HEADLINE, NOTE).map(root -> List.of(atRoot(root))).toList();
+
+    assertThat(edits.stream().map(Batch::encode)).containsExactlyElementsOf(golden);
+    assertThat(golden.stream().map(bytes -> Batch.decode(bytes, 100))).isEqualTo(edits);
+  }
+
+  private static Edit atRoot(Section root) {
+    return new Edit.Insert(new Author("a", 1), 0, null, null, root, Side.RIGHT, "Hi");
+  }
+
+  private static void type(Desk.Person person, Section section, int at, String text) {
+    person.replica.insert(person.author, section, at, text, person.clock);
+  }
+}
