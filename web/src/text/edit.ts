@@ -6,6 +6,8 @@ import { codePointCount, fitsUtf8, offsetBy } from "./unicode";
 
 /** What any edit weighs before its text and its stamp are counted. */
 export const BASE_WEIGHT = 12;
+/** What a delete weighs beyond that, however long it is, since it is kept and sent as a range. */
+const DELETE_WEIGHT = 1;
 export const MAX_SAW = 16;
 
 const MAX_SECONDS = 2 ** 40;
@@ -198,7 +200,7 @@ function contentWeight(edit: Edit): number {
     case "insert":
       return edit.text.length;
     case "delete":
-      return edit.end - edit.number;
+      return DELETE_WEIGHT;
     case "field":
       return edit.name.length + edit.value.length;
     case "sign-off":

@@ -104,8 +104,9 @@ export class History {
       const span = this.#spans[arrival] as Span;
       const from = Math.max(span.start, counts[span.log.index] as number);
       if (from >= span.end) continue;
-      // A step weighs at least one, so there is no need to copy more of a long run than this.
-      const edit = this.#edit(span, from, Math.min(span.end, from + Math.max(room, 1)));
+      // A character weighs at least one, so there is no need to copy more of a long run than this.
+      const to = isDelete(span) ? span.end : Math.min(span.end, from + Math.max(room, 1));
+      const edit = this.#edit(span, from, to);
       room -= weightOf(edit);
       if (room < 0) return edits.length > 0 ? edits : [shortened(edit, maxWeight)];
       edits.push(edit);
@@ -148,7 +149,8 @@ export class History {
       this.#notes.add(edit, this.bursts.lamport(log.lastBurst));
     }
     log.count = edit.end;
-    this.#weight += weightOf(edit) - (log.spans.length === spansBefore ? BASE_WEIGHT : 0);
+    if (log.spans.length > spansBefore) this.#weight += weightOf(edit);
+    else if (edit.kind === "insert") this.#weight += weightOf(edit) - BASE_WEIGHT;
     return log;
   }
 
@@ -231,9 +233,9 @@ function lastDeleted(span: Span | undefined, owner: AuthorLog): number {
 
 /** A beginning of `edit` that weighs at most `maxWeight`, or else its first step. */
 function shortened(edit: Edit, maxWeight: number): Edit {
-  let part = edit;
+  let part = edit.kind === "insert" ? edit : slice(edit, edit.number, edit.number + 1);
   while (weightOf(part) > maxWeight && part.end - part.number > 1) {
-    // A step weighs one or two, so this never drops more than it must.
+    // A character weighs one or two, so this never drops more than it must.
     const surplus = Math.ceil((weightOf(part) - maxWeight) / 2);
     part = slice(part, part.number, Math.max(part.number + 1, part.end - surplus));
   }

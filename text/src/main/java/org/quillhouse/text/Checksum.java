@@ -34,15 +34,9 @@ public record Checksum(long key) {
         }
         yield sum;
       }
-      case Edit.Delete delete -> {
-        long target = absorb(DELETE, delete.target().author());
-        long sum = absorbStep(absorb(first, target), number, delete.targetOf(number));
-        long rest = absorb(author, target);
-        for (int step = number + 1; step < delete.end(); step++) {
-          sum += absorbStep(rest, step, delete.targetOf(step));
-        }
-        yield sum;
-      }
+      case Edit.Delete delete ->
+          sumOfDeletes(absorb(author, absorb(DELETE, delete.target().author())), delete)
+              + (edit.stamp() == null ? 0 : absorbStep(absorb(first, DELETE), number, 0));
       case Edit.Field field ->
           absorbStep(absorb(absorb(absorb(first, FIELD), field.name()), field.value()), number, 0);
       case Edit.SignOff signOff ->
@@ -59,7 +53,7 @@ public record Checksum(long key) {
     return absorb(NAME, author);
   }
 
-  /// The checksum of the first `upTo` steps of `author`, at a cost that follows their number.
+  /// The checksum of the first `upTo` steps of `author`, at a cost that follows their weight.
   public long of(History history, Author author, int upTo) {
     long sum = 0;
     for (Edit edit : history.editsOf(author, 0, upTo)) {
@@ -71,6 +65,27 @@ public record Checksum(long key) {
   @Override
   public String toString() {
     return "Checksum[key withheld]";
+  }
+
+  /// The sum over a delete's steps, in O(1).
+  ///
+  /// With `g` for the keyed mix, step `s` deleting character `t` counts as `g(s+1, t) + g(s-1, t) -
+  /// g(s, t+1) - g(s, t-1)`. Along a delete, forward or backward, each of these cancels against a
+  /// neighbouring step's, and only two at each end are left. Different contents still give
+  /// different sums: if `s` is the last step at which they differ, nothing cancels its `g(s+1, t)`.
+  private long sumOfDeletes(long state, Edit.Delete delete) {
+    int first = delete.number();
+    int last = delete.end() - 1;
+    int direction = delete.backward() ? -1 : 1;
+    return mix(state, first - 1, delete.targetOf(first))
+        - mix(state, first, delete.targetOf(first) - direction)
+        + mix(state, last + 1, delete.targetOf(last))
+        - mix(state, last, delete.targetOf(last) + direction);
+  }
+
+  /// Either number may be -1.
+  private long mix(long state, int step, int target) {
+    return absorbStep(state, step + 1, target + 1);
   }
 
   private long absorbStamp(long state, Edit edit) {

@@ -14,6 +14,9 @@ public sealed interface Edit {
   /// What any edit weighs before its text and its stamp are counted.
   int BASE_WEIGHT = 12;
 
+  /// What a delete weighs beyond that, however long it is, since it is kept and sent as a range.
+  int DELETE_WEIGHT = 1;
+
   Author author();
 
   /// The number of the first step.
@@ -137,7 +140,7 @@ public sealed interface Edit {
 
     @Override
     public int weight() {
-      return weigh(stamp, length());
+      return weigh(stamp, DELETE_WEIGHT);
     }
   }
 

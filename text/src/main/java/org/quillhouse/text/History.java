@@ -24,6 +24,7 @@ public final class History implements Known {
   private final Notes notes = new Notes();
   private ObjIntConsumer<AuthorLog> onGrowth = (_, _) -> {};
   private int arrivals;
+  private long steps;
   private long weight;
   private long reservedWeight;
 
@@ -106,6 +107,11 @@ public final class History implements Known {
     return log != null && log.areCharacters(from, to);
   }
 
+  /// How many steps there are, of all authors. It grows with every edit, as the weight may not.
+  public long steps() {
+    return steps;
+  }
+
   /// The total weight of the edits that `lacking` gives for the empty version.
   public long weight() {
     return weight;
@@ -143,8 +149,9 @@ public final class History implements Known {
     for (long room = maxWeight; !walk.isDone(); walk.advance()) {
       AuthorLog log = walk.log();
       int from = walk.from();
-      // A step weighs at least one, so there is no need to copy more of a long run than this.
-      int to = from + Math.clamp(room, 1, log.end(walk.span()) - from);
+      int end = log.end(walk.span());
+      // A character weighs at least one, so there is no need to copy more of a long run than this.
+      int to = log.isInsert(walk.span()) ? from + Math.clamp(room, 1, end - from) : end;
       Edit edit = edit(log, walk.span(), from, to);
       if (edit.weight() > room) {
         return edits.isEmpty() ? List.of(shortened(edit, maxWeight)) : edits;
@@ -258,7 +265,7 @@ public final class History implements Known {
     IdRange target = delete.target();
     AuthorLog owner = logOf(target.author(), log);
     appendDelete(log, burstOf(log, delete), owner, target.from(), target.to(), delete.backward());
-    grown(log, delete);
+    grown(log, delete.number(), delete.weight() - Edit.BASE_WEIGHT - Edit.DELETE_WEIGHT);
   }
 
   /// Adds steps to `log` that delete `owner`'s from `from` up to `to`.
@@ -266,6 +273,7 @@ public final class History implements Known {
     int first = backward ? to - 1 : from;
     if (burst != log.lastBurst() || !joinsLastSpan(log, owner, from, to, backward)) {
       open(log, backward ? Kind.DELETE_BACKWARD : Kind.DELETE_FORWARD, owner.index, first, burst);
+      weight += Edit.DELETE_WEIGHT;
     } else if (first < log.targetStep(log.spanCount() - 1)) {
       log.turnLastSpanBackward();
     }
@@ -287,8 +295,9 @@ public final class History implements Known {
     grown(log, edit.number(), edit.weight() - Edit.BASE_WEIGHT);
   }
 
-  /// @param by leaves out the base weight, which is counted once for a span, when it opens
+  /// @param by leaves out the weight that is counted once for a span, when it opens
   void grown(AuthorLog log, int countBefore, int by) {
+    steps += log.count() - countBefore;
     weight += by;
     onGrowth.accept(log, countBefore);
   }
@@ -361,9 +370,9 @@ public final class History implements Known {
 
   /// A beginning of `edit` that weighs at most `maxWeight`, or else its first step.
   private static Edit shortened(Edit edit, int maxWeight) {
-    Edit part = edit;
+    Edit part = edit instanceof Edit.Insert ? edit : edit.slice(edit.number(), edit.number() + 1);
     while (part.weight() > maxWeight && part.length() > 1) {
-      // A step weighs one or two, so this never drops more than it must.
+      // A character weighs one or two, so this never drops more than it must.
       long surplus = ((long) part.weight() - maxWeight + 1) / 2;
       part = part.slice(part.number(), (int) Math.max(part.number() + 1, part.end() - surplus));
     }

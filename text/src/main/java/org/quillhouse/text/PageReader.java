@@ -69,9 +69,9 @@ final class PageReader implements Batch.Taker {
       }
       log.extendWithAscii(text, in.size);
     }
-    int weight = (in.stamped ? Stamp.weigh(in.sawCount) : 0) + in.size;
+    int weight = (in.stamped ? Stamp.weigh(in.sawCount) : 0) + (deletes ? 0 : in.size);
     history.grown(log, in.number, weight);
-    return Edit.BASE_WEIGHT + weight;
+    return Edit.BASE_WEIGHT + weight + (deletes ? Edit.DELETE_WEIGHT : 0);
   }
 
   private static boolean deletesCharacters(EditReader in, AuthorLog owner) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// It is forgotten as soon as the history grows in any other way.
 final class RunAtCaret {
   private final History history;
-  private long historyWeight = -1;
+  private long historySteps = -1;
   private int caret;
 
   /// An index, since storing a reference with every key would cost a write barrier.
@@ -79,11 +79,11 @@ final class RunAtCaret {
   }
 
   private void moveTo(int position) {
-    historyWeight = history.weight();
+    historySteps = history.steps();
     caret = position;
   }
 
   private boolean holdsAt(int position) {
-    return position == caret && history.weight() == historyWeight;
+    return position == caret && history.steps() == historySteps;
   }
 }

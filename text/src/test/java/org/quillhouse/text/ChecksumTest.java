@@ -2,6 +2,7 @@ package org.quillhouse.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,19 @@ class ChecksumTest {
               .isEqualTo(edits.stream().mapToLong(checksum::of).sum())
               .isEqualTo(cut.stream().mapToLong(checksum::of).sum());
         });
+  }
+
+  @Test
+  void everyWayToSpendFiveStepsOnDeletingFiveCharactersHasItsOwnSum() {
+    var sums = new HashSet<Long>();
+    for (int way = 0; way < 5 * 5 * 5 * 5 * 5; way++) {
+      long sum = 0;
+      for (int step = 0, rest = way; step < 5; step++, rest /= 5) {
+        var target = new IdRange(BEN, rest % 5, rest % 5 + 1);
+        sum += checksum.of(new Edit.Delete(ANA, step, null, target, false));
+      }
+      assertThat(sums.add(sum)).isTrue();
+    }
   }
 
   @Test

@@ -192,9 +192,9 @@ final class Copy {
 
   /// Quicker than [#apply], for a copy that nobody watches.
   void applyPage(byte[] batch) {
-    long weight = replica.history().weight();
+    long steps = replica.history().steps();
     stored.applyPage(batch);
-    if (replica.history().weight() != weight) {
+    if (replica.history().steps() != steps) {
       noteChange();
     }
   }

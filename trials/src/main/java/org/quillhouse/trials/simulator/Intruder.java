@@ -11,7 +11,7 @@ import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
-import org.quillhouse.text.IdRange;
+import org.quillhouse.text.Id;
 import org.quillhouse.text.Side;
 import org.quillhouse.text.Stamp;
 import org.quillhouse.text.Version;
@@ -67,7 +67,8 @@ final class Intruder {
 
   /// Sends far more than may be held of edits whose references never come.
   void flood(String story, Server server) {
-    var nobody = new IdRange(new Author("nobody", 0), 0, 15_000);
+    var nobody = new Id(new Author("nobody", 0), 0);
+    String text = "x".repeat(15_000);
     for (int connections = dice.scaled(1, 12); connections > 0; connections--) {
       var author = new Author("flooder" + dice.nextInt(1000), dice.nextLong());
       Connection connection = open(newLife(), server, author.user(), story);
@@ -78,7 +79,7 @@ final class Intruder {
             connection,
             IntStream.range(first, first + 50)
                 .<Edit>mapToObj(
-                    i -> new Edit.Delete(author, i * nobody.length(), null, nobody, false))
+                    i -> new Edit.Insert(author, i * text.length(), null, nobody, Side.RIGHT, text))
                 .toList());
       }
     }
@@ -141,6 +142,6 @@ final class Intruder {
   }
 
   private static void offer(Connection connection, List<Edit> edits) {
-    connection.send(Requests.encode(new Request.Offer(LINK, true, Batch.encode(edits))));
+    connection.send(Requests.encode(new Request.Offer(LINK, true, Batch.pack(edits))));
   }
 }
