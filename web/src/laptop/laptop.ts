@@ -102,6 +102,13 @@ export class Laptop {
     return this.#uplink.current?.node;
   }
 
+  /** The nodes' own URLs, with the one that it is connected to first. */
+  get nodeUrls(): string[] {
+    const { current, routes } = this.#uplink;
+    const others = routes.memberUrls.filter((url) => url !== current?.url);
+    return others.length < routes.memberUrls.length && current ? [current.url, ...others] : others;
+  }
+
   /** Why the token was turned down. Edits are kept, and sent after `renew`. */
   get rejection(): string | undefined {
     return this.#rejection;

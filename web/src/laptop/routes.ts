@@ -28,6 +28,10 @@ export class Routes {
     return this.#given[0] as string;
   }
 
+  get memberUrls(): string[] {
+    return [...this.#members.keys()];
+  }
+
   get knowsMembers(): boolean {
     return this.#members.size > 0;
   }

@@ -165,6 +165,11 @@ export class Uplink {
         this.#calmDown(this.current);
         return;
       }
+      if (session.node === this.current.node && now < this.current.brokenAtMillis) {
+        // A load balancer has led back to the node that is in trouble.
+        session.abandon();
+        return;
+      }
       this.roundTrip.add(this.patienceMillis);
       this.#moves = now - this.#movedAtMillis < RESTLESS_MILLIS ? Math.min(this.#moves + 1, 5) : 1;
       this.#movedAtMillis = now;

@@ -1,5 +1,6 @@
 import { Laptop } from "../laptop";
 import { storyIdIn } from "./addresses";
+import { findNodesWith } from "./api";
 import { showCluster } from "./cluster/cluster-page";
 import { button, element } from "./element";
 import { showHome } from "./home/home-page";
@@ -18,6 +19,7 @@ async function start(): Promise<void> {
   const token = currentToken() ?? (await askToSignIn());
   if (location.pathname === "/cluster") return showCluster(token);
   const laptop = await Laptop.start({ token, servers: [location.origin] });
+  findNodesWith(() => laptop.nodeUrls);
   onNewToken((renewed) => renewOrSwitchUser(laptop, renewed));
   addEventListener("online", () => laptop.retryNow());
 

@@ -1,5 +1,5 @@
 import { expect, onTestFinished, test } from "vitest";
-import { arrive, cluster, Machine, savedText, tokenOf } from "./support/newsroom";
+import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/newsroom";
 
 const portOf = (node: number) => Number(new URL(cluster.node(node).url).port);
 
@@ -40,6 +40,26 @@ test("a node killed in mid-word costs no letter", async () => {
   await ana.says("Saved");
   await ben.shows("The minister has resigned tonight.");
   expect(await savedText()).toBe("The minister has resigned tonight.");
+});
+
+test("sign-offs, the desk and search outlive the node that served the page", async () => {
+  const doomed = cluster.node(1);
+  const ana = await arrive("ana", 1);
+  const word = `zeppelin${story.slice(0, 8)}`;
+  await ana.type(`A ${word} has landed.`);
+  await ana.says("Saved");
+  await ana.readyForOffline();
+  cluster.signal(doomed, "SIGKILL");
+  onTestFinished(() => cluster.restart(doomed), 100_000);
+
+  await ana.button("Wire").click();
+  await ana.button("Sign off…").click();
+  await ana.button("Send to the wire").click();
+  await ana.page.getByRole("heading", { name: "Released" }).waitFor();
+
+  await ana.page.goto(doomed.url);
+  await ana.page.getByRole("searchbox").fill(word);
+  await ana.page.locator(`a[href*="${story}"]`).locator("mark").waitFor();
 });
 
 test("a long cut runs up no failed WebSockets, for which Chromium would delay the next", async () => {

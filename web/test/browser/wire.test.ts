@@ -101,11 +101,10 @@ test("a sign-off whose answer was lost is sent again, and goes out once", async 
   const ana = await arrive("ana", 0, { serviceWorkers: "block" });
   await ana.type("Flash");
   await ana.says("Saved");
-  let lost = false;
+  let isLosingAnswers = true;
   await ana.page.route("**/sign-offs", async (route) => {
     const request = route.request();
-    if (lost || request.method() !== "POST") return route.continue();
-    lost = true;
+    if (!isLosingAnswers || request.method() !== "POST") return route.continue();
     await fetch(request.url(), {
       method: "POST",
       headers: request.headers(),
@@ -118,6 +117,7 @@ test("a sign-off whose answer was lost is sent again, and goes out once", async 
 
   await ana.button("Send to the wire").click();
   await ana.page.getByText("It may have gone out").waitFor();
+  isLosingAnswers = false;
   await ana.button("Send to the wire").click();
 
   await ana.page.getByRole("dialog").waitFor({ state: "detached" });

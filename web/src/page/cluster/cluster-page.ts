@@ -1,3 +1,4 @@
+import { askCluster, findNodesWith } from "../api";
 import { type Child, element, fill, say } from "../element";
 import { masthead } from "../masthead";
 import { count, figure, moment, names } from "../phrases";
@@ -29,6 +30,7 @@ export async function showCluster(token: string): Promise<void> {
   document.body.replaceChildren(...page);
 
   let seen: { atMillis: number; status: Status }[] = [];
+  findNodesWith(() => seen.at(-1)?.status.nodes.map(({ url }) => url) ?? []);
   for (;;) {
     const answer = await ask(token);
     if (answer === 401 || answer === 403) {
@@ -61,7 +63,7 @@ export async function showCluster(token: string): Promise<void> {
 async function ask(token: string): Promise<Status | number> {
   try {
     const headers = { Authorization: `Bearer ${token}` };
-    const answer = await fetch("/api/cluster", { headers, signal: AbortSignal.timeout(8000) });
+    const answer = await askCluster("/api/cluster", { headers, signal: AbortSignal.timeout(8000) });
     return answer.ok ? await answer.json() : answer.status;
   } catch {
     return 0;
@@ -69,7 +71,7 @@ async function ask(token: string): Promise<Status | number> {
 }
 
 function judge({ nodes, shards, shortShards }: Status): [string, string] {
-  const down = nodes.filter(({ up }) => !up).length;
+  const down = nodes.filter(({ ready }) => !ready).length;
   const stuck = shortShards.filter(({ copies }) => copies < 2).length;
   const who = down > 0 ? `${count(down, "node")} out of reach. ` : "";
   if (stuck > 0) return ["bad", `${who}${count(stuck, "shard")} cannot save.`];
@@ -90,7 +92,7 @@ function describe(status: Status, earlier: Status | undefined): Child[] {
     element(
       "dl",
       { class: "figures" },
-      headline("Nodes up", `${nodes.filter(({ up }) => up).length} of ${nodes.length}`),
+      headline("Nodes up", `${nodes.filter(({ ready }) => ready).length} of ${nodes.length}`),
       headline("Shards with three copies", `${shards - shortShards.length} of ${shards}`),
       headline("Laptops", figure(nodes.reduce((sum, { laptops }) => sum + laptops, 0))),
       headline("Half of saves within", within(saves, 0.5)),
@@ -181,7 +183,7 @@ function nodeTable(nodes: NodeStatus[], earlier: Status | undefined): HTMLElemen
   const headings = ["Node", "Shards", "Laptops", "99% within"].map((it) => element("th", {}, it));
   const rows = nodes.map((node) => {
     const trouble = troubleOf(node);
-    const state = node.up ? (trouble ? "caution" : "good") : "bad";
+    const state = node.ready ? (trouble ? "caution" : "good") : "bad";
     const cells = node.up
       ? [figure(node.laptops), within(savesSince([node], earlier), 0.99)]
       : ["–", "–"];
@@ -205,8 +207,9 @@ function nodeTable(nodes: NodeStatus[], earlier: Status | undefined): HTMLElemen
   );
 }
 
-function troubleOf({ up, fitFor, homeOf, cannotReach }: NodeStatus): string {
+function troubleOf({ up, ready, fitFor, homeOf, cannotReach }: NodeStatus): string {
   if (!up) return "out of reach";
+  if (!ready) return "cut off from the other racks";
   if (cannotReach.length > 0) return `cannot reach ${names(cannotReach)}`;
   return fitFor < homeOf ? "copying" : "";
 }

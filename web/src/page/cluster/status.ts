@@ -11,6 +11,7 @@ export interface NodeStatus {
   rack: string;
   url: string;
   up: boolean;
+  ready: boolean;
   homeOf: number;
   fitFor: number;
   laptops: number;

@@ -1,4 +1,4 @@
-import { currentToken } from "../token";
+import { askCluster } from "../api";
 
 /** One story, as `GET /api/stories` gives it. */
 export interface Card {
@@ -64,8 +64,7 @@ export class DeskFeed {
 
 async function ask({ words, mine, limit }: Question, ended: AbortSignal): Promise<Listing> {
   const parameters = new URLSearchParams({ q: words, mine: String(mine), limit: String(limit) });
-  const answer = await fetch(`/api/stories?${parameters}`, {
-    headers: { Authorization: `Bearer ${currentToken()}` },
+  const answer = await askCluster(`/api/stories?${parameters}`, {
     signal: AbortSignal.any([ended, AbortSignal.timeout(PATIENCE_MILLIS)]),
   });
   if (!answer.ok) throw new Error(`The node said ${answer.status}`);

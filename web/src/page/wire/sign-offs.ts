@@ -1,4 +1,4 @@
-import { currentToken } from "../token";
+import { askCluster } from "../api";
 
 const TIMEOUT_MILLIS = 15_000;
 
@@ -38,7 +38,7 @@ export interface SignOff {
 /** The desk said no. Any other failure leaves it unknown what became of a request. */
 export class Refusal extends Error {}
 
-/** One story's sign-offs on the node that served the page. Nothing here works offline (R9). */
+/** One story's sign-offs. Nothing here works offline (R9). */
 export class SignOffs {
   readonly #path: string;
 
@@ -62,9 +62,9 @@ export class SignOffs {
   }
 
   async #ask(path: string, request: RequestInit = {}): Promise<Response> {
-    const answer = await fetch(this.#path + path, {
+    const answer = await askCluster(this.#path + path, {
       ...request,
-      headers: { Authorization: `Bearer ${currentToken()}`, "Content-Type": "application/json" },
+      headers: { "Content-Type": "application/json" },
       signal: AbortSignal.timeout(TIMEOUT_MILLIS),
     });
     if (answer.ok) return answer;

@@ -16,8 +16,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description =
-        "Shows the nodes, the racks, and shards short of a copy. Fails if no node answers.")
+    description = "Shows the nodes, the racks, and shards short of a copy. Fails if any is short.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin FolderOption dir;
 
@@ -42,7 +41,7 @@ final class StatusCommand implements Callable<Integer> {
     }
     ClusterStatus status = ClusterStatus.of(members.values(), views);
     System.out.print(json ? Json.MAPPER.writeValueAsString(status) + "\n" : status.table());
-    return views.isEmpty() ? 1 : 0;
+    return status.hasEveryCopy() ? 0 : 1;
   }
 
   private static void ask(AdminClient admin, Collection<Member> whom, Map<String, NodeView> views) {

@@ -12,7 +12,8 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 
 /// What all the nodes say, put together. A shard has a *copy* on each home that answers and says
-/// that it vouches, and so has caught up, under the highest placement that any node knows.
+/// that it vouches, and so has caught up, under the highest placement that any node knows. Only
+/// copies whose homes all reach each other count, since no others can save an edit together.
 public record ClusterStatus(
     List<NodeLine> nodes, List<RackLine> racks, int shards, List<ShortShard> shortShards) {
   public record NodeLine(
@@ -20,6 +21,7 @@ public record ClusterStatus(
       String rack,
       String url,
       boolean up,
+      boolean ready,
       long homeOf,
       long fitFor,
       long laptops,
@@ -39,8 +41,8 @@ public record ClusterStatus(
         .forEach(s -> newest.merge(s.shard(), s, (a, b) -> a.number() >= b.number() ? a : b));
     var shortShards = new ArrayList<ShortShard>();
     for (NodeView.Shard shard : newest.values()) {
-      List<String> missing =
-          shard.homes().stream().filter(home -> !hasCopy(views, home, shard)).toList();
+      List<String> copies = connectedCopies(views, shard);
+      List<String> missing = shard.homes().stream().filter(it -> !copies.contains(it)).toList();
       if (!missing.isEmpty()) {
         shortShards.add(new ShortShard(shard.shard(), Placement.HOMES - missing.size(), missing));
       }
@@ -50,11 +52,16 @@ public record ClusterStatus(
     return new ClusterStatus(nodes, racksOf(nodes), newest.size(), shortShards);
   }
 
+  /// Whether every shard has three copies, so that a rack may be taken down.
+  public boolean hasEveryCopy() {
+    return shards > 0 && shortShards.isEmpty();
+  }
+
   public String table() {
     int name = widest(nodes.stream().map(NodeLine::name).toList(), "NODE");
     int rack = widest(nodes.stream().map(NodeLine::rack).toList(), "RACK");
     int url = widest(nodes.stream().map(NodeLine::url).toList(), "URL");
-    String format = "%-" + name + "s  %-" + rack + "s  %-" + url + "s  %-5s  %7s  %7s  %7s  %s";
+    String format = "%-" + name + "s  %-" + rack + "s  %-" + url + "s  %-7s  %7s  %7s  %7s  %s";
     var lines = new ArrayList<String>();
     lines.add(format.formatted("NODE", "RACK", "URL", "STATE", "SHARDS", "LAPTOPS", "STORIES", ""));
     for (NodeLine node : nodes) {
@@ -63,7 +70,7 @@ public record ClusterStatus(
               node.name(),
               node.rack(),
               node.url(),
-              node.up() ? "up" : "DOWN",
+              node.ready() ? "up" : node.up() ? "CUT OFF" : "DOWN",
               node.fitFor() + "/" + node.homeOf(),
               node.up() ? node.laptops() : "-",
               node.up() ? node.storiesLoaded() : "-",
@@ -116,6 +123,7 @@ public record ClusterStatus(
         member.rack(),
         member.url(),
         view != null,
+        view != null && view.ready(),
         own.size(),
         own.stream().filter(shard -> hasCopy(views, member.name(), shard)).count(),
         view == null ? 0 : view.laptops(),
@@ -133,9 +141,27 @@ public record ClusterStatus(
         .map(rack ->
             new RackLine(
                 rack.getKey(),
-                rack.getValue().stream().filter(NodeLine::up).count(),
+                rack.getValue().stream().filter(NodeLine::ready).count(),
                 rack.getValue().size()))
         .toList();
+  }
+
+  /// The most homes with a copy that all reach each other.
+  private static List<String> connectedCopies(Map<String, NodeView> views, NodeView.Shard shard) {
+    List<NodeView> homes =
+        shard.homes().stream().filter(it -> hasCopy(views, it, shard)).map(views::get).toList();
+    return homes.stream()
+        .map(first -> {
+          var group = new ArrayList<>(List.of(first));
+          for (NodeView home : homes) {
+            if (!group.contains(home) && group.stream().allMatch(home::isInTouchWith)) {
+              group.add(home);
+            }
+          }
+          return group.stream().map(NodeView::node).toList();
+        })
+        .max(Comparator.comparingInt(List::size))
+        .orElse(List.of());
   }
 
   private static boolean hasCopy(Map<String, NodeView> views, String node, NodeView.Shard newest) {

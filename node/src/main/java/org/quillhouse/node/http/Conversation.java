@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quillhouse.node.net.Dismissal;
 import org.quillhouse.node.net.Visit;
@@ -33,7 +34,8 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final int MAX_PIPELINED = 32;
   private static final int SLICE_BYTES = 1 << 20;
 
-  private record Turn(Supplier<Response> answer, boolean keepAlive) {}
+  /// @param instant whether the answer needs no thread of its own, and so no limit can refuse it
+  private record Turn(Supplier<Response> answer, boolean instant, boolean keepAlive) {}
 
   private final Router router;
   private final Visit visit;
@@ -57,6 +59,8 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
       refuse(context, Problem.badRequest("This is not an HTTP request."));
     } else if (new QueryStringDecoder(request.uri()).rawPath().equals(Wire.SOCKET_PATH)) {
       upgrade(context, request);
+    } else if (CrossOrigin.isPreflight(request)) {
+      enqueue(context, new Turn(CrossOrigin::permission, true, HttpUtil.isKeepAlive(request)));
     } else {
       String method = request.method().name();
       String target = request.uri();
@@ -66,7 +70,10 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
       enqueue(
           context,
           new Turn(
-              () -> router.answer(method, target, authorization, body).encodedFor(accepted),
+              () ->
+                  CrossOrigin.allowing(target, router.answer(method, target, authorization, body))
+                      .encodedFor(accepted),
+              target.equals(Readiness.PATH),
               HttpUtil.isKeepAlive(request)));
     }
   }
@@ -100,7 +107,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void refuse(ChannelHandlerContext context, Problem problem) {
-    enqueue(context, new Turn(problem::response, false));
+    enqueue(context, new Turn(problem::response, true, false));
   }
 
   private void enqueue(ChannelHandlerContext context, Turn turn) {
@@ -116,9 +123,13 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void begin(ChannelHandlerContext context, Turn turn) {
-    router.begin(
-        turn.answer(),
-        response -> context.executor().execute(() -> send(context, response, turn.keepAlive())));
+    Consumer<Response> reply =
+        response -> context.executor().execute(() -> send(context, response, turn.keepAlive()));
+    if (turn.instant()) {
+      reply.accept(turn.answer().get());
+    } else {
+      router.begin(turn.answer(), reply);
+    }
   }
 
   private void send(ChannelHandlerContext context, Response wanted, boolean keepAlive) {

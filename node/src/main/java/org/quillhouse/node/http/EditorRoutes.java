@@ -25,12 +25,14 @@ public final class EditorRoutes {
 
   public EditorRoutes(boolean tls) {
     // A page may fail over to any node, also one that joined after the page was cached. It
-    // knocks at `/ready` before it dials one that has not been answering.
+    // knocks at `/ready` before it dials one that has not been answering, and uses any node's API.
     policy =
         "default-src 'none'; script-src 'self'; style-src 'self'; font-src 'self'; img-src 'self';"
             + " worker-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " connect-src 'self' "
-            + (tls ? "wss: https://*:*/ready" : "ws: wss: http://*:*/ready");
+            + (tls
+                ? "wss: https://*:*/ready https://*:*/api/"
+                : "ws: wss: http://*:*/ready http://*:*/api/");
   }
 
   public List<Route> routes() {

@@ -8,8 +8,8 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Role;
 import org.quillhouse.sync.node.Node;
 
-/// How the node and its cluster are doing. The answers come from the core, so a node whose core is
-/// stuck is not ready.
+/// How the node and its cluster are doing. A node that is cut off is not ready, but still tells an
+/// admin what it sees.
 public final class HealthRoutes {
   private static final String STATUS = "/api/status";
 
@@ -18,6 +18,7 @@ public final class HealthRoutes {
   private final Node node;
   private final NodeClient others;
   private final Supplier<List<NodeView.Bucket>> saveTimes;
+  private final Readiness readiness;
 
   public HealthRoutes(
       String name,
@@ -30,22 +31,28 @@ public final class HealthRoutes {
     this.node = node;
     this.others = others;
     this.saveTimes = saveTimes;
+    readiness = new Readiness(core, node::canServe);
+    core.execute(readiness::keepLooking);
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.open(
-            "/ready",
-            _ -> {
-              requireReady();
-              return Response.text(name + " is ready\n");
-            }),
+        Route.open(Readiness.PATH, _ -> ready()),
         Route.get(STATUS, Role.ADMIN, _ -> Response.json(view())),
         Route.get("/api/cluster", Role.ADMIN, _ -> Response.json(survey())));
   }
 
+  private Response ready() {
+    if (!readiness.isReady()) {
+      throw Problem.notNow(name + " is starting, has stopped, or cannot reach another rack.");
+    }
+    return Response.text(name + " is ready\n");
+  }
+
   private NodeView view() throws InterruptedException, CoreBusyException {
-    requireReady();
+    if (!core.ask(node::isReady)) {
+      throw Problem.notNow("This node is not taking laptops.");
+    }
     List<NodeView.Bucket> saves = saveTimes.get();
     return core.ask(() -> NodeView.of(name, node, saves));
   }
@@ -62,11 +69,5 @@ public final class HealthRoutes {
             .toList();
     answers.forEach(answer -> answer.join().ifPresent(view -> views.put(view.node(), view)));
     return ClusterStatus.of(own.members(), views);
-  }
-
-  private void requireReady() throws InterruptedException, CoreBusyException {
-    if (!core.ask(node::isReady)) {
-      throw Problem.notNow("This node is not taking laptops.");
-    }
   }
 }

@@ -8,9 +8,11 @@ import org.quillhouse.sync.node.Node;
 
 /// The cluster as one node sees it: the answer to `GET /api/status`.
 ///
+/// @param ready what `/ready` says
 /// @param unreachable the members that do not answer this node in time
 public record NodeView(
     String node,
+    boolean ready,
     long laptops,
     long storiesLoaded,
     List<Member> members,
@@ -27,11 +29,16 @@ public record NodeView(
   /// @param upToMillis null for the last
   public record Bucket(@Nullable Double upToMillis, long count) {}
 
+  boolean isInTouchWith(NodeView other) {
+    return !unreachable.contains(other.node) && !other.unreachable.contains(node);
+  }
+
   /// Called on the core's thread.
   static NodeView of(String name, Node node, List<Bucket> saves) {
     List<Member> members = List.copyOf(node.members());
     return new NodeView(
         name,
+        node.canServe(),
         node.meter(Meter.LAPTOPS),
         node.meter(Meter.STORIES_LOADED),
         members,

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.quillhouse.sync.Member;
 /// Machines fail by the rack, so doubt falls on a node's whole rack. The choice goes to the rack
 /// doubted longest ago, then to the node doubted longest ago, then to a home, and then to chance,
 /// which spreads a crowd. Choosing costs O(nodes).
+///
+/// A given URL that is no node's own is a *front door*, such as a load balancer. It may be the only
+/// way in, and may lead to another node each time, so the doors get every second dial.
 final class Routes {
   private static final long MEMORY_MILLIS = 30_000;
   private static final long NEVER = Long.MIN_VALUE;
@@ -26,6 +30,7 @@ final class Routes {
   private final Map<String, Long> urlDoubtedAt = new HashMap<>();
   private final Map<String, Long> rackDoubtedAt = new HashMap<>();
   private List<String> urls;
+  private boolean isDoorsTurn = true;
 
   Routes(List<String> given, boolean only, RandomGenerator random) {
     this.given = given;
@@ -34,8 +39,14 @@ final class Routes {
     urls = given;
   }
 
-  String first() {
-    return given.getFirst();
+  /// Where to start: the first URL given, unless that has just failed this laptop.
+  String first(long nowMillis) {
+    String first = given.getFirst();
+    if (lately(urlDoubtedAt.get(first), nowMillis) != NEVER) {
+      return Objects.requireNonNull(choose(List.of(), null, nowMillis));
+    }
+    isDoorsTurn = false;
+    return first;
   }
 
   /// `url` led to `node`. It may be a proxy's, and so differ from the node's own.
@@ -65,16 +76,18 @@ final class Routes {
   void trust(String url) {
     urlDoubtedAt.remove(url);
     rackDoubtedAt.remove(rackOf(url));
+    isDoorsTurn = true;
   }
 
-  /// The best URL other than `except`, or null if there is no other.
+  /// The best URL, leaving out the node at `except`; null if there is no other.
   @Nullable String choose(List<String> homes, @Nullable String except, long nowMillis) {
+    List<String> doors = urls.stream().filter(this::isDoor).toList();
+    List<String> nodes = urls.stream().filter(url -> !isDoor(url) && !url.equals(except)).toList();
+    boolean byDoor = nodes.isEmpty() || (isDoorsTurn && !doors.isEmpty());
+    isDoorsTurn = !byDoor;
     var best = new ArrayList<String>();
     Rank bestRank = null;
-    for (String url : urls) {
-      if (url.equals(except)) {
-        continue;
-      }
+    for (String url : byDoor ? doors : nodes) {
       Member member = memberAt.get(url);
       var rank =
           new Rank(
@@ -98,6 +111,11 @@ final class Routes {
         .filter(url -> memberAt.containsKey(url) && memberAt.get(url).name().equals(node))
         .filter(url -> lately(rackDoubtedAt.get(rackOf(url)), nowMillis) == NEVER)
         .findFirst();
+  }
+
+  private boolean isDoor(String url) {
+    Member member = memberAt.get(url);
+    return member == null || !member.url().equals(url);
   }
 
   private String rackOf(String url) {

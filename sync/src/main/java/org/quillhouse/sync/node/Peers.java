@@ -64,6 +64,11 @@ final class Peers {
     return peers.values().stream().filter(Peer::isAnswering).count();
   }
 
+  boolean reachedAnotherRackLately() {
+    return peers.values().stream()
+        .anyMatch(peer -> peer.wasReachedLately() && !peer.rack().equals(self.rack()));
+  }
+
   boolean haveHadTheirSay() {
     return peers.values().stream().allMatch(Peer::hasHadItsSay);
   }

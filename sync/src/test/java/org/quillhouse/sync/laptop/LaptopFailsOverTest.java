@@ -15,7 +15,8 @@ class LaptopFailsOverTest {
   private static final Reply ALL_REPLACED = new Reply.Members(List.of(new Member("b3", "b", "b3")));
 
   private final Stage stage = new Stage(1);
-  private final OpenStory story = stage.open(stage.start(false), "budget");
+  private final LaptopMachine laptop = stage.start(false);
+  private final OpenStory story = stage.open(laptop, "budget");
   private final Call first = stage.calls.getFirst();
 
   @Test
@@ -64,6 +65,18 @@ class LaptopFailsOverTest {
 
     stage.pass(150);
     assertThat(stage.calls).hasSize(2);
+  }
+
+  @Test
+  void afterGoingOfflineItDoesNotReturnToTheNodeThatJustFailedIt() {
+    story.insert(0, "Hello");
+    stage.pass(150);
+    stage.calls.getLast().welcome();
+
+    laptop.offline();
+    laptop.online();
+
+    assertThat(stage.calls.getLast().node).isNotEqualTo(first.node);
   }
 
   @Test

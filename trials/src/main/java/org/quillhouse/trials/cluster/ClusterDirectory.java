@@ -2,6 +2,9 @@ package org.quillhouse.trials.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.http.NodeClient;
@@ -161,15 +165,19 @@ public class ClusterDirectory implements AutoCloseable {
     return get(node, "/ready").join().status() == 200;
   }
 
+  /// Waits until its port takes a connection, which is before it has read its disk.
+  public final void awaitListening(Node node) {
+    await(node, "listening", () -> isListening(node));
+  }
+
+  /// Waits until it takes laptops, even if it can reach no other node.
+  public final void awaitStarted(Node node) {
+    await(node, "started", () -> get(node, "/api/status").join().status() == 200);
+  }
+
+  /// Waits until it takes laptops and has reached another rack.
   public final void awaitReady(Node node) {
-    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
-    while (!isReady(node)) {
-      checkStillStarting(node);
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IllegalStateException(node.name() + " is not ready after " + READY_TIMEOUT);
-      }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
-    }
+    await(node, "ready", () -> isReady(node));
   }
 
   public final void awaitReady() {
@@ -182,6 +190,27 @@ public class ClusterDirectory implements AutoCloseable {
   @Override
   public void close() {
     http.shutdownNow();
+  }
+
+  private void await(Node node, String state, BooleanSupplier isSo) {
+    long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+    while (!isSo.getAsBoolean()) {
+      checkStillStarting(node);
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException(node.name() + " is not " + state + " in " + READY_TIMEOUT);
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+    }
+  }
+
+  private static boolean isListening(Node node) {
+    URI url = URI.create(node.url());
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(url.getHost(), url.getPort()), 1000);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static JsonNode describe(Path dir) {

@@ -1,9 +1,11 @@
 package org.quillhouse.trials.faults;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,7 @@ final class Annex implements AutoCloseable {
   private final List<Copy> open = new ArrayList<>();
   private final List<CompletableFuture<JsonNode>> unanswered = new ArrayList<>();
   private final Map<Copy, Long> edits = new ConcurrentHashMap<>();
+  private final Map<String, String> nodes = new ConcurrentHashMap<>();
   private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
 
   Annex(ClusterDirectory cluster, Recorder recorder, Path dir) {
@@ -83,6 +86,11 @@ final class Annex implements AutoCloseable {
     return laptops.savedEdit(laptop, story);
   }
 
+  /// The node that the laptop was last connected to.
+  String nodeOf(String laptop) {
+    return Objects.requireNonNull(nodes.get(laptop), "it has never been connected");
+  }
+
   /// How many there have been, by reason.
   Map<String, Integer> refusals() {
     return new TreeMap<>(refusals);
@@ -90,12 +98,25 @@ final class Annex implements AutoCloseable {
 
   void awaitSaved() {
     awaitReplies();
-    await(
-        Promise.NO_SILENT_LOSS,
-        "every edit to be saved",
-        () ->
-            edits.entrySet().stream()
-                .allMatch(it -> saved(it.getKey().laptop(), it.getKey().story()) == it.getValue()));
+    await(Promise.NO_SILENT_LOSS, "every edit to be saved", this::isAllSaved);
+  }
+
+  boolean isAllSaved() {
+    return edits.entrySet().stream()
+        .allMatch(it -> saved(it.getKey().laptop(), it.getKey().story()) == it.getValue());
+  }
+
+  /// When the last laptop's copy took its present text, by its own word.
+  long lastChangeOnLaptopsMicros() {
+    return open.stream()
+        .map(copy -> laptops.call(copy.laptop(), "digest", "story", copy.story(), "since", true))
+        .mapToLong(it -> recorder.microsAt(Instant.parse(it.path("unchangedSince").asString())))
+        .max()
+        .orElseThrow();
+  }
+
+  void awaitLaptopsMatch(String story) {
+    await(Promise.SAME_TEXT, "the laptops to match in " + story, () -> digests(story).size() == 1);
   }
 
   /// Ends the run if it does not happen in time.
@@ -117,8 +138,7 @@ final class Annex implements AutoCloseable {
     awaitSaved();
     Map<String, String> shown = new TreeMap<>();
     for (String story : flaws.keySet()) {
-      await(
-          Promise.SAME_TEXT, "the laptops to match in " + story, () -> digests(story).size() == 1);
+      awaitLaptopsMatch(story);
       shown.put(story, digests(story).getFirst());
     }
     laptops.kill();
@@ -182,6 +202,8 @@ final class Annex implements AutoCloseable {
     if (event.path("event").asString().equals("refused")) {
       recorder.add(new Entry.Event(recorder.nowMicros(), event));
       refusals.merge(event.path("reason").asString(), 1, Integer::sum);
+    } else if (event.path("event").asString().equals("link") && event.path("node").isString()) {
+      nodes.put(event.path("laptop").asString(), event.path("node").asString());
     }
   }
 }

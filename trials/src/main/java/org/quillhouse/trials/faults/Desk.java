@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -12,7 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.cluster.Balancer;
 import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.faults.Journalist.Job;
 import org.quillhouse.trials.faults.Journalist.Seat;
@@ -25,12 +29,14 @@ final class Desk implements AutoCloseable {
   private static final int BURST_CHARACTERS = 20;
   private static final int SEATING_TIMEOUT_SECONDS = 180;
   private static final int PINNED_ONE_IN = 19;
+  private static final int BEHIND_BALANCER_ONE_IN = 5;
   private static final int WATCHING_ONE_IN = 7;
   private static final int HOT_WATCHING = 2;
 
   private record Group(Shift shift, List<Journalist> journalists) {}
 
   private final ClusterDirectory cluster;
+  private final Optional<Node> balancer;
   private final DeskShape shape;
   private final Path dir;
   private final Recorder recorder;
@@ -44,7 +50,14 @@ final class Desk implements AutoCloseable {
   private final Errands errands;
   private final Volumes volumes;
 
-  Desk(ClusterDirectory cluster, DeskShape shape, Path dir, Volumes volumes, Recorder recorder) {
+  Desk(
+      ClusterDirectory cluster,
+      @Nullable Balancer balancer,
+      DeskShape shape,
+      Path dir,
+      Volumes volumes,
+      Recorder recorder) {
+    this.balancer = Optional.ofNullable(balancer).map(Balancer::asNode);
     this.volumes = volumes;
     this.cluster = cluster;
     this.shape = shape;
@@ -60,6 +73,10 @@ final class Desk implements AutoCloseable {
 
   ClusterDirectory cluster() {
     return cluster;
+  }
+
+  Optional<Node> balancer() {
+    return balancer;
   }
 
   DeskShape shape() {
@@ -263,6 +280,10 @@ final class Desk implements AutoCloseable {
       boolean watches =
           job.onHotStory ? i - jobs.indexOf(job) < HOT_WATCHING : i % WATCHING_ONE_IN == 0;
       List<String> given = List.copyOf(servers.subList(0, pinned ? 1 : 3));
+      if (!pinned && i % BEHIND_BALANCER_ONE_IN == 2 && balancer.isPresent()) {
+        given = List.of(balancer.get().url());
+        pinned = true;
+      }
       drawn.add(new Seat(names.get(i), tokens.get(i), job, given, pinned, watches));
     }
     return drawn;

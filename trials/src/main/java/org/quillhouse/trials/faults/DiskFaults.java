@@ -111,11 +111,9 @@ final class DiskFaults {
     forget.accept(victim);
     List<Node> returning = Stream.concat(Stream.of(victim), behind.stream()).toList();
     desk.robots().suspect(returning);
-    machines.start(returning);
-    machines.awaitListening(returning);
+    machines.startAndAwait(returning);
     scene.letRun(1);
     machines.resume(witnesses);
-    machines.awaitReady(returning);
     scene.letRun(1);
   }
 
@@ -133,6 +131,7 @@ final class DiskFaults {
     desk.resume();
     desk.robots().suspect(lost);
     machines.startAndAwait(lost);
+    machines.awaitReady(lost);
     scene.letRun(1);
     for (Node home : homes) {
       int status =

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.cluster.Balancer;
 import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -93,6 +94,10 @@ public final class FaultsCommand implements Callable<Integer> {
     if (!Machines.canFailDisks()) {
       skip(rounds, Fault::failsWrites, "prlimit");
     }
+    if (!Balancer.isInstalled()) {
+      System.out.println("NOT TESTED, for want of haproxy: laptops behind a load balancer");
+      rounds.removeIf(Fault.BALANCER_CUT::equals);
+    }
     if (nodes < 6) {
       skip(rounds, Fault::needsARackMate, "a second node in each rack");
     }
@@ -114,9 +119,11 @@ public final class FaultsCommand implements Callable<Integer> {
         var volumes = rounds.stream().anyMatch(Fault::cutsPower) ? new Volumes(dir) : Volumes.NONE;
         LocalCluster cluster = options(dir, network).init()) {
       try (var recorder = new Recorder(record);
-          var desk = new Desk(cluster, shape, dir, volumes, recorder)) {
+          Balancer balancer = Balancer.isInstalled() ? new Balancer(cluster) : null;
+          var desk = new Desk(cluster, balancer, shape, dir, volumes, recorder)) {
         var machines = new Machines(cluster, network, volumes, recorder);
-        machines.startAndAwait(machines.all());
+        machines.start(machines.all());
+        machines.awaitReady(machines.all());
         try {
           play(rounds, machines, desk, recorder);
         } catch (RuntimeException e) {

@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 /// machine in the next seconds is one in mid-word, and `--resume` then shows what they kept.
 ///
 /// Whoever has healed a fault creates the file `DIR/healed`. The desk falls quiet as soon as every
-/// node is ready, and deletes the file when it has seen how long the copies took to match.
+/// node listens, and deletes the file when it has seen how long the copies took to match.
 @Command(
     name = "load",
     description =
@@ -78,7 +78,7 @@ final class LoadCommand implements Callable<Integer> {
     Path record = Files.createDirectories(dir).resolve("record.jsonl");
     try (var cluster = new ClusterDirectory(clusterDir);
         var recorder = new Recorder(resume ? record : Files.createFile(record));
-        var desk = new Desk(cluster, shape, dir, Volumes.NONE, recorder)) {
+        var desk = new Desk(cluster, null, shape, dir, Volumes.NONE, recorder)) {
       cluster.awaitReady();
       if (resume) {
         desk.reopen(record);
@@ -127,7 +127,7 @@ final class LoadCommand implements Callable<Integer> {
   private static void rollCall(Desk desk, Recorder recorder, long editedSinceMicros) {
     ClusterDirectory cluster = desk.cluster();
     cluster.reload();
-    cluster.awaitReady();
+    cluster.nodes().forEach(cluster::awaitListening);
     desk.awaitSeated();
     desk.hush();
     new RollCall(cluster, desk, recorder, editedSinceMicros).run();

@@ -1,5 +1,6 @@
 package org.quillhouse.trials.faults;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -7,21 +8,26 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.check.Entry;
 import org.quillhouse.trials.faults.check.Promise;
 
 /// A reporter returns with 40,000 edits to a story that has gained two million characters, and the
-/// home that takes them dies in the middle.
+/// home that takes them dies in the middle. Five seconds after the reporter's return all must be
+/// saved and the laptops must match, and five seconds after that home listens again, it must match
+/// too.
 ///
 /// The story begins as a row of marks. After each, the desk types five bursts and the reporter a
 /// letter; the reporter also adds a second letter, or deletes the mark. So the text is known, but
 /// for which of the two runs comes first after each mark.
 final class LongMerge {
   private static final int MARKS = 20_000;
+  private static final int LIMIT_SECONDS = 5;
   private static final int BURSTS = 5;
   private static final int BURST_CHARACTERS = 20;
 
   private final Scene scene;
   private final Machines machines;
+  private final Recorder recorder;
   private final String story;
   private final String editor;
   private final String reporter;
@@ -32,6 +38,7 @@ final class LongMerge {
   LongMerge(Scene scene, Machines machines) {
     this.scene = scene;
     this.machines = machines;
+    recorder = scene.recorder();
     story = scene.desk().stories().newId("trial");
     editor = scene.desk().stories().newId("editor");
     reporter = scene.desk().stories().newId("reporter");
@@ -51,18 +58,44 @@ final class LongMerge {
       writeAtTheDesk(annex);
       writeOnTheTrain(annex);
 
+      long returnedMicros = recorder.nowMicros();
       annex.call(reporter, "online");
       annex.await(Promise.NO_SILENT_LOSS, "the merge to begin", () -> typeOnUntilSaved(annex, 1));
       machines.kill(victim);
       long saved = annex.saved(reporter, story);
-      scene.recorder().note("%,d of the reporter's edits were saved by then".formatted(saved));
+      recorder.note("%,d of the reporter's edits were saved by then".formatted(saved));
       if (saved == 2 * MARKS) {
         System.out.println("NOT TESTED, for want of a quicker kill: a death in long-merge");
       }
       annex.await(Promise.NO_SILENT_LOSS, "the merge", () -> typeOnUntilSaved(annex, 2 * MARKS));
-      scene.recorder().note("all are saved");
+      checkTime("the reporter's edits were saved", returnedMicros, recorder.nowMicros());
+      annex.awaitSaved();
+      annex.awaitLaptopsMatch(story);
+      checkTime("the laptops matched", returnedMicros, annex.lastChangeOnLaptopsMicros());
       machines.startAndAwait(victim);
+      long listeningMicros = recorder.nowMicros();
+      // A read before then would prompt the repair that must happen unasked.
+      recorder.sleep(LIMIT_SECONDS);
       annex.check(Map.of(story, this::flawIn));
+      for (Node home : homes) {
+        checkTime(home.name() + " matched", listeningMicros, lastChangeMicros(home));
+      }
+    }
+  }
+
+  private long lastChangeMicros(Node home) {
+    var headers = machines.cluster().localText(home, story).headers();
+    return recorder.microsAt(Instant.parse(headers.firstValue("Unchanged-Since").orElseThrow()));
+  }
+
+  private void checkTime(String what, long fromMicros, long toMicros) {
+    double seconds = Math.max(0, toMicros - fromMicros) / 1e6;
+    String told = "%s after %.1f s".formatted(what, seconds);
+    recorder.add(new Entry.Checked(Promise.FIVE_SECONDS, 1));
+    if (seconds > LIMIT_SECONDS) {
+      recorder.incident(Promise.FIVE_SECONDS, told);
+    } else {
+      recorder.note(told);
     }
   }
 

@@ -22,7 +22,6 @@ import org.quillhouse.trials.faults.check.Promise;
 /// The nodes and the network between them, with each thing done to them put on record. One thread
 /// calls it.
 final class Machines {
-  private static final int LISTEN_TIMEOUT_SECONDS = 60;
   private static final int EXIT_TIMEOUT_SECONDS = 10;
 
   private final LocalCluster cluster;
@@ -90,9 +89,11 @@ final class Machines {
     nodes.forEach(cluster::start);
   }
 
+  /// Waits only until they listen. If the five seconds counted from `/ready`, a node could put them
+  /// off.
   void startAndAwait(List<Node> nodes) {
     start(nodes);
-    awaitReady(nodes);
+    awaitListening(nodes);
   }
 
   void awaitReady(List<Node> nodes) {
@@ -100,15 +101,9 @@ final class Machines {
     note("ready:", nodes);
   }
 
-  /// Waits until they answer at all, ready or not.
   void awaitListening(List<Node> nodes) {
-    long deadlineMicros = recorder.after(LISTEN_TIMEOUT_SECONDS);
-    for (Node node : nodes) {
-      while (cluster.get(node, "/ready").join().status() == 0
-          && recorder.nowMicros() < deadlineMicros) {
-        recorder.sleep(0.1);
-      }
-    }
+    nodes.forEach(cluster::awaitListening);
+    note("listening:", nodes);
   }
 
   /// Starts any of them that has died, which none should have.

@@ -155,7 +155,8 @@ final class RollCall {
     return false;
   }
 
-  /// Copies that match each other could all be behind, so they are held against the saved text.
+  /// Copies that match each other could all be behind, so they are held against the saved text. A
+  /// 503 here is on record and fails the run. The read is repeated only so that the run can go on.
   private void confirm(Story story) {
     for (Entry.Look look = matched.remove(story); look != null; look = matched.remove(story)) {
       long deadlineMicros = recorder.after(PATIENCE_SECONDS);

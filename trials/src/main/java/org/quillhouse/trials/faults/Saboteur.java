@@ -27,7 +27,7 @@ final class Saboteur {
     random = scene.random();
   }
 
-  /// Returns with the fault healed and every node ready.
+  /// Returns with the fault healed and every node listening.
   void inflict(Fault fault) {
     List<Node> homes = machines.cluster().homes(desk.stories().hot().id());
     Node victim = random.nextInt(4) == 0 ? scene.any(machines.all()) : scene.any(homes);
@@ -71,6 +71,7 @@ final class Saboteur {
       case DEAD_NODE -> new Moves(scene, machines).letItBeReplaced(victim);
       case NODE_SWAPPED -> new Moves(scene, machines).swap(victim);
       case NODE_CUT -> cutForAWhile(() -> machines.cut(one, machines.allBut(one)), scene.seconds());
+      case BALANCER_CUT -> new CutBehindBalancer(scene, machines).run(racks);
       case ONE_WAY_CUT -> {
         cutForAWhile(() -> machines.mute(one, machines.allBut(one)), scene.seconds() / 2);
         cutForAWhile(() -> machines.mute(machines.allBut(one), one), scene.seconds() / 2);
@@ -111,6 +112,7 @@ final class Saboteur {
     desk.robots().suspect(List.of(node));
     machines.stop(node);
     machines.startAndAwait(List.of(node));
+    machines.awaitReady(List.of(node));
     scene.letRun(0.25);
   }
 
@@ -150,7 +152,7 @@ final class Saboteur {
     }
     revive(killed, paused);
     machines.heal();
-    machines.awaitReady(machines.all());
+    machines.awaitListening(machines.all());
   }
 
   private void revive(List<Node> killed, List<Node> paused) {

@@ -149,7 +149,7 @@ final class CommandsTest {
       }
 
       cluster.start(n1);
-      cluster.awaitReady(n1);
+      cluster.awaitStarted(n1);
       assertFails(run("node " + n1.config()), "in use by another process");
       cluster.stop(n1);
       assertThat(cluster.process(n1).exitValue()).isZero();
@@ -180,12 +180,14 @@ final class CommandsTest {
       desk.appendAndSave("ana", "budget", text);
       desk.agreedText("budget", List.of("ana"));
       eventually(() -> assertThat(cluster.metric(n2, "quillhouse_unwritten_bytes")).isZero());
+      desk.assertThreeCopies();
       assertThat(run("status --dir " + cluster.dir()).orThrow())
           .contains("Rack r2: 1 of 1 nodes up");
-      desk.assertThreeCopies();
 
       cluster.kill(n2);
-      assertThat(run("status --dir " + cluster.dir()).orThrow())
+      Launcher.Result status = run("status --dir " + cluster.dir());
+      assertThat(status.status()).isEqualTo(1);
+      assertThat(status.stdout())
           .containsPattern("n2 +r2 +\\S+ +DOWN")
           .contains("Rack r2: 0 of 1 nodes up", "256 lack n2");
 

@@ -128,7 +128,8 @@ final class CrashTest {
       List<Node> others = cluster.nodes().subList(0, 2);
       others.forEach(cluster::pause);
       cluster.start(victim);
-      cluster.awaitReady(victim);
+      cluster.awaitStarted(victim);
+      assertThat(cluster.isReady(victim)).isFalse();
       assertThat(cluster.text(victim, STORY).status()).isEqualTo(503);
       others.forEach(cluster::resume);
 

@@ -70,7 +70,7 @@ final class Desk implements AutoCloseable {
           .allMatch(it -> it.fit() || !it.homes().contains(node.name()));
     }
     eventually(() ->
-        assertThat(Launcher.run("status", "--dir", cluster.dir().toString()).orThrow())
+        assertThat(Launcher.run("status", "--dir", cluster.dir().toString()).stdout())
             .contains("All 256 shards have three copies"));
   }
 

@@ -106,11 +106,12 @@ final class HttpTest {
 
       assertProblem(response, 503);
       assertThat(header(response, "Retry-After")).matches("[0-9]+");
-      assertThat(cluster.isReady(n1)).isTrue();
+      eventually(() -> assertThat(cluster.get(n1, "/ready").join().status()).isEqualTo(503));
     } finally {
       frozen.forEach(cluster::resume);
     }
     cluster.nodes().forEach(node -> Desk.savedText(cluster, node, "rates"));
+    cluster.awaitReady();
   }
 
   @Test

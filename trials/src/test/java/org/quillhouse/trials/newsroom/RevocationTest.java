@@ -80,7 +80,7 @@ class RevocationTest {
       Launcher.run("revoke", "eve", "--dir", cluster.dir().toString()).orThrow();
       cluster.pause(others);
       cluster.start(away);
-      cluster.awaitReady(away);
+      cluster.awaitStarted(away);
 
       var read = cluster.send(cluster.request(away, "/api/stories/none/text"), desk.editorToken);
       var signing =

@@ -153,6 +153,8 @@ public final class Checker {
                   read.status() == 200 ? read.body() : ""));
     } else if (read.status() != 503 && read.status() != 0) {
       findings.broken(Promise.FRESH_READS, "neither the text nor \"not now\": " + read);
+    } else if (quiet != null) {
+      quiet.onUnanswered(read, findings);
     }
   }
 

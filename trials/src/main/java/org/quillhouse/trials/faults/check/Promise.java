@@ -16,6 +16,7 @@ public enum Promise {
   TRUE_EVENTS("A watcher's events rebuild its text"),
   LAPTOP_DISK("A laptop keeps its edits over a restart"),
   STAYS_UP("Nodes and laptops keep running, and answer"),
+  NOT_TRAPPED("A cut-off node keeps nobody from saving"),
   HEALS("Dead and retired nodes' shards find new homes"),
   FIELDS("A field has the latest value that was saved"),
   TRUE_SIGN_OFFS("A sign-off is what was approved, once, for good"),

@@ -33,6 +33,21 @@ final class QuietSpell {
     looks.computeIfAbsent(look.story(), _ -> new ArrayList<>()).add(look);
   }
 
+  /// Once the five seconds are over, "not now" is no longer an answer.
+  void onUnanswered(Entry.Read read, Findings findings) {
+    if (read.sentMicros() - startMicros >= LIMIT_MICROS) {
+      findings.broken(
+          Promise.FIVE_SECONDS,
+          "%s: %s answered a read with status %d, %s into the quiet after %s"
+              .formatted(
+                  read.story(),
+                  read.node(),
+                  read.status(),
+                  Edit.time(read.sentMicros() - startMicros),
+                  fault));
+    }
+  }
+
   Outcome check(Function<String, StoryHistory> stories, Findings findings) {
     var latest = Map.entry("", startMicros);
     int lateStories = 0;

@@ -243,6 +243,13 @@ class CheckerTest {
   }
 
   @Test
+  void notNowIsAnAnswerOnlyUntilTheFiveSecondsAreOver() {
+    assertThat(abc().quiet().after(4.9).read(503, "").settled().endingAs("abc")).isEmpty();
+    assertThat(abc().quiet().after(5).read(503, "").settled().endingAs("abc"))
+        .containsExactly(FIVE_SECONDS);
+  }
+
+  @Test
   void aLateLookShowsWhetherTheCopiesMatchedInTime() {
     assertThat(abc().quiet().after(9).lookAtUnchanged(4.1, "abc", "abc").settled().endingAs("abc"))
         .isEmpty();

@@ -1,0 +1,111 @@
+package org.quillhouse.trials.faults;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.faults.check.Entry;
+import org.quillhouse.trials.faults.check.Promise;
+
+/// A node is cut off from its peers, while people who can reach only the load balancer type on.
+///
+/// They must all be saving elsewhere within five seconds, while the cut lasts, and neither `/ready`
+/// nor `status` may say that all is well. Then no rack can reach another, and the balancer must
+/// still serve the pages.
+final class CutBehindBalancer {
+  private static final int LAPTOPS_A_NODE = 3;
+  private static final int SECONDS = 5;
+
+  /// How long the balancer takes to drop a node that is not ready, with a second to spare.
+  private static final int DROP_SECONDS = 3;
+
+  private final Scene scene;
+  private final Machines machines;
+  private final ClusterDirectory cluster;
+  private final Recorder recorder;
+  private final Node balancer;
+
+  CutBehindBalancer(Scene scene, Machines machines) {
+    this.scene = scene;
+    this.machines = machines;
+    cluster = machines.cluster();
+    recorder = scene.recorder();
+    balancer = scene.desk().balancer().orElseThrow();
+  }
+
+  void run(List<List<Node>> racks) {
+    Stories stories = scene.desk().stories();
+    String story = stories.newId("balanced");
+    List<String> typists =
+        IntStream.range(0, LAPTOPS_A_NODE * machines.all().size())
+            .mapToObj(_ -> stories.newId("typist"))
+            .toList();
+    try (Annex annex = scene.desk().annex()) {
+      for (String typist : typists) {
+        annex.start(typist, List.of(balancer));
+        annex.open(typist, story);
+        annex.type(typist, story, 0, "a");
+      }
+      annex.awaitSaved();
+      Node victim = cluster.node(annex.nodeOf(typists.getFirst()));
+      List<Node> one = List.of(victim);
+      machines.cut(one, machines.allBut(one));
+      long deadlineMicros = recorder.after(SECONDS);
+      typists.forEach(typist -> annex.type(typist, story, 0, "a"));
+      expectBy(deadlineMicros, "everybody behind the balancer saves", annex::isAllSaved);
+      expectBy(deadlineMicros, victim.name() + " is not ready", () -> isNotReady(victim));
+      expect("status finds copies missing", !status().contains("All 256 shards"));
+      recorder.sleep(DROP_SECONDS);
+      for (int i = 0; i < machines.all().size(); i++) {
+        expect("the balancer serves a read", cluster.text(balancer, story).status() == 200);
+      }
+
+      cutAllRacksApart(racks);
+      machines.heal();
+      String typed = "a".repeat(2 * typists.size());
+      annex.check(
+          Map.of(story, text -> Optional.of("it reads " + text).filter(_ -> !text.equals(typed))));
+    }
+  }
+
+  private void cutAllRacksApart(List<List<Node>> racks) {
+    racks.forEach(rack -> machines.mute(rack, machines.allBut(rack)));
+    expectBy(
+        recorder.after(SECONDS),
+        "no node is ready",
+        () -> machines.all().stream().allMatch(this::isNotReady));
+    recorder.sleep(DROP_SECONDS);
+    for (String path : List.of("/", "/cluster", "/api/cluster")) {
+      expect("the balancer serves " + path, cluster.get(balancer, path).join().status() == 200);
+    }
+  }
+
+  private boolean isNotReady(Node node) {
+    return cluster.get(node, "/ready").join().status() == 503;
+  }
+
+  private String status() {
+    return Launcher.run("status", "--dir=" + cluster.dir()).stdout();
+  }
+
+  private void expectBy(long deadlineMicros, String what, BooleanSupplier isSo) {
+    boolean seen = isSo.getAsBoolean();
+    while (!seen && recorder.nowMicros() < deadlineMicros) {
+      recorder.sleep(0.02);
+      seen = isSo.getAsBoolean();
+    }
+    recorder.note(what + (seen ? "" : ": no"));
+    expect(what, seen);
+  }
+
+  private void expect(String what, boolean isSo) {
+    recorder.add(new Entry.Checked(Promise.NOT_TRAPPED, 1));
+    if (!isSo) {
+      recorder.incident(Promise.NOT_TRAPPED, "it is not true that " + what);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+/**
+ * The page's requests to the HTTP API. Any node serves any of them and each is safe to repeat, so
+ * they outlive the node that served the page: if one server fails or is slow, another is asked too.
+ */
+import { currentToken } from "./token";
+
+/** How long a server has before another is raced against it. */
+const RACE_MILLIS = 1_500;
+const MAX_TRIES = 5;
+
+let nodeUrls: () => readonly string[] = () => [];
+let lastToAnswer = location.origin;
+
+/** Says where the nodes are. The first is the likeliest to work. */
+export function findNodesWith(source: () => readonly string[]): void {
+  nodeUrls = source;
+}
+
+/**
+ * The first answer that is not a 5xx, or else the last failure. It is sent with the user's token,
+ * unless `request` has an Authorization header.
+ */
+export function askCluster(path: string, request: RequestInit = {}): Promise<Response> {
+  const headers = new Headers(request.headers);
+  if (!headers.has("Authorization")) headers.set("Authorization", `Bearer ${currentToken()}`);
+  const untried = serversInOrder();
+  const underWay = new Set<AbortController>();
+  let refusal: Response | undefined;
+  let racing: ReturnType<typeof setTimeout> | undefined;
+
+  return new Promise((resolve, reject) => {
+    async function tryNext(): Promise<void> {
+      clearTimeout(racing);
+      const server = untried.shift();
+      if (server === undefined) return;
+      racing = setTimeout(tryNext, RACE_MILLIS);
+      const attempt = new AbortController();
+      const signal = AbortSignal.any([attempt.signal, ...(request.signal ? [request.signal] : [])]);
+      underWay.add(attempt);
+      const outcome = await fetch(server + path, { ...request, headers, signal }).catch(
+        (failure: unknown) => ({ failure }),
+      );
+      if (!underWay.delete(attempt)) return;
+      if (outcome instanceof Response && outcome.status < 500) {
+        lastToAnswer = server;
+        giveUpTheRest();
+        return resolve(outcome);
+      }
+      if (outcome instanceof Response) refusal = outcome;
+      if (request.signal?.aborted) giveUpTheRest();
+      if (untried.length > 0) return tryNext();
+      if (underWay.size > 0) return;
+      if (refusal) resolve(refusal);
+      else if ("failure" in outcome) reject(outcome.failure);
+    }
+
+    function giveUpTheRest(): void {
+      untried.length = 0;
+      for (const attempt of underWay) attempt.abort();
+      underWay.clear();
+    }
+
+    void tryNext();
+  });
+}
+
+/** A load balancer may be the only way in, and picks another node each time, so it gets every second try. */
+function serversInOrder(): string[] {
+  const [likeliest, ...others] = nodeUrls();
+  if (likeliest === undefined) return [location.origin, location.origin];
+  const shuffled = others
+    .map((url) => ({ url, chance: Math.random() }))
+    .sort((a, b) => a.chance - b.chance)
+    .map(({ url }) => url);
+  const nodes = [likeliest, ...shuffled];
+  const later = nodes.filter((url) => url !== lastToAnswer);
+  const order = nodes.includes(location.origin)
+    ? later
+    : later.flatMap((url) => [location.origin, url]);
+  return [lastToAnswer, ...order].slice(0, MAX_TRIES);
+}
