@@ -53,7 +53,7 @@ they are, and memory and time are made to follow the characters and pieces that 
 
 | Addition | Encoding |
 | --- | --- |
-| Steps that belong together | Bit `40` of a stamp's count byte: a varint follows, the number of steps from the stamped one that are applied together or not at all. |
+| Steps that belong together | Bit `40` of a stamp's count byte: a varint follows in `sizes`, the number of steps from the stamped one that are applied together or not at all. Bit `80` stands for the usual count, which is the stamped edit's own length ([transactions](transactions.md)). |
 | A root of another text | Bit `40` of the head of an insert at the root: a varint follows in `targetSteps`, 1 for the headline and 2 for the note. |
 | An annotation | Bit `40` of the head of a field. Bit `80` says that it takes an editor's role. One string follows in `text`. |
 

@@ -23,6 +23,7 @@ export class Bursts {
   readonly #authors: number[] = [];
   readonly #previous: number[] = [];
   readonly #seconds: number[] = [];
+  readonly #transactionSteps: number[] = [];
   readonly #lamports: number[] = [];
   /** Where each burst's entries in `#saw` end. */
   readonly #sawEnds: number[] = [];
@@ -53,6 +54,7 @@ export class Bursts {
     this.#authors.push(log.index);
     this.#previous.push(log.lastBurst);
     this.#seconds.push(stamp.epochSeconds);
+    this.#transactionSteps.push(stamp.transactionSteps);
     this.#lamports.push(lamport + 1);
     this.#sawEnds.push(this.#saw.length);
     log.lastBurst = this.#authors.length - 1;
@@ -63,7 +65,13 @@ export class Bursts {
 
   stamp(burst: number): Stamp {
     const saw = this.#mapSaw(burst, (log, step) => id(log.author, step));
-    return { epochSeconds: this.epochSeconds(burst), saw };
+    const transactionSteps = this.#transactionSteps[burst] as number;
+    return { epochSeconds: this.epochSeconds(burst), saw, transactionSteps };
+  }
+
+  /** For a burst that was opened here in this turn, and that nobody has been given yet. */
+  setTransactionSteps(burst: number, steps: number): void {
+    this.#transactionSteps[burst] = steps;
   }
 
   /** The index of the burst's author. */
@@ -92,23 +100,25 @@ export class Bursts {
   /**
    * The stamp for `author`'s next edit, unless that can stay in the present burst.
    *
+   * @param isNeeded whether it must have one, because it begins a transaction
    * @param nearby steps that the author has, and that their stamps must show that they had
    */
   stampIfDue(
     author: Author,
     epochSeconds: number,
     continuesLastEdit: boolean,
+    isNeeded: boolean,
     nearby: () => readonly Id[],
   ): Stamp | undefined {
     const burst = this.#logs.find(author)?.lastBurst ?? NO_BURST;
     const age = burst === NO_BURST ? Infinity : Math.abs(epochSeconds - this.epochSeconds(burst));
-    if (continuesLastEdit && age < LONGEST_SECONDS) return undefined;
+    if (!isNeeded && continuesLastEdit && age < LONGEST_SECONDS) return undefined;
     const named = this.#namedBy.get(author);
     const unnamed = nearby()
       .filter((step) => step.author !== author && step.number > (named?.get(step.author) ?? -1))
       .map((step) => step.author);
     const nothingSince = unnamed.length === 0 && burst === this.#authors.length - 1;
-    if (nothingSince && age < PAUSE_SECONDS) return undefined;
+    if (!isNeeded && nothingSince && age < PAUSE_SECONDS) return undefined;
     return this.newStamp(author, epochSeconds, unnamed);
   }
 
@@ -124,7 +134,7 @@ export class Bursts {
     const named = this.#namedBy.get(author) ?? new Map<Author, number>();
     for (const step of saw) named.set(step.author, step.number);
     this.#namedBy.set(author, named);
-    return { epochSeconds, saw };
+    return { epochSeconds, saw, transactionSteps: 0 };
   }
 
   #mapSaw<T>(burst: number, map: (log: AuthorLog, step: number) => T): T[] {

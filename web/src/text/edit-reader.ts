@@ -24,6 +24,8 @@ export class EditReader {
   #author = -1;
   #lastStamper = -1;
   #lastSeconds = 0;
+  /** Whether the last stamp's transaction is as long as its edit, which is read after it. */
+  #isEditTransaction = false;
 
   constructor(columns: Columns<ByteReader>, table: AuthorTable) {
     this.#in = columns;
@@ -37,7 +39,12 @@ export class EditReader {
     checkArgument(this.#author >= 0, "the first edit has no author");
     const number =
       head & Head.NEXT_NUMBER ? (this.#next[this.#author] ?? 0) : this.#in.numbers.readInt();
-    const edit = this.#readRest(head, number, head & Head.STAMPED ? this.#readStamp() : undefined);
+    const stamp = head & Head.STAMPED ? this.#readStamp() : undefined;
+    const edit = this.#readRest(head, number, stamp);
+    if (stamp && this.#isEditTransaction) {
+      checkArgument(edit.end - number > 1, "a transaction has fewer than two steps");
+      stamp.transactionSteps = edit.end - number;
+    }
     this.#next[this.#author] = edit.end;
     return edit;
   }
@@ -80,18 +87,30 @@ export class EditReader {
     }
   }
 
-  #readStamp(): Stamp {
+  #readStamp(): Stamp & { transactionSteps: number } {
     const { times, sawAuthors, sawSteps } = this.#in;
     this.#lastSeconds += times.readSigned();
     const shape = sawAuthors.readByte();
-    const saw = new Array<Id>(shape >> 1);
+    this.#isEditTransaction = (shape & Head.EDIT_IS_TRANSACTION) !== 0;
+    let transactionSteps = 0;
+    if (shape & Head.COUNTED_TRANSACTION) {
+      transactionSteps = this.#in.sizes.readInt();
+      checkArgument(
+        transactionSteps > 0 && !this.#isEditTransaction,
+        "a transaction has no one size",
+      );
+    }
+    const saw = new Array<Id>((shape & Head.SAW_COUNT) >> 1);
     for (let i = 0; i < saw.length; i++) {
-      const owner = i === 0 && shape & 1 ? this.#lastStamper : this.#readAuthor(sawAuthors);
+      const owner =
+        i === 0 && shape & Head.FOLLOWS_LAST_STAMP
+          ? this.#lastStamper
+          : this.#readAuthor(sawAuthors);
       checkArgument(owner >= 0, "the first stamp follows another");
       saw[i] = this.#readStep(sawSteps, owner);
     }
     this.#lastStamper = this.#author;
-    return { epochSeconds: this.#lastSeconds, saw };
+    return { epochSeconds: this.#lastSeconds, saw, transactionSteps };
   }
 
   #readOtherRoot(): Section {

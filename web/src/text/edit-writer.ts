@@ -74,7 +74,7 @@ export class EditWriter {
     this.#writeSize(to - from);
   }
 
-  #writeStart({ author, number, stamp }: Edit, head: number): void {
+  #writeStart({ author, number, end, stamp }: Edit, head: number): void {
     const isSame = author === this.#author;
     const isNext = number === (this.#next.get(author) ?? 0);
     this.#author = author;
@@ -86,14 +86,21 @@ export class EditWriter {
     );
     if (!isSame) this.#writeAuthor(this.#out.authors, author);
     if (!isNext) this.#out.numbers.writeVarint(number);
-    if (stamp) this.#writeStamp(stamp);
+    if (stamp) this.#writeStamp(stamp, end - number);
   }
 
-  #writeStamp({ epochSeconds, saw }: Stamp): void {
+  #writeStamp({ epochSeconds, saw, transactionSteps }: Stamp, editSteps: number): void {
     const { times, sawAuthors, sawSteps } = this.#out;
     const followsLast = saw.length > 0 && saw[0]?.author === this.#lastStamper;
     times.writeSigned(epochSeconds - this.#lastSeconds);
-    sawAuthors.writeByte(2 * saw.length + (followsLast ? 1 : 0));
+    const isCounted = transactionSteps > 0 && transactionSteps !== editSteps;
+    sawAuthors.writeByte(
+      (2 * saw.length) |
+        (followsLast ? Head.FOLLOWS_LAST_STAMP : 0) |
+        (isCounted ? Head.COUNTED_TRANSACTION : 0) |
+        (transactionSteps === editSteps ? Head.EDIT_IS_TRANSACTION : 0),
+    );
+    if (isCounted) this.#out.sizes.writeVarint(transactionSteps);
     saw.forEach(({ author, number }, i) => {
       if (i > 0 || !followsLast) this.#writeAuthor(sawAuthors, author);
       this.#writeStep(sawSteps, author, number);

@@ -30,6 +30,11 @@ export interface Stamp {
   readonly epochSeconds: number;
   /** The latest bursts of other authors that this one follows, each named by one of its steps. */
   readonly saw: readonly Id[];
+  /**
+   * How many steps, from the stamped one, are a transaction: one action, which every copy applies
+   * whole or not at all. 0 if the stamped step stands alone.
+   */
+  readonly transactionSteps: number;
 }
 
 interface Steps {
@@ -156,6 +161,11 @@ export function continuesRun({ author, number, parent, side }: Insert): boolean 
   return side === "right" && parent?.author === author && parent.number === number - 1;
 }
 
+/** The step after the transaction that `edit` begins, or after `edit` if that is later. */
+export function transactionEnd({ number, end, stamp }: Edit): number {
+  return Math.max(end, number + (stamp?.transactionSteps ?? 0));
+}
+
 /** The number of the character that `edit`'s `step` deletes. */
 export function targetOf({ number, target, backward }: Delete, step: number): number {
   return backward ? target.to - 1 - (step - number) : target.from + (step - number);
@@ -213,7 +223,9 @@ function contentWeight(edit: Edit): number {
 function checkedEnd(author: Author, number: number, length: number, stamp?: Stamp): number {
   checkArgument(0 <= number && number + length <= MAX_STEPS, "a step number is out of range");
   if (stamp) {
-    const { epochSeconds, saw } = stamp;
+    const { epochSeconds, saw, transactionSteps } = stamp;
+    checkArgument(transactionSteps !== 1, "a transaction has fewer than two steps");
+    checkArgument(number + transactionSteps <= MAX_STEPS, "a transaction ends out of range");
     checkArgument(0 <= epochSeconds && epochSeconds < MAX_SECONDS, "a time is out of range");
     checkArgument(saw.length <= MAX_SAW, "a stamp names more than 16 bursts");
     for (const seen of saw) checkArgument(seen.author !== author, "a stamp names its own author");

@@ -24,6 +24,12 @@ export const Head = {
   // The same two bits, in the head of a field.
   ANNOTATION: 0x40,
   PRIVILEGED: 0x80,
+
+  // The first byte of a stamp: twice the number of steps that it names, and these flags.
+  SAW_COUNT: 0x3e,
+  FOLLOWS_LAST_STAMP: 0x01,
+  COUNTED_TRANSACTION: 0x40,
+  EDIT_IS_TRANSACTION: 0x80,
 } as const;
 
 /** Steps before their author's `next` count down from it. Folding twice gives the step back. */

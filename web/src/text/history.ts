@@ -15,6 +15,7 @@ import {
   type SignOff,
   slice,
   targetOf,
+  transactionEnd,
   weightOf,
 } from "./edit";
 import { type Id, type IdRange, id, idRange } from "./id";
@@ -85,7 +86,10 @@ export class History {
    * The next edits for a replica that has `have(author)` steps of each author, in an order in which
    * they apply; none only if it lacks nothing. Raise `have` by them and ask again for more.
    *
-   * They weigh at most `maxWeight`, unless a single step weighs more. The cost follows the number
+   * They weigh at most `maxWeight`, unless a single step weighs more. A run or a transaction is
+   * cut only if it is too heavy by itself.
+   *
+   * The cost follows the number
    * of authors, and of spans that arrived between the first and the last of the answer.
    */
   lacking(have: (author: Author) => number, maxWeight: number): Edit[] {
@@ -100,6 +104,9 @@ export class History {
       }
     }
     const edits: Edit[] = [];
+    // A transaction is applied in one go, so its spans are neighbours.
+    let wholeEdits = 0;
+    let openUntil = 0;
     for (let arrival = first, room = maxWeight; arrival <= last; arrival++) {
       const span = this.#spans[arrival] as Span;
       const from = Math.max(span.start, counts[span.log.index] as number);
@@ -108,8 +115,16 @@ export class History {
       const to = isDelete(span) ? span.end : Math.min(span.end, from + Math.max(room, 1));
       const edit = this.#edit(span, from, to);
       room -= weightOf(edit);
-      if (room < 0) return edits.length > 0 ? edits : [shortened(edit, maxWeight)];
+      if (room < 0) {
+        if (wholeEdits > 0) edits.length = wholeEdits;
+        return edits.length > 0 ? edits : [shortened(edit, maxWeight)];
+      }
       edits.push(edit);
+      openUntil = Math.max(openUntil, transactionEnd(edit));
+      if (edit.end === openUntil) {
+        wholeEdits = edits.length;
+        openUntil = 0;
+      }
     }
     return edits;
   }

@@ -121,7 +121,7 @@ test("finishing a sentence that its author has finished too is a clash", () => {
 
   ana.receive(ben);
 
-  expect(ana.marked()).toEqual(["He is guiltycleared"]);
+  expect(ana.marked()).toEqual(["guiltycleared"]);
 });
 
 test("a later burst does not count as having seen the rest of one that it saw in part", () => {

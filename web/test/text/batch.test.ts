@@ -43,6 +43,21 @@ test("an insert at each root is read and written byte for byte", () => {
   });
 });
 
+test("transactions are read and written byte for byte", () => {
+  const [reading, writing, replica] = [new AuthorTable(), new AuthorTable(), new Replica()];
+  const sizes: number[] = [];
+
+  for (const batch of golden("text", "transactions.hex")) {
+    const edits = decodeBatch(batch, 1_000, reading);
+    expect(encodeBatch(edits, writing)).toEqual(batch);
+    for (const edit of edits) replica.apply(edit);
+    sizes.push(...edits.map(({ stamp }) => stamp?.transactionSteps ?? 0));
+  }
+
+  expect(sizes.filter((size) => size > 0)).toEqual([2, 16, 4, 4, 6, 600]);
+  expect(replica.text()).toBe(new ByteReader(only("text.hex")).readString());
+});
+
 test("a whole story is read from either form", () => {
   const edits = decodeBatch(only("rows.hex"), 2_000);
 

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// One story's stamps, and what follows from them: Lamport times, and who had seen what.
@@ -54,11 +55,11 @@ final class Bursts {
       saw[2 * i] = logs.of(stamp.saw().get(i).author()).index;
       saw[2 * i + 1] = stamp.saw().get(i).number();
     }
-    return open(log, stamp.epochSeconds(), saw, stamp.saw().size());
+    return open(log, stamp.epochSeconds(), saw, stamp.saw().size(), stamp.transactionSteps());
   }
 
   /// @param saw starts with `sawCount` pairs of a log's index and a step
-  int open(AuthorLog log, long epochSeconds, int[] saw, int sawCount) {
+  int open(AuthorLog log, long epochSeconds, int[] saw, int sawCount, int transactionSteps) {
     makeRoom();
     int burst = stamps.size();
     if (burst == 0) {
@@ -69,6 +70,7 @@ final class Bursts {
       lamport = Math.max(lamport, see(saw[2 * i], saw[2 * i + 1]));
     }
     stamps.writeVarint(lamport + 1L);
+    stamps.writeVarint(transactionSteps);
     stamps.writeSigned(epochSeconds - firstSeconds);
     stamps.writeByte(sawCount);
     for (int i = 0; i < 2 * sawCount; i++) {
@@ -101,12 +103,23 @@ final class Bursts {
   Stamp stamp(int burst) {
     ByteReader in = stamps.readerAt(burst);
     in.readVarint();
+    int transactionSteps = in.readInt();
     long seconds = firstSeconds + in.readSigned();
     var saw = new Id[in.readByte()];
     for (int i = 0; i < saw.length; i++) {
       saw[i] = new Id(logs.get(in.readInt()).author, in.readInt());
     }
-    return new Stamp(seconds, List.of(saw));
+    return new Stamp(seconds, List.of(saw), transactionSteps);
+  }
+
+  /// The size of the transaction that each burst so far begins, or 0. Any thread may ask.
+  IntUnaryOperator transactionSteps() {
+    ByteWriter frozen = stamps.frozen();
+    return burst -> {
+      ByteReader in = frozen.readerAt(burst);
+      in.readVarint();
+      return in.readInt();
+    };
   }
 
   int lamport(int burst) {

@@ -87,6 +87,14 @@ public final class ByteWriter {
     return new ByteReader(bytes, offset, size);
   }
 
+  /// What has been written so far, in the same array, for reading only.
+  ByteWriter frozen() {
+    var frozen = new ByteWriter();
+    frozen.bytes = bytes;
+    frozen.size = size;
+    return frozen;
+  }
+
   private void makeRoom(int more) {
     if (more > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2 + 32));

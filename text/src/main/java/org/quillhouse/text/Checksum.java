@@ -93,7 +93,7 @@ public record Checksum(long key) {
     if (stamp == null) {
       return state;
     }
-    long mixed = absorbStep(absorb(state, STAMP), stamp.saw().size(), 0);
+    long mixed = absorbStep(absorb(state, STAMP), stamp.saw().size(), stamp.transactionSteps());
     mixed = absorb(mixed, stamp.epochSeconds());
     for (Id seen : stamp.saw()) {
       mixed = absorb(absorb(mixed, seen.author()), seen.number());

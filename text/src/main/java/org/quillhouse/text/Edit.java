@@ -33,6 +33,18 @@ public sealed interface Edit {
   /// Belongs to the first step.
   @Nullable Stamp stamp();
 
+  /// The size of the transaction that the first step begins, or 0 if it begins none.
+  default int transactionSteps() {
+    Stamp stamp = stamp();
+    return stamp == null ? 0 : stamp.transactionSteps();
+  }
+
+  /// Whether this begins a transaction that goes on in the author's next edits.
+  default boolean needsSequel() {
+    int steps = transactionSteps();
+    return steps > 0 && steps > length();
+  }
+
   /// The steps numbered from `fromNumber` up to `toNumber`, which must lie within this edit.
   Edit slice(int fromNumber, int toNumber);
 
@@ -237,6 +249,8 @@ public sealed interface Edit {
   private static void checkSteps(Author author, int number, int length, @Nullable Stamp stamp) {
     checkArgument(0 <= number && number <= Id.MAX_STEPS - length, "a step number is out of range");
     if (stamp != null) {
+      checkArgument(
+          number <= Id.MAX_STEPS - stamp.transactionSteps(), "a transaction ends out of range");
       for (int i = 0; i < stamp.saw().size(); i++) {
         checkArgument(!stamp.saw().get(i).author().equals(author), "a stamp names its own author");
       }

@@ -31,6 +31,11 @@ final class EditReader {
 
   int sawCount;
 
+  /// The stamp's first byte, and the size of its transaction if that is spelled out.
+  private int shape;
+
+  private int countedSteps;
+
   /// An insert's parent, or the highest step that a delete aims at. At a root, `targetStep` is the
   /// number of the section.
   int targetAuthor;
@@ -78,26 +83,28 @@ final class EditReader {
 
   Edit edit() {
     Author by = table.get(author);
-    Stamp stamp = stamp();
     Edit edit =
         switch (kind) {
           case Head.FIELD -> {
             String first = in.text().readString();
+            Stamp stamp = stamp(1);
             yield (head & Head.ANNOTATION) != 0
                 ? new Edit.Annotation(by, number, stamp, (head & Head.PRIVILEGED) != 0, first)
                 : new Edit.Field(by, number, stamp, first, in.text().readString());
           }
-          case Head.SIGN_OFF -> new Edit.SignOff(by, number, stamp, in.text().readString());
+          case Head.SIGN_OFF -> new Edit.SignOff(by, number, stamp(1), in.text().readString());
           case Head.DELETE_FORWARD, Head.DELETE_BACKWARD -> {
             int to = targetStep + 1;
             var target = new IdRange(table.get(targetAuthor), to - size, to);
-            yield new Edit.Delete(by, number, stamp, target, kind == Head.DELETE_BACKWARD);
+            yield new Edit.Delete(by, number, stamp(size), target, kind == Head.DELETE_BACKWARD);
           }
           default -> {
             Id parent = kind == Head.AT_ROOT ? null : new Id(table.get(targetAuthor), targetStep);
             Side side = kind == Head.LEFT_OF ? Side.LEFT : Side.RIGHT;
             Section root = parent == null ? Section.numbered(targetStep) : null;
-            yield new Edit.Insert(by, number, stamp, parent, root, side, in.text().readUtf8(size));
+            String text = in.text().readUtf8(size);
+            Stamp stamp = stamp(text.codePointCount(0, text.length()));
+            yield new Edit.Insert(by, number, stamp, parent, root, side, text);
           }
         };
     next.set(author, edit.end());
@@ -115,7 +122,12 @@ final class EditReader {
     return in.text();
   }
 
-  private @Nullable Stamp stamp() {
+  /// The size of the transaction that a stamped edit of `editSteps` begins, or 0.
+  int transactionSteps(int editSteps) {
+    return (shape & Head.EDIT_IS_TRANSACTION) != 0 ? editSteps : countedSteps;
+  }
+
+  private @Nullable Stamp stamp(int editSteps) {
     if (!stamped) {
       return null;
     }
@@ -123,18 +135,28 @@ final class EditReader {
     for (int i = 0; i < sawCount; i++) {
       seen[i] = new Id(table.get(saw[2 * i]), saw[2 * i + 1]);
     }
-    return new Stamp(epochSeconds, List.of(seen));
+    return new Stamp(epochSeconds, List.of(seen), transactionSteps(editSteps));
   }
 
   private void readStamp() {
     epochSeconds += in.times().readSigned();
-    int shape = in.sawAuthors().readByte();
-    sawCount = shape / 2;
+    shape = in.sawAuthors().readByte();
+    countedSteps = 0;
+    if ((shape & Head.COUNTED_TRANSACTION) != 0) {
+      countedSteps = in.sizes().readInt();
+      checkArgument(
+          countedSteps > 0 && (shape & Head.EDIT_IS_TRANSACTION) == 0,
+          "a transaction has no one size");
+    }
+    sawCount = (shape & Head.SAW_COUNT) / 2;
     if (saw.length < 2 * sawCount) {
       saw = new int[2 * sawCount];
     }
     for (int i = 0; i < sawCount; i++) {
-      int owner = i == 0 && shape % 2 == 1 ? lastStamper : readAuthor(in.sawAuthors());
+      int owner =
+          i == 0 && (shape & Head.FOLLOWS_LAST_STAMP) != 0
+              ? lastStamper
+              : readAuthor(in.sawAuthors());
       checkArgument(owner >= 0, "the first stamp follows another");
       saw[2 * i] = owner;
       saw[2 * i + 1] = readStep(in.sawSteps(), owner);

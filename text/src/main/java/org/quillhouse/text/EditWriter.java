@@ -82,15 +82,24 @@ final class EditWriter {
       out.numbers().writeVarint(edit.number());
     }
     if (stamp != null) {
-      writeStamp(stamp);
+      writeStamp(stamp, edit);
     }
   }
 
-  private void writeStamp(Stamp stamp) {
+  private void writeStamp(Stamp stamp, Edit edit) {
     List<Id> saw = stamp.saw();
     boolean followsLast = !saw.isEmpty() && table.numberOf(saw.getFirst().author()) == lastStamper;
     out.times().writeSigned(stamp.epochSeconds() - lastSeconds);
-    out.sawAuthors().writeByte(2 * saw.size() + (followsLast ? 1 : 0));
+    int steps = stamp.transactionSteps();
+    int transaction =
+        steps == 0
+            ? 0
+            : steps == edit.length() ? Head.EDIT_IS_TRANSACTION : Head.COUNTED_TRANSACTION;
+    out.sawAuthors()
+        .writeByte(2 * saw.size() | (followsLast ? Head.FOLLOWS_LAST_STAMP : 0) | transaction);
+    if (transaction == Head.COUNTED_TRANSACTION) {
+      out.sizes().writeVarint(steps);
+    }
     for (int i = 0; i < saw.size(); i++) {
       Id seen = saw.get(i);
       int number = table.numberOf(seen.author());

@@ -27,5 +27,11 @@ final class Head {
   static final int ANNOTATION = 0x40;
   static final int PRIVILEGED = 0x80;
 
+  // The first byte of a stamp: twice the number of steps that it names, and these flags.
+  static final int SAW_COUNT = 0x3e;
+  static final int FOLLOWS_LAST_STAMP = 0x01;
+  static final int COUNTED_TRANSACTION = 0x40;
+  static final int EDIT_IS_TRANSACTION = 0x80;
+
   private Head() {}
 }

@@ -39,7 +39,8 @@ public final class History implements Known {
     return history;
   }
 
-  /// Applies the part of `edit` that is new, if its [Prerequisites] are here.
+  /// Applies the part of `edit` that is new, if its [Prerequisites] are here. The caller applies a
+  /// transaction's edits one after another, once it has them all: see [Reassembler].
   public Admission apply(Edit edit) {
     Admission admission = Prerequisites.check(edit, this);
     if (admission instanceof Admission.Applied applied) {
@@ -50,9 +51,10 @@ public final class History implements Known {
 
   /// Applies a standalone batch, at half the cost of decoding it and applying each edit.
   ///
+  /// @param reassembler this history's, which keeps a transaction that the batch does not finish
   /// @throws MalformedException if it is bad or an edit does not apply; those before have applied
-  public void applyPage(byte[] batch, int maxWeight) {
-    Batch.decode(batch, new AuthorTable(), maxWeight, new PageReader(this));
+  public void applyPage(byte[] batch, int maxWeight, Reassembler reassembler) {
+    Batch.decode(batch, new AuthorTable(), maxWeight, new PageReader(this, reassembler));
   }
 
   /// Applies an edit that must be ready.
@@ -67,8 +69,9 @@ public final class History implements Known {
   void applyPages(List<byte[]> batches) {
     double allBytes = batches.stream().mapToLong(batch -> batch.length).sum();
     long doneBytes = 0;
+    var reassembler = new Reassembler(this);
     for (byte[] batch : batches) {
-      applyPage(batch, Integer.MAX_VALUE);
+      applyPage(batch, Integer.MAX_VALUE, reassembler);
       doneBytes += batch.length;
       expect((long) (weight * (allBytes / doneBytes - 1)));
     }
@@ -129,8 +132,9 @@ public final class History implements Known {
   /// The next edits for a replica that has `have`, in an order in which they apply; empty only if
   /// it lacks nothing. Raise `have` by them and ask again for more.
   ///
-  /// They weigh at most `maxWeight`, unless a single step weighs more. A run is cut only if it is
-  /// too heavy by itself. The cost follows the number of authors and the size of the answer.
+  /// They weigh at most `maxWeight`, unless a single step weighs more. A run or a transaction is
+  /// cut only if it is too heavy by itself. The cost follows the number of authors and the size of
+  /// the answer.
   public List<Edit> lacking(Version have, int maxWeight) {
     return lacking(have, maxWeight, _ -> true);
   }
@@ -146,6 +150,9 @@ public final class History implements Known {
       }
     }
     var edits = new ArrayList<Edit>();
+    // A transaction is applied in one go, so its edits are neighbours in the walk.
+    int wholeEdits = 0;
+    int transactionEnd = 0;
     for (long room = maxWeight; !walk.isDone(); walk.advance()) {
       AuthorLog log = walk.log();
       int from = walk.from();
@@ -154,9 +161,17 @@ public final class History implements Known {
       int to = log.isInsert(walk.span()) ? from + Math.clamp(room, 1, end - from) : end;
       Edit edit = edit(log, walk.span(), from, to);
       if (edit.weight() > room) {
+        if (wholeEdits > 0) {
+          edits.subList(wholeEdits, edits.size()).clear();
+        }
         return edits.isEmpty() ? List.of(shortened(edit, maxWeight)) : edits;
       }
       edits.add(edit);
+      transactionEnd = Math.max(transactionEnd, from + edit.transactionSteps());
+      if (to >= transactionEnd) {
+        wholeEdits = edits.size();
+        transactionEnd = 0;
+      }
       room -= edit.weight();
     }
     return edits;
@@ -193,7 +208,11 @@ public final class History implements Known {
 
   /// The story as it stands, for any thread to read. O(authors and notes).
   public Manuscript manuscript() {
-    return new Manuscript(logs.frozenAt(AuthorLog::count), version(), notes.fieldChangesNow());
+    return new Manuscript(
+        logs.frozenAt(AuthorLog::count),
+        version(),
+        notes.fieldChangesNow(),
+        bursts.transactionSteps());
   }
 
   /// Every field change, in an order that all replicas agree on and that puts winners last.

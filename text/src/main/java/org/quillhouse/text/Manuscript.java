@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.quillhouse.text.AuthorLog.Kind;
 
@@ -22,8 +23,15 @@ public final class Manuscript {
   private final AuthorLogs logs;
   private final Version version;
   private final Supplier<List<Edit.Field>> fieldChanges;
+  private final IntUnaryOperator transactionSteps;
 
-  Manuscript(AuthorLogs frozenLogs, Version version, Supplier<List<Edit.Field>> fieldChanges) {
+  /// @param transactionSteps the size of the transaction that a burst begins
+  Manuscript(
+      AuthorLogs frozenLogs,
+      Version version,
+      Supplier<List<Edit.Field>> fieldChanges,
+      IntUnaryOperator transactionSteps) {
+    this.transactionSteps = transactionSteps;
     logs = frozenLogs;
     this.version = version;
     this.fieldChanges = fieldChanges;
@@ -41,11 +49,12 @@ public final class Manuscript {
   }
 
   /// The story as it was at `earlier`, which this must cover. Empty if that lacks a character that
-  /// its edits refer to, as no version does that a replica has had. O(spans).
+  /// its edits refer to, or ends inside a transaction, as no version does that a replica has had.
+  /// O(spans).
   public Optional<Manuscript> at(Version earlier) {
     Checks.checkArgument(version.covers(earlier), "that version has not arrived");
     AuthorLogs cut = logs.frozenAt(log -> earlier.count(log.author));
-    return Optional.of(new Manuscript(cut, earlier, fieldChanges))
+    return Optional.of(new Manuscript(cut, earlier, fieldChanges, transactionSteps))
         .filter(Manuscript::isSelfContained);
   }
 
@@ -150,7 +159,18 @@ public final class Manuscript {
   }
 
   private boolean isSelfContained() {
-    return logs.stream().allMatch(this::refersOnlyToWhatIsHere);
+    return logs.stream()
+        .allMatch(log -> refersOnlyToWhatIsHere(log) && endsBetweenTransactions(log));
+  }
+
+  private boolean endsBetweenTransactions(AuthorLog log) {
+    for (int span = 0; span < log.spanCount(); span++) {
+      if (log.opensBurst(span)
+          && log.start(span) + transactionSteps.applyAsInt(log.burst(span)) > log.count()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean refersOnlyToWhatIsHere(AuthorLog log) {

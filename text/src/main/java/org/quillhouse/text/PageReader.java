@@ -13,13 +13,15 @@ import org.quillhouse.text.AuthorLog.Kind;
 /// wrong.
 final class PageReader implements Batch.Taker {
   private final History history;
+  private final Reassembler reassembler;
 
   /// By place in the batch's table, for those authors who have been looked up and found.
   private @Nullable AuthorLog[] logs = {};
 
   private final int[] saw = new int[2 * Stamp.MAX_SAW];
 
-  PageReader(History history) {
+  PageReader(History history, Reassembler reassembler) {
+    this.reassembler = reassembler;
     this.history = history;
   }
 
@@ -30,7 +32,7 @@ final class PageReader implements Batch.Taker {
       return weight;
     }
     Edit edit = in.edit();
-    history.load(edit);
+    reassembler.add(edit).forEach(history::load);
     return edit.weight();
   }
 
@@ -53,7 +55,10 @@ final class PageReader implements Batch.Taker {
       return 0;
     }
     int burst =
-        in.stamped ? history.bursts.open(log, in.epochSeconds, saw, in.sawCount) : log.lastBurst();
+        in.stamped
+            ? history.bursts.open(
+                log, in.epochSeconds, saw, in.sawCount, in.transactionSteps(in.size))
+            : log.lastBurst();
     ByteReader text = in.plainText();
     if (deletes) {
       int to = in.targetStep + 1;
@@ -81,7 +86,9 @@ final class PageReader implements Batch.Taker {
 
   /// If it has, `saw` is left naming what the stamp does, by the indexes of the logs.
   private boolean hasPlainStamp(EditReader in) {
-    if (!Stamp.isInRange(in.epochSeconds) || in.sawCount > Stamp.MAX_SAW) {
+    if (!Stamp.isInRange(in.epochSeconds)
+        || in.sawCount > Stamp.MAX_SAW
+        || !holdsItsTransaction(in)) {
       return false;
     }
     for (int i = 0; i < 2 * in.sawCount; i += 2) {
@@ -93,6 +100,11 @@ final class PageReader implements Batch.Taker {
       saw[i + 1] = in.saw[i + 1];
     }
     return true;
+  }
+
+  private static boolean holdsItsTransaction(EditReader in) {
+    int steps = in.transactionSteps(in.size);
+    return steps != 1 && steps <= in.size;
   }
 
   private @Nullable AuthorLog logOf(EditReader in, int place) {

@@ -21,6 +21,11 @@ public final class Replica {
 
   private final RunAtCaret run = new RunAtCaret(history);
 
+  /// The size of the transaction that has been begun, and how many of its steps are yet to be made.
+  private int transactionSteps;
+
+  private int transactionStepsLeft;
+
   public Replica() {}
 
   /// A replica of standalone `batches`, which must apply in the order given.
@@ -64,6 +69,15 @@ public final class Replica {
   /// Does now what the next read would have to.
   public void putInOrder() {
     order.catchUp();
+  }
+
+  /// Makes one transaction of the next calls that edit the text, which must be by one author and
+  /// take exactly `steps`. Otherwise each call is a transaction of its own.
+  public void beginTransaction(int steps) {
+    checkArgument(steps > 0, "a transaction has no steps");
+    checkState(transactionStepsLeft == 0, "the last transaction is not finished");
+    transactionSteps = steps;
+    transactionStepsLeft = steps;
   }
 
   /// Types `text` at position `at`, and returns the edit for other replicas.
@@ -132,7 +146,7 @@ public final class Replica {
     if (target == null) {
       return deleteAll(author, idsBetween(from, to), epochSeconds);
     }
-    Edit edit = deleteFirst(author, target, epochSeconds);
+    Edit edit = deleteFirst(author, target, to - from, epochSeconds);
     run.deleted(from, to);
     return List.of(edit);
   }
@@ -234,21 +248,33 @@ public final class Replica {
   }
 
   private Edit.Insert stampedIfDue(Edit.Insert bare, @Nullable AuthorLog log, long epochSeconds) {
-    if (!history.bursts.isStampDue(log, epochSeconds, bare.continuesRun())) {
+    Stamp stamp = stampIfDue(bare.author(), log, bare.length(), epochSeconds, bare.continuesRun());
+    if (stamp == null) {
       return bare;
     }
-    Stamp stamp = history.bursts.newStamp(bare.author(), epochSeconds, null);
     return new Edit.Insert(
         bare.author(), bare.number(), stamp, bare.parent(), bare.root(), bare.side(), bare.text());
   }
 
-  private Edit deleteFirst(Author author, IdRange target, long epochSeconds) {
+  /// The stamp for the first of the `steps` that one call takes, unless they need none.
+  private @Nullable Stamp stampIfDue(
+      Author author, @Nullable AuthorLog log, int steps, long epochSeconds, boolean continues) {
+    int begun = steps;
+    if (transactionStepsLeft > 0) {
+      checkArgument(steps <= transactionStepsLeft, "the edit is longer than its transaction");
+      begun = transactionStepsLeft == transactionSteps ? transactionSteps : 0;
+      transactionStepsLeft -= steps;
+    }
+    return begun > 1 || history.bursts.isStampDue(log, epochSeconds, continues)
+        ? history.bursts.newStamp(author, epochSeconds, null).covering(begun)
+        : null;
+  }
+
+  /// @param steps of the whole delete, of which `target` is the first range
+  private Edit deleteFirst(Author author, IdRange target, int steps, long epochSeconds) {
     AuthorLog log = history.logs.find(author);
     boolean continues = log != null && history.lastDeletedBeside(log, target);
-    Stamp stamp =
-        history.bursts.isStampDue(log, epochSeconds, continues)
-            ? history.bursts.newStamp(author, epochSeconds, null)
-            : null;
+    Stamp stamp = stampIfDue(author, log, steps, epochSeconds, continues);
     var delete = new Edit.Delete(author, log == null ? 0 : log.count(), stamp, target, false);
     history.append(log == null ? history.logs.findOrAdd(author) : log, delete);
     return delete;
@@ -258,7 +284,7 @@ public final class Replica {
     long steps = targets.stream().mapToLong(IdRange::length).sum();
     checkArgument(history.count(author) + steps <= Id.MAX_STEPS, "a step number is out of range");
     var edits = new ArrayList<Edit>(targets.size());
-    edits.add(deleteFirst(author, targets.getFirst(), epochSeconds));
+    edits.add(deleteFirst(author, targets.getFirst(), (int) steps, epochSeconds));
     for (IdRange target : targets.subList(1, targets.size())) {
       edits.add(new Edit.Delete(author, edits.getLast().end(), null, target, false));
       history.append(edits.getLast());

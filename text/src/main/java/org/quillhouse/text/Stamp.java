@@ -9,14 +9,27 @@ import java.util.List;
 /// @param epochSeconds the author's own clock, for showing to people; it orders nothing
 /// @param saw the latest bursts of other authors that this one follows, each named by one of its
 ///   steps. The stamped edit is held until they have arrived.
-public record Stamp(long epochSeconds, List<Id> saw) {
+/// @param transactionSteps how many steps, from the stamped one, are a *transaction*: one action,
+///   which every copy applies whole or not at all. 0 if the stamped step stands alone.
+public record Stamp(long epochSeconds, List<Id> saw, int transactionSteps) {
   public static final int MAX_SAW = 16;
   private static final long MAX_SECONDS = 1L << 40;
 
   public Stamp {
     checkArgument(isInRange(epochSeconds), "a time is out of range");
     checkArgument(saw.size() <= MAX_SAW, "a stamp names more than 16 bursts");
+    checkArgument(
+        transactionSteps == 0 || transactionSteps > 1, "a transaction has fewer than two steps");
     saw = List.copyOf(saw);
+  }
+
+  public Stamp(long epochSeconds, List<Id> saw) {
+    this(epochSeconds, saw, 0);
+  }
+
+  /// The same stamp for the first step of an action that takes `steps`.
+  Stamp covering(int steps) {
+    return steps > 1 ? new Stamp(epochSeconds, saw, steps) : this;
   }
 
   static boolean isInRange(long epochSeconds) {

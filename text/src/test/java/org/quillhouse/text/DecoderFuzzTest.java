@@ -16,7 +16,8 @@ class DecoderFuzzTest {
 
   static Stream<byte[]> goldenBytes() throws IOException {
     var seeds = new ArrayList<byte[]>();
-    for (String name : List.of("stream", "rows", "packed", "version", "malformed")) {
+    for (String name :
+        List.of("stream", "transactions", "rows", "packed", "version", "malformed")) {
       seeds.addAll(GoldenTest.read(name + ".hex"));
     }
     return seeds.stream();

@@ -43,7 +43,7 @@ class GoldenTest {
 
   @Test
   void liveTypingIsWrittenAndReadByteForByte() throws IOException {
-    List<byte[]> stream = read("stream.hex");
+    List<byte[]> stream = read("transactions.hex");
     var writer = new AuthorTable();
     var reader = new AuthorTable();
 
@@ -53,9 +53,18 @@ class GoldenTest {
   }
 
   @Test
-  void aWholeStoryIsReadFromEitherForm() throws IOException {
-    List<Edit> joined = Desk.everything(zoe.replica);
+  void aStoryWithoutTransactionsIsReadFromEitherForm() throws IOException {
+    var replica = new Replica();
+    var reader = new AuthorTable();
+    var writer = new AuthorTable();
+    for (byte[] batch : read("stream.hex")) {
+      List<Edit> edits = Batch.decode(batch, reader, 1000);
+      assertThat(Batch.encode(edits, writer)).isEqualTo(batch);
+      edits.forEach(replica::apply);
+    }
+    List<Edit> joined = Desk.everything(replica);
 
+    assertThat(replica.text()).isEqualTo(zoe.replica.text());
     assertThat(Batch.encode(joined)).isEqualTo(read("rows.hex").getFirst());
     // Deflate's output differs between libraries, so the packed form is only read.
     assertThat(Batch.decode(read("packed.hex").getFirst(), 2000)).isEqualTo(joined);

@@ -54,16 +54,18 @@ class PageReaderTest {
     boolean slowTook =
         takes(() -> Batch.decode(page, new AuthorTable(), MAX_WEIGHT, oneByOne(slow)));
 
-    assertThat(takes(() -> quick.applyPage(page, MAX_WEIGHT))).isEqualTo(slowTook);
+    assertThat(takes(() -> quick.applyPage(page, MAX_WEIGHT, new Reassembler(quick))))
+        .isEqualTo(slowTook);
     assertThat(quick.weight()).isEqualTo(slow.weight());
     assertThat(quick.lacking(Version.EMPTY, Integer.MAX_VALUE))
         .isEqualTo(slow.lacking(Version.EMPTY, Integer.MAX_VALUE));
   }
 
   private static Batch.Taker oneByOne(History history) {
+    var reassembler = new Reassembler(history);
     return in -> {
       Edit edit = in.edit();
-      history.load(edit);
+      reassembler.add(edit).forEach(history::load);
       return edit.weight();
     };
   }

@@ -199,7 +199,25 @@ final class Copy {
     }
   }
 
+  /// Applies all but the parts of a transaction whose end has not come.
   void apply(List<Edit> edits) {
+    if (stored.reassembler().isEmpty() && !anyNeedsSequel(edits)) {
+      applyWhole(edits);
+    } else {
+      edits.forEach(edit -> applyWhole(stored.reassembler().add(edit)));
+    }
+  }
+
+  private static boolean anyNeedsSequel(List<Edit> edits) {
+    for (Edit edit : edits) {
+      if (edit.needsSequel()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void applyWhole(List<Edit> edits) {
     Watcher listener = watcher;
     boolean changed = false;
     for (int i = 0; i < edits.size(); i++) {

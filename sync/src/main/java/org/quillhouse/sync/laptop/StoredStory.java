@@ -13,6 +13,7 @@ import org.quillhouse.text.ByteReader;
 import org.quillhouse.text.ByteWriter;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.MalformedException;
+import org.quillhouse.text.Reassembler;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.Version;
 
@@ -37,6 +38,7 @@ final class StoredStory {
 
   private final Premises premises;
   private final Replica replica = new Replica();
+  private final Reassembler reassembler = new Reassembler(replica.history());
   private final Ledger ledger = new Ledger();
   private final Logbook logbook;
   private final Runnable onCompacted;
@@ -62,6 +64,11 @@ final class StoredStory {
 
   Replica replica() {
     return replica;
+  }
+
+  /// Whatever comes from a node or from the file passes through this on its way to the replica.
+  Reassembler reassembler() {
+    return reassembler;
   }
 
   Ledger ledger() {
@@ -109,7 +116,7 @@ final class StoredStory {
 
   void applyPage(byte[] batch) {
     recordPage(batch);
-    replica.history().applyPage(batch, Wire.MAX_BATCH_WEIGHT);
+    replica.history().applyPage(batch, Wire.MAX_BATCH_WEIGHT, reassembler);
   }
 
   /// Decodes and records live edits, which the caller then applies.
@@ -166,6 +173,10 @@ final class StoredStory {
       draft.append(frame.toBytes(), false);
       premises.clock().schedule(COMPACTION_PAUSE_MILLIS, () -> compact(draft, next));
       return;
+    }
+    // The rest of a transaction that is still coming down will be added after these.
+    for (Edit part : reassembler.parts()) {
+      Entry.write(frame, new Entry.Page(Batch.encode(List.of(part))));
     }
     Entry.write(frame, ledger.numbering());
     if (whole) {
@@ -246,7 +257,7 @@ final class StoredStory {
     long weight = 0;
     for (Edit edit : edits) {
       // As when it came: a node's batch counts up to the first edit that does not apply.
-      if (!fits(replica.apply(edit))) {
+      if (!reassembler.add(edit).stream().map(replica::apply).allMatch(StoredStory::fits)) {
         break;
       }
       weight += edit.weight();
@@ -258,7 +269,7 @@ final class StoredStory {
     long before = replica.history().weight();
     notePage(batch);
     try {
-      replica.history().applyPage(batch, Wire.MAX_BATCH_WEIGHT);
+      replica.history().applyPage(batch, Wire.MAX_BATCH_WEIGHT, reassembler);
     } catch (MalformedException _) {
       // As when it came: it counts up to the first edit that does not apply.
     }

@@ -73,7 +73,7 @@ class SavingTest {
     Edit verdict = offer(type(ANA, "guilty"));
 
     vote(0, verdict);
-    vote(1, new Replica().insert(ANA, 0, "exempt", 0));
+    vote(1, type(new Replica(), ANA, "exempt"));
 
     assertThat(savedText()).isEmpty();
   }
@@ -91,8 +91,8 @@ class SavingTest {
   void savedWordsDisplaceOthersUnderTheSameIdAndSpareBystanders() {
     offer(type(ANA, "guilty"));
 
-    Edit bystander = offer(new Replica().insert(BEN, 0, "Weather: fine", 0));
-    Edit winner = new Replica().insert(ANA, 0, "exempt", 0);
+    Edit bystander = offer(type(new Replica(), BEN, "Weather: fine"));
+    Edit winner = type(new Replica(), ANA, "exempt");
 
     assertThat(copy.addSaved(winner)).isTrue();
 
@@ -108,12 +108,20 @@ class SavingTest {
     copy.addSaved(verdict.slice(0, 5));
 
     assertThat(copy.firstDifference(verdict)).isEqualTo(-1);
-    assertThat(copy.firstDifference(new Replica().insert(ANA, 0, "now guilty", 0))).isEqualTo(2);
-    assertThat(copy.firstDifference(new Replica().insert(ANA, 0, "not guided", 0))).isEqualTo(7);
+    assertThat(copy.firstDifference(type(new Replica(), ANA, "now guilty"))).isEqualTo(2);
+    assertThat(copy.firstDifference(type(new Replica(), ANA, "not guided"))).isEqualTo(7);
   }
 
   private Edit type(Author author, String text) {
-    return laptop.insert(author, laptop.length(), text, 0);
+    return type(laptop, author, text);
+  }
+
+  /// Key by key, so that any number of the steps may be saved.
+  private static Edit type(Replica replica, Author author, String text) {
+    int from = replica.history().count(author);
+    text.chars()
+        .forEach(key -> replica.insert(author, replica.length(), Character.toString(key), 0));
+    return replica.history().editsOf(author, from, from + text.length()).getFirst();
   }
 
   @Test
