@@ -2,6 +2,7 @@ import type { Author } from "./author";
 import { type AuthorLog, NO_BURST } from "./author-log";
 import type { AuthorLogs } from "./author-logs";
 import { MAX_SAW, type Stamp } from "./edit";
+import { Frontier } from "./frontier";
 import { type Id, id } from "./id";
 
 /** A burst lasts no longer than this, so that the times shown to people are about right. */
@@ -15,8 +16,7 @@ const SAW_IN_A_CROWD = 4;
  * One story's stamps, and the Lamport times that follow from them. Bursts are numbered in the
  * order of their arrival, and kept as columns of numbers, which cost the collector nothing.
  *
- * The frontier is the authors whose latest burst no other burst has named. It is what the next
- * stamp made here has to say. Adding a stamp costs O(its length).
+ * The frontier is what the next stamp made here has to say. Adding a stamp costs O(its length).
  */
 export class Bursts {
   readonly #logs: AuthorLogs;
@@ -29,8 +29,7 @@ export class Bursts {
   readonly #sawEnds: number[] = [];
   /** Pairs of an author's index and a step. */
   readonly #saw: number[] = [];
-  /** Newest last. */
-  readonly #frontier = new Set<AuthorLog>();
+  readonly #frontier = new Frontier();
   /** For each author who stamps here, the latest step that they have named of each other. */
   readonly #namedBy = new Map<Author, Map<Author, number>>();
 
@@ -49,7 +48,7 @@ export class Bursts {
       const other = this.#logs.of(author);
       this.#saw.push(other.index, number);
       lamport = Math.max(lamport, this.lamport(other.burstOf(number)));
-      if (other.lastBurstStart <= number) this.#frontier.delete(other);
+      if (other.lastBurstStart <= number) this.#frontier.remove(other);
     }
     this.#authors.push(log.index);
     this.#previous.push(log.lastBurst);
@@ -59,8 +58,7 @@ export class Bursts {
     this.#sawEnds.push(this.#saw.length);
     log.lastBurst = this.#authors.length - 1;
     log.lastBurstStart = log.count;
-    this.#frontier.delete(log);
-    this.#frontier.add(log);
+    this.#frontier.moveToFront(log);
   }
 
   stamp(burst: number): Stamp {
@@ -126,7 +124,8 @@ export class Bursts {
   newStamp(author: Author, epochSeconds: number, first: readonly Author[]): Stamp {
     const others = new Set(first);
     const room = Math.min(MAX_SAW, Math.max(SAW_IN_A_CROWD, others.size));
-    for (const log of [...this.#frontier].reverse()) others.add(log.author);
+    // One of them may be the author, and one more shows that there are too many.
+    for (const log of this.#frontier.newest(MAX_SAW + 2)) others.add(log.author);
     others.delete(author);
     const saw = [...others]
       .slice(0, others.size > MAX_SAW ? room : MAX_SAW)

@@ -59,7 +59,7 @@ export class History {
   /** Whether each of `author`'s steps from `from` up to `to` is here and inserted a character. */
   areCharacters(author: Author, from: number, to: number): boolean {
     const log = this.logs.find(author);
-    return log !== undefined && to <= log.count && !log.characters.hasHole(from, to);
+    return log?.characters.slots.areCharacters(from, to) ?? false;
   }
 
   /** The authors who are `user`. */
@@ -157,10 +157,8 @@ export class History {
       log.characters.put(edit.number, edit.end, edit.text);
     } else if (edit.kind === "delete") {
       this.#spanForDelete(log, edit).end = edit.end;
-      log.characters.putHoles(edit.number, edit.end);
     } else {
       this.#open(log, "note", undefined, this.#notes.all.length).end = edit.end;
-      log.characters.putHoles(edit.number, edit.end);
       this.#notes.add(edit, this.bursts.lamport(log.lastBurst));
     }
     log.count = edit.end;

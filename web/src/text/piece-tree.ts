@@ -273,7 +273,14 @@ export class PieceTree {
 }
 
 function newRoot(section: number): Piece {
-  const deletion = { log: NOBODY, step: 0, burst: NO_BURST, earlier: undefined };
+  const deletion = {
+    log: NOBODY,
+    step: 0,
+    burst: NO_BURST,
+    earlier: undefined,
+    count: 1,
+    fullUpTo: 0,
+  };
   return newPiece(NOBODY, section, section + 1, NO_BURST, 0, rootDepth(section), deletion);
 }
 

@@ -1,5 +1,11 @@
 import type { AuthorLog } from "./author-log";
 
+/**
+ * A piece remembers this many of the deletes that hit it. Any more tell a review nothing new, and a
+ * delete is a few bytes however many pieces it hits.
+ */
+export const MAX_DELETIONS = 8;
+
 /** One delete that hit a piece, and the others that did. */
 export interface Deletion {
   readonly log: AuthorLog;
@@ -7,6 +13,10 @@ export interface Deletion {
   readonly step: number;
   readonly burst: number;
   readonly earlier: Deletion | undefined;
+  /** This one and the earlier ones. */
+  readonly count: number;
+  /** All characters from the piece up to this step have `MAX_DELETIONS`, as far as is known. */
+  fullUpTo: number;
 }
 
 /**

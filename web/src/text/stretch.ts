@@ -19,7 +19,7 @@ export class Stretch {
   /** In UTF-16 units; 0 for markers. */
   readonly length: number;
   readonly typed: Deed;
-  /** Of each delete, the last step that hit this stretch. */
+  /** Of each of the first few deletes, the last step that hit this stretch. */
   readonly deleted = NONE;
   readonly #log: AuthorLog;
   readonly #to: number;

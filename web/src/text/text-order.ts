@@ -4,7 +4,7 @@ import type { AuthorLogs } from "./author-logs";
 import { checkArgument } from "./checks";
 import type { Delete, Insert, Side } from "./edit";
 import { type Id, id, MAX_STEPS } from "./id";
-import { type Piece, rightDepthAt } from "./piece";
+import { type Deletion, MAX_DELETIONS, type Piece, rightDepthAt } from "./piece";
 import { PieceTree } from "./piece-tree";
 import { type Section, sectionOf } from "./section";
 import { TreeWalk } from "./tree-walk";
@@ -52,7 +52,7 @@ interface Tie {
 export class TextOrder {
   readonly tree = new PieceTree();
   readonly #logs: AuthorLogs;
-  /** The piece that each sibling starts, by `nameOf` the tie. */
+  /** The piece that starts the first sibling of each author, by `nameOf` the tie. */
   readonly #longTies = new Map<number, Piece[]>();
 
   /** Orders what `logs` already hold, whose spans are `spans` in the order of their arrival. */
@@ -164,7 +164,12 @@ export class TextOrder {
     const { tree } = this;
     let change: SectionChange | undefined;
     for (let step = from; step < to; ) {
-      const piece = tree.startAt(tree.find(target as AuthorLog, step), step);
+      const found = tree.find(target as AuthorLog, step);
+      if (found.deletion?.count === MAX_DELETIONS) {
+        step = this.#afterFull(found, to);
+        continue;
+      }
+      const piece = tree.startAt(found, step);
       tree.cut(piece, to);
       step = piece.to;
       if (changes) {
@@ -177,8 +182,27 @@ export class TextOrder {
         }
         change.deleted += piece.width;
       }
-      tree.delete(piece, { log, step: start, burst, earlier: piece.deletion });
+      const earlier = piece.deletion;
+      const count = (earlier?.count ?? 0) + 1;
+      tree.delete(piece, { log, step: start, burst, earlier, count, fullUpTo: 0 });
     }
+  }
+
+  /**
+   * Steps over `first` and the following pieces of its author that also have `MAX_DELETIONS`, until
+   * it has reached `limit`. Each then points past them all, so this is O(log pieces) on average.
+   */
+  #afterFull(first: Piece, limit: number): number {
+    const passed: Deletion[] = [];
+    let step = first.from;
+    for (let piece = first; piece.deletion?.count === MAX_DELETIONS; ) {
+      passed.push(piece.deletion);
+      step = Math.max(piece.to, piece.deletion.fullUpTo);
+      if (step >= limit) break;
+      piece = this.tree.find(first.log, step);
+    }
+    for (const deletion of passed) deletion.fullUpTo = step;
+    return step;
   }
 
   /** Counted from the start of the piece's own section. */
@@ -193,7 +217,7 @@ export class TextOrder {
     const successor = siblings?.[slot];
     const before = successor ? this.#beforeSubtree(successor) : end;
     this.tree.insertAfter(before, log, from, tie.rightDepth, tie.leftDepth);
-    siblings?.splice(slot, 0, before.next as Piece);
+    if (siblings?.[slot - 1]?.log !== log) siblings?.splice(slot, 0, before.next as Piece);
   }
 
   #siblings(tie: Tie, end: Piece): Piece[] | undefined {
@@ -202,10 +226,13 @@ export class TextOrder {
     let siblings = this.#longTies.get(nameOf(tie));
     if (!siblings) {
       siblings = [];
-      for (; sibling; sibling = this.#lastSibling(tie, this.#beforeSubtree(sibling))) {
-        siblings.unshift(sibling);
+      let count = 0;
+      for (; sibling; sibling = this.#lastSibling(tie, this.#beforeSubtree(sibling)), count++) {
+        if (siblings.at(-1)?.log === sibling.log) siblings.pop();
+        siblings.push(sibling);
       }
-      if (siblings.length >= LONG_TIE) this.#longTies.set(nameOf(tie), siblings);
+      siblings.reverse();
+      if (count >= LONG_TIE) this.#longTies.set(nameOf(tie), siblings);
     }
     return siblings;
   }

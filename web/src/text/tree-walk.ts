@@ -3,7 +3,7 @@ import type { AuthorLog, Span } from "./author-log";
 import type { PieceTree } from "./piece-tree";
 import { rootDepth, SECTIONS } from "./section";
 
-// A child is 64 bits: its parent's place among all steps, its group there, and its place in that.
+// A child is 64 bits: its parent's place among all `Slots`, its group there, and its place in that.
 const LOW = new Uint8Array(Uint32Array.of(1).buffer)[0] === 1 ? 0 : 1;
 const HIGH = 1 - LOW;
 const GROUP_SHIFT = 30;
@@ -12,7 +12,7 @@ const LEFT_CHILD = 0;
 const OWN_CHILD = 1;
 const OTHERS_CHILD = 2;
 
-// What is kept for each span. Its children end where the next span's begin.
+// What is kept for each span, whose start and end are slots. Its children end where the next span's begin.
 const AUTHOR = 0;
 const START = 1;
 const END = 2;
@@ -35,7 +35,7 @@ const ITEM = 8;
 export class TreeWalk {
   readonly #tree: PieceTree;
   readonly #logs: readonly AuthorLog[];
-  /** By author's index, the place of their step 0 among all steps. The roots come before them. */
+  /** By author's index, the place of their slot 0 among all `Slots`. The roots come before them. */
   readonly #firstPlaces: number[] = [];
   readonly #spans: Int32Array;
   readonly #children: Uint32Array;
@@ -56,7 +56,7 @@ export class TreeWalk {
     for (const log of logs.toSorted((a, b) => compareAuthors(a.author, b.author))) {
       this.#firstPlaces[log.index] = place;
       nextNumbers[log.index] = number;
-      place += log.count;
+      place += log.characters.slots.count;
       number += log.spans.length;
     }
     this.#children = this.#file(spans, nextNumbers);
@@ -71,12 +71,15 @@ export class TreeWalk {
       const number = (nextNumbers[log.index] as number)++;
       const at = number * STRIDE;
       this.#spans[at + AUTHOR] = log.index;
-      this.#spans[at + START] = start;
-      this.#spans[at + END] = end;
+      const slot = log.characters.slots.slotOf(start);
+      this.#spans[at + START] = slot;
+      this.#spans[at + END] = slot + end - start;
       this.#spans[at + BURST] = burst;
       if (kind !== "left" && kind !== "right") continue;
       const group = kind === "left" ? LEFT_CHILD : target === log ? OWN_CHILD : OTHERS_CHILD;
-      const parent = (target ? (this.#firstPlaces[target.index] as number) : 0) + targetStep;
+      const parent = target
+        ? (this.#firstPlaces[target.index] as number) + target.characters.slots.slotOf(targetStep)
+        : targetStep;
       const placeInGroup = group === OWN_CHILD ? PLACE_MASK - number : number;
       children[2 * count + HIGH] = parent;
       children[2 * count++ + LOW] = (group << GROUP_SHIFT) | placeInGroup;
@@ -143,7 +146,8 @@ export class TreeWalk {
       this.#pushChild(child, depthAtZero + cut, leftDepth + 1 - own);
     }
     const log = this.#logs[author] as AuthorLog;
-    this.#tree.append(log, burst, start, end, depthAtZero + start, leftDepth);
+    const step = log.characters.slots.stepOf(start);
+    this.#tree.append(log, burst, step, step + end - start, depthAtZero + start, leftDepth);
   }
 
   /** Reads the span now, so that the wait for memory overlaps other work. */

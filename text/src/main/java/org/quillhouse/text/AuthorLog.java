@@ -21,9 +21,8 @@ final class AuthorLog {
   }
 
   private static final Kind[] KINDS = Kind.values();
-  private static final long[] NO_HOLES = {};
   private static final int KIND_BITS = 3;
-  private static final int OBJECTS_BYTES = 256;
+  private static final int OBJECTS_BYTES = 320;
   private static final int WORTH_RESERVING = 8;
 
   private static final int START = 0;
@@ -35,21 +34,17 @@ final class AuthorLog {
 
   final Author author;
   final int index;
+  final Slots slots;
   final Characters characters;
 
   private int count;
   private int[] spans = new int[STRIDE];
   private int spanCount;
 
-  /// A bit for each step that inserted nothing, as far as the last of them.
-  private long[] holes = NO_HOLES;
-
-  /// Where the steps that are all characters begin, so that typing on need not read `holes`.
-  private int afterLastHole;
-
   AuthorLog(Author author, int index) {
     this.author = author;
     this.index = index;
+    slots = new Slots();
     characters = new Characters();
   }
 
@@ -58,12 +53,11 @@ final class AuthorLog {
   AuthorLog(AuthorLog log, int count) {
     author = log.author;
     index = log.index;
+    slots = new Slots(log.slots);
     characters = new Characters(log.characters);
     this.count = count;
     spans = log.spans;
     spanCount = count == 0 ? 0 : log.spanOf(count - 1) + 1;
-    holes = log.holes;
-    afterLastHole = log.afterLastHole;
   }
 
   int count() {
@@ -78,7 +72,7 @@ final class AuthorLog {
     return OBJECTS_BYTES
         + characters.sizeBytes()
         + (long) Integer.BYTES * spans.length
-        + (long) Long.BYTES * holes.length;
+        + slots.sizeBytes();
   }
 
   /// Starts an empty span, which the caller extends at once.
@@ -96,21 +90,19 @@ final class AuthorLog {
   }
 
   void extendWithText(String text, int length) {
-    characters.put(count, text, length);
+    characters.put(slots.add(count, length), text, length);
     count += length;
   }
 
   void extendWithAscii(ByteReader text, int length) {
-    characters.put(count, text, length);
+    characters.put(slots.add(count, length), text, length);
     count += length;
   }
 
-  /// Makes room for `factor` times the present contents, in one step and not in many.
+  /// Makes room for `factor` times the present spans, in one step and not in many.
   void reserve(double factor) {
     if (spanCount >= WORTH_RESERVING && factor * spanCount * STRIDE > spans.length) {
       spans = Arrays.copyOf(spans, STRIDE * (int) (factor * spanCount));
-      int used = Math.min(count, characters.capacity());
-      characters.resize((int) Math.min(Id.MAX_STEPS, factor * used));
     }
   }
 
@@ -119,20 +111,10 @@ final class AuthorLog {
     if (spans.length > (spanCount + spanCount / 4 + 2) * STRIDE) {
       spans = Arrays.copyOf(spans, (spanCount + spanCount / 16) * STRIDE);
     }
-    if (characters.capacity() > count + count / 4 + 4) {
-      characters.resize(count + count / 16);
-    }
   }
 
   void extendWithHoles(int length) {
-    int words = Math.ceilDiv(count + length, Long.SIZE);
-    if (words > holes.length) {
-      holes = Arrays.copyOf(holes, words + words / 2);
-    }
-    for (int end = count + length; count < end; count++) {
-      holes[count / Long.SIZE] |= 1L << count;
-    }
-    afterLastHole = count;
+    count += length;
   }
 
   /// A delete of one character has no direction until a second follows it.
@@ -143,20 +125,27 @@ final class AuthorLog {
   }
 
   boolean isCharacter(int step) {
-    return 0 <= step && step < count && (step >= afterLastHole || !isHole(step));
+    return 0 <= step && slots.isCharacter(step);
   }
 
   boolean areCharacters(int from, int to) {
-    for (int step = from; step < Math.min(to, afterLastHole); step++) {
-      if (isHole(step)) {
-        return false;
-      }
-    }
-    return to <= count;
+    return slots.areCharacters(from, to);
   }
 
-  private boolean isHole(int step) {
-    return (holes[step / Long.SIZE] & (1L << step)) != 0;
+  /// The [Piece] key of the character that `step` inserted.
+  long key(int step) {
+    return Piece.key(index, slots.slotOf(step));
+  }
+
+  /// The step that inserted the character with `key`, which must be this author's.
+  int step(long key) {
+    return slots.stepOf(Piece.slot(key));
+  }
+
+  /// What the steps from `from` up to `to` inserted. They must all be characters.
+  String text(int from, int to) {
+    int slot = slots.slotOf(from);
+    return characters.text(slot, slot + to - from);
   }
 
   /// The span that holds `step`, in O(log spans after it), since most steps asked about are recent.

@@ -4,98 +4,94 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
 
-/// The characters that one author inserted, indexed by step. Steps that inserted nothing leave a
-/// hole, which buys look-up with no search.
+/// The characters that one author inserted, indexed by their [Slots], in chunks of 4,096.
 ///
-/// Each takes one byte until the author types something beyond Latin-1, then two, and three after
-/// the first beyond U+FFFF.
+/// Each takes one byte until its chunk gets something beyond Latin-1, then two, and three after the
+/// first beyond U+FFFF. So no edit copies or widens more than one chunk, however long the story. A
+/// [Piece] never crosses from one chunk into the next.
 final class Characters {
+  private static final int CHUNK_BITS = 12;
+  private static final int CHUNK = 1 << CHUNK_BITS;
   private static final byte[] NONE = {};
+  private static final byte[][] NO_CHUNKS = {};
 
-  private byte[] bytes = NONE;
-  private int width = 1;
+  /// The chunks before the last, whose lengths tell their widths.
+  private byte[][] full = NO_CHUNKS;
+
+  private int fullCount;
+  private int fullBytes;
+  private byte[] last = NONE;
+  private int lastWidth = 1;
 
   Characters() {}
 
-  /// For reading what `other` has now, in its own array.
+  /// For reading what `other` has now, in its own arrays.
   Characters(Characters other) {
-    bytes = other.bytes;
-    width = other.width;
+    full = other.full;
+    fullCount = other.fullCount;
+    fullBytes = other.fullBytes;
+    last = other.last;
+    lastWidth = other.lastWidth;
   }
 
-  /// Stores the `length` characters of `text` from `step` on.
-  void put(int step, String text, int length) {
-    makeRoom(step, length);
-    if (isLatin1() && putLatin1(step, text, length)) {
-      return;
-    }
-    for (int i = 0, at = step; i < text.length(); at++) {
-      int character = text.codePointAt(i);
-      if (character >>> (8 * width) != 0) {
-        widen(character > 0xFFFF ? 3 : 2);
-      }
-      set(at, character);
-      i += Character.charCount(character);
+  /// Stores the `length` characters of `text` from `slot` on.
+  void put(int slot, String text, int length) {
+    for (int at = slot, unit = 0, part; at < slot + length; at += part) {
+      part = makeRoom(at, slot + length);
+      boolean isDone = lastWidth == 1 && putLatin1(offset(at), text, unit, part);
+      unit = isDone ? unit + part : putAny(offset(at), text, unit, part);
     }
   }
 
-  /// Stores the next `length` bytes of `ascii` from `step` on.
-  void put(int step, ByteReader ascii, int length) {
-    makeRoom(step, length);
-    if (isLatin1()) {
-      ascii.readInto(bytes, step, length);
-    } else {
-      for (int at = step; at < step + length; at++) {
-        set(at, ascii.readByte());
+  /// Stores the next `length` bytes of `ascii` from `slot` on.
+  void put(int slot, ByteReader ascii, int length) {
+    for (int at = slot, part; at < slot + length; at += part) {
+      part = makeRoom(at, slot + length);
+      if (lastWidth == 1) {
+        ascii.readInto(last, offset(at), part);
+      } else {
+        for (int i = 0; i < part; i++) {
+          set(offset(at) + i, ascii.readByte());
+        }
       }
     }
-  }
-
-  int capacity() {
-    return bytes.length / width;
-  }
-
-  void resize(int steps) {
-    bytes = Arrays.copyOf(bytes, steps * width);
-  }
-
-  int get(int step) {
-    int at = step * width;
-    int character = bytes[at] & 0xFF;
-    for (int i = 1; i < width; i++) {
-      character |= (bytes[at + i] & 0xFF) << (8 * i);
-    }
-    return character;
   }
 
   String text(int from, int to) {
-    if (isLatin1()) {
-      return new String(bytes, from, to - from, ISO_8859_1);
-    }
     if (to - from == 1) {
-      return Character.toString(get(from));
+      return Character.toString(get(chunk(from), width(from), offset(from)));
     }
-    var units = new char[utf16Length(from, to)];
-    copyUtf16(from, to, units, 0);
-    return new String(units);
+    if (to <= chunkEnd(from) && isLatin1(from)) {
+      return new String(chunk(from), offset(from), to - from, ISO_8859_1);
+    }
+    var text = new TextBuilder(to - from);
+    for (int at = from; at < to; at = chunkEnd(at)) {
+      text.append(this, at, Math.min(to, chunkEnd(at)));
+    }
+    return text.toString();
   }
 
-  /// Returns the offset after the last unit.
-  int copyUtf16(int from, int to, char[] target, int offset) {
-    int at = offset;
-    for (int step = from; step < to; step++) {
+  /// Copies from within one chunk, and returns the offset after the last unit.
+  int copyUtf16(int from, int to, char[] target, int targetOffset) {
+    byte[] bytes = chunk(from);
+    int width = width(from);
+    int at = targetOffset;
+    for (int i = offset(from), end = i + to - from; i < end; i++) {
       switch (width) {
-        case 1 -> target[at++] = (char) (bytes[step] & 0xFF);
-        case 2 -> target[at++] = (char) ((bytes[2 * step] & 0xFF) | (bytes[2 * step + 1] << 8));
-        default -> at += Character.toChars(get(step), target, at);
+        case 1 -> target[at++] = (char) (bytes[i] & 0xFF);
+        case 2 -> target[at++] = (char) ((bytes[2 * i] & 0xFF) | (bytes[2 * i + 1] << 8));
+        default -> at += Character.toChars(get(bytes, width, i), target, at);
       }
     }
     return at;
   }
 
+  /// From within one chunk.
   void writeUtf8(int from, int to, ByteWriter out) {
-    for (int step = from; step < to; step++) {
-      int character = get(step);
+    byte[] bytes = chunk(from);
+    int width = width(from);
+    for (int i = offset(from), end = i + to - from; i < end; i++) {
+      int character = get(bytes, width, i);
       int more = character < 0x80 ? 0 : character < 0x800 ? 1 : character < 0x10000 ? 2 : 3;
       out.writeByte(more == 0 ? character : (0xFF80 >> more) | (character >> (6 * more)));
       while (more-- > 0) {
@@ -105,63 +101,121 @@ final class Characters {
   }
 
   int sizeBytes() {
-    return bytes.length;
+    return fullBytes + last.length;
   }
 
-  boolean isLatin1() {
-    return width == 1;
+  /// Whether all of the chunk of `slot` is.
+  boolean isLatin1(int slot) {
+    return width(slot) == 1;
   }
 
-  /// Only while `isLatin1`.
-  void copyLatin1(int from, byte[] target, int offset, int length) {
-    System.arraycopy(bytes, from, target, offset, length);
+  /// From within one chunk that `isLatin1`.
+  void copyLatin1(int from, byte[] target, int targetOffset, int length) {
+    System.arraycopy(chunk(from), offset(from), target, targetOffset, length);
   }
 
-  /// How many UTF-16 units the steps from `from` up to `to` take.
+  /// How many UTF-16 units the slots from `from` up to `to` take, within one chunk.
   int utf16Length(int from, int to) {
     int units = to - from;
-    if (width == 3) {
-      for (int step = from; step < to; step++) {
-        units += Character.charCount(get(step)) - 1;
+    if (width(from) == 3) {
+      byte[] bytes = chunk(from);
+      for (int i = offset(from), end = i + to - from; i < end; i++) {
+        units += bytes[3 * i + 2] == 0 ? 0 : 1;
       }
     }
     return units;
   }
 
-  private void makeRoom(int step, int length) {
-    if ((step + length) * width > bytes.length) {
-      resize(step + length + step / 4 + 4);
+  private byte[] chunk(int slot) {
+    return slot >>> CHUNK_BITS == fullCount ? last : full[slot >>> CHUNK_BITS];
+  }
+
+  private int width(int slot) {
+    return slot >>> CHUNK_BITS == fullCount ? lastWidth : chunk(slot).length >>> CHUNK_BITS;
+  }
+
+  private static int offset(int slot) {
+    return slot & (CHUNK - 1);
+  }
+
+  private static int chunkEnd(int slot) {
+    return (slot | (CHUNK - 1)) + 1;
+  }
+
+  private static int get(byte[] bytes, int width, int offset) {
+    int character = bytes[offset * width] & 0xFF;
+    for (int i = 1; i < width; i++) {
+      character |= (bytes[offset * width + i] & 0xFF) << (8 * i);
     }
+    return character;
+  }
+
+  /// Makes the chunk of `from` the last, and returns how many of the slots up to `to` it now holds.
+  private int makeRoom(int from, int to) {
+    while (from >>> CHUNK_BITS > fullCount) {
+      closeChunk();
+    }
+    int part = Math.min(to, chunkEnd(from)) - from;
+    if ((offset(from) + part) * lastWidth > last.length) {
+      last = Arrays.copyOf(last, Math.min(CHUNK, offset(from) + part + from / 4 + 4) * lastWidth);
+    }
+    return part;
+  }
+
+  private void closeChunk() {
+    if (fullCount == full.length) {
+      full = Arrays.copyOf(full, 2 * fullCount + 2);
+    }
+    int bytes = CHUNK * lastWidth;
+    full[fullCount++] = last.length == bytes ? last : Arrays.copyOf(last, bytes);
+    fullBytes += bytes;
+    last = NONE;
+    lastWidth = 1;
   }
 
   /// Stores the low bytes in a loop with no branch, and says whether that was all there was.
-  private boolean putLatin1(int step, String text, int length) {
+  private boolean putLatin1(int offset, String text, int firstUnit, int length) {
+    byte[] bytes = last;
     int bitsSeen = 0;
     for (int i = 0; i < length; i++) {
-      char unit = text.charAt(i);
+      char unit = text.charAt(firstUnit + i);
       bitsSeen |= unit;
-      bytes[step + i] = (byte) unit;
+      bytes[offset + i] = (byte) unit;
     }
     return bitsSeen <= 0xFF;
   }
 
-  private void set(int step, int character) {
-    int at = step * width;
-    bytes[at] = (byte) character;
-    for (int i = 1; i < width; i++) {
-      bytes[at + i] = (byte) (character >>> (8 * i));
+  /// Returns the unit after the last that it stored.
+  private int putAny(int offset, String text, int firstUnit, int length) {
+    int unit = firstUnit;
+    for (int i = 0; i < length; i++) {
+      int character = text.codePointAt(unit);
+      if (character >>> (8 * lastWidth) != 0) {
+        widen(character > 0xFFFF ? 3 : 2);
+      }
+      set(offset + i, character);
+      unit += Character.charCount(character);
+    }
+    return unit;
+  }
+
+  private void set(int offset, int character) {
+    int at = offset * lastWidth;
+    last[at] = (byte) character;
+    for (int i = 1; i < lastWidth; i++) {
+      last[at + i] = (byte) (character >>> (8 * i));
     }
   }
 
   private void widen(int wider) {
-    int steps = bytes.length / width;
-    var widened = new byte[steps * wider];
-    for (int step = 0; step < steps; step++) {
-      for (int i = 0; i < width; i++) {
-        widened[step * wider + i] = bytes[step * width + i];
+    int slots = last.length / lastWidth;
+    var widened = new byte[slots * wider];
+    for (int slot = 0; slot < slots; slot++) {
+      for (int i = 0; i < lastWidth; i++) {
+        widened[slot * wider + i] = last[slot * lastWidth + i];
       }
     }
-    bytes = widened;
-    width = wider;
+    last = widened;
+    lastWidth = wider;
   }
 }

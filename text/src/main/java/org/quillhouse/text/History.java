@@ -375,8 +375,7 @@ public final class History implements Known {
                     : new Id(logs.get(owner).author, log.targetStep(span));
         Side side = atStart && kind == Kind.INSERT_LEFT ? Side.LEFT : Side.RIGHT;
         Section root = parent == null ? Section.numbered(log.targetStep(span)) : null;
-        yield new Edit.Insert(
-            log.author, from, stamp, parent, root, side, log.characters.text(from, to));
+        yield new Edit.Insert(log.author, from, stamp, parent, root, side, log.text(from, to));
       }
       case DELETE_FORWARD, DELETE_BACKWARD -> {
         int lowest = log.lowestDeleted(span, from, to);

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /// Which leaf of the [PieceTree] holds each character.
 ///
-/// Each block of 256 steps has a short sorted list with an entry for each of its pieces. So every
+/// Each block of 256 slots has a short sorted list with an entry for each of its pieces. So every
 /// operation is O(1), however often a long paste has been cut, at about six bytes a piece. The
 /// lists lie in a few large arrays, for the reasons that [TreeNodes] do.
 final class LeafIndex {
@@ -17,7 +17,7 @@ final class LeafIndex {
   /// By author and block, the address of its list.
   private int[][] lists = {};
 
-  /// By author, the leaf of step 0 again. A crowd that floods one gap has little else, and reaching
+  /// By author, the leaf of slot 0 again. A crowd that floods one gap has little else, and reaching
   /// each one's list costs two more cache misses.
   private int[] firstLeaves = {};
 
@@ -35,17 +35,18 @@ final class LeafIndex {
   final class Filling {
     private static final int WORDS = (1 << Piece.BLOCK_BITS) / Long.SIZE;
 
-    /// By author, a bit for each step that starts a piece.
+    /// By author, a bit for each slot that starts a piece.
     private final long[][] starts;
 
     Filling(AuthorLogs logs) {
       starts = new long[logs.size()][];
       Arrays.setAll(
-          starts, i -> new long[Math.ceilDiv(logs.get(i).count(), WORDS * Long.SIZE) * WORDS]);
+          starts,
+          i -> new long[Math.ceilDiv(logs.get(i).slots.count(), WORDS * Long.SIZE) * WORDS]);
     }
 
     void mark(long key) {
-      starts[Piece.author(key)][Piece.step(key) / Long.SIZE] |= 1L << key;
+      starts[Piece.author(key)][Piece.slot(key) / Long.SIZE] |= 1L << key;
     }
 
     void makeLists() {
@@ -56,7 +57,7 @@ final class LeafIndex {
 
     void put(long key, int leaf) {
       long[] bits = starts[Piece.author(key)];
-      int word = Piece.step(key) / Long.SIZE;
+      int word = Piece.slot(key) / Long.SIZE;
       int before = Long.bitCount(bits[word] & ~(-1L << key));
       // With no branch, since none could be predicted.
       for (int i = 0; i < WORDS - 1; i++) {
@@ -79,7 +80,7 @@ final class LeafIndex {
   }
 
   int leafOf(long key) {
-    if (Piece.step(key) == 0) {
+    if (Piece.slot(key) == 0) {
       return firstLeaves[Piece.author(key)];
     }
     int entry = entryFor(key);
@@ -114,7 +115,7 @@ final class LeafIndex {
   }
 
   private int listOf(long key) {
-    return lists[Piece.author(key)][Piece.step(key) >>> Piece.BLOCK_BITS];
+    return lists[Piece.author(key)][Piece.slot(key) >>> Piece.BLOCK_BITS];
   }
 
   private int entryFor(long key) {
@@ -140,7 +141,7 @@ final class LeafIndex {
 
   private int listWithRoom(long key) {
     int author = Piece.author(key);
-    int block = Piece.step(key) >>> Piece.BLOCK_BITS;
+    int block = Piece.slot(key) >>> Piece.BLOCK_BITS;
     if (author >= lists.length) {
       int before = lists.length;
       lists = Arrays.copyOf(lists, author + author / 2 + 1);
@@ -199,7 +200,7 @@ final class LeafIndex {
 
   private void set(int entry, long key, int leaf) {
     slab(entry)[offset(entry)] = (leaf << Piece.BLOCK_BITS) | Piece.offset(key);
-    if (Piece.step(key) == 0) {
+    if (Piece.slot(key) == 0) {
       firstLeaves[Piece.author(key)] = leaf;
     }
   }

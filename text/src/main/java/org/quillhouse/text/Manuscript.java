@@ -18,7 +18,7 @@ public final class Manuscript {
   private static final int WALK_BYTES_A_SPAN = 24;
 
   /// For the text as bytes, and as the string and the JSON that a reader may make of them.
-  private static final int TEXT_BYTES_A_STEP = 4;
+  private static final int TEXT_BYTES_A_SLOT = 4;
 
   private final AuthorLogs logs;
   private final Version version;
@@ -62,7 +62,8 @@ public final class Manuscript {
   public long bytesToRead() {
     return logs.stream()
         .mapToLong(log ->
-            (long) WALK_BYTES_A_SPAN * log.spanCount() + (long) TEXT_BYTES_A_STEP * log.count())
+            (long) WALK_BYTES_A_SPAN * log.spanCount()
+                + (long) TEXT_BYTES_A_SLOT * log.slots.count())
         .sum();
   }
 
@@ -145,11 +146,11 @@ public final class Manuscript {
 
     void take(long piece) {
       int start = Math.max(from, position);
-      int step = Piece.step(Piece.first(piece)) + start - position;
+      int slot = Piece.slot(Piece.first(piece)) + start - position;
       position += Piece.visible(piece);
       int count = Math.clamp(to, 0, position) - start;
       if (count > 0) {
-        logs.get(Piece.author(Piece.first(piece))).characters.writeUtf8(step, step + count, out);
+        logs.get(Piece.author(Piece.first(piece))).characters.writeUtf8(slot, slot + count, out);
       }
     }
 

@@ -1,6 +1,6 @@
 package org.quillhouse.text;
 
-/// Which characters are deleted: a bit for each step, worked out from the logs.
+/// Which characters are deleted: a bit for each slot, worked out from the logs in O(slots + spans).
 final class Markers {
   private final long[][] bits;
   private int visibleCount;
@@ -8,46 +8,54 @@ final class Markers {
   Markers(AuthorLogs logs) {
     bits = new long[logs.size()][];
     for (int index = 0; index < bits.length; index++) {
-      bits[index] = new long[Math.ceilDiv(logs.get(index).count(), Long.SIZE)];
+      bits[index] = new long[Math.ceilDiv(logs.get(index).slots.count(), Long.SIZE)];
     }
-    logs.stream().forEach(this::mark);
+    var deleted = new DeletedRanges();
+    DeletedRanges.Visitor marking = this::mark;
+    for (int index = 0; index < bits.length; index++) {
+      AuthorLog log = logs.get(index);
+      for (int span = 0; span < log.spanCount(); span++) {
+        int from = log.start(span);
+        int to = log.end(span);
+        if (log.isInsert(span)) {
+          visibleCount += to - from;
+        } else if (log.isDelete(span)) {
+          long lowest = logs.get(log.targetAuthor(span)).key(log.lowestDeleted(span, from, to));
+          deleted.add(lowest, lowest + to - from, marking);
+        }
+      }
+    }
   }
 
   int visibleCount() {
     return visibleCount;
   }
 
-  boolean isDeleted(int author, int step) {
-    return (bits[author][step / Long.SIZE] & (1L << step)) != 0;
+  boolean isDeleted(int author, int slot) {
+    return (bits[author][slot / Long.SIZE] & (1L << slot)) != 0;
   }
 
-  /// Where the steps from `from` on stop being all deleted or all not, or `limit` if that is
+  /// Where the slots from `from` on stop being all deleted or all not, or `limit` if that is
   /// sooner.
   int stretchEnd(int author, int from, int limit) {
     long alike = isDeleted(author, from) ? -1 : 0;
-    for (int step = from; step < limit; step += Long.SIZE - step % Long.SIZE) {
-      long unlike = (bits[author][step / Long.SIZE] ^ alike) >>> step;
+    for (int slot = from; slot < limit; slot += Long.SIZE - slot % Long.SIZE) {
+      long unlike = (bits[author][slot / Long.SIZE] ^ alike) >>> slot;
       if (unlike != 0) {
-        return Math.min(limit, step + Long.numberOfTrailingZeros(unlike));
+        return Math.min(limit, slot + Long.numberOfTrailingZeros(unlike));
       }
     }
     return limit;
   }
 
-  private void mark(AuthorLog log) {
-    for (int span = 0; span < log.spanCount(); span++) {
-      int from = log.start(span);
-      int to = log.end(span);
-      if (log.isInsert(span)) {
-        visibleCount += to - from;
-      } else if (log.isDelete(span)) {
-        long[] owner = bits[log.targetAuthor(span)];
-        int lowest = log.lowestDeleted(span, from, to);
-        for (int step = lowest; step < lowest + to - from; step++) {
-          visibleCount -= (int) (~owner[step / Long.SIZE] >>> step) & 1;
-          owner[step / Long.SIZE] |= 1L << step;
-        }
-      }
+  private void mark(long fromKey, long toKey) {
+    long[] owner = bits[Piece.author(fromKey)];
+    int end = Piece.slot(fromKey) + (int) (toKey - fromKey);
+    for (int slot = Piece.slot(fromKey), count; slot < end; slot += count) {
+      count = Math.min(end - slot, Long.SIZE - slot % Long.SIZE);
+      long mask = (-1L >>> (Long.SIZE - count)) << slot;
+      visibleCount -= Long.bitCount(mask & ~owner[slot / Long.SIZE]);
+      owner[slot / Long.SIZE] |= mask;
     }
   }
 }

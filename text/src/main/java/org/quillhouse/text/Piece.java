@@ -3,13 +3,14 @@ package org.quillhouse.text;
 /// A piece of a run, packed in a `long`: consecutive characters of one author that stand together
 /// in the text, each the right child of the one before, and all visible or all markers.
 ///
-/// A character is named by a *key*: its author's index above its 28-bit step. A piece never crosses
-/// a multiple of 256 steps. That keeps its length to a byte, and lets [LeafIndex] be a plain array.
+/// A character is named by a *key*: its author's index above its 28-bit slot (see [Slots]). A piece
+/// never crosses a multiple of 256 slots. That keeps its length to a byte, and lets [LeafIndex] be
+/// a plain array.
 final class Piece {
   static final int BLOCK_BITS = 8;
   private static final int BLOCK = 1 << BLOCK_BITS;
 
-  private static final int STEP_BITS = 28;
+  private static final int SLOT_BITS = 28;
   private static final int KEY_SHIFT = BLOCK_BITS + 1;
 
   /// The key of the body's root. Roots belong to no author.
@@ -30,16 +31,16 @@ final class Piece {
     return of(root(section), 1, true);
   }
 
-  static long key(int author, int step) {
-    return ((long) author << STEP_BITS) | step;
+  static long key(int author, int slot) {
+    return ((long) author << SLOT_BITS) | slot;
   }
 
   static int author(long key) {
-    return (int) (key >>> STEP_BITS);
+    return (int) (key >>> SLOT_BITS);
   }
 
-  static int step(long key) {
-    return (int) key & ((1 << STEP_BITS) - 1);
+  static int slot(long key) {
+    return (int) key & ((1 << SLOT_BITS) - 1);
   }
 
   /// How far `key` is into its block.
@@ -47,7 +48,7 @@ final class Piece {
     return (int) key & (BLOCK - 1);
   }
 
-  /// How many steps from `key` on are in its block.
+  /// How many slots from `key` on are in its block.
   static int roomInBlock(long key) {
     return BLOCK - offset(key);
   }

@@ -203,7 +203,9 @@ public final class Replica {
         section,
         from,
         to,
-        (log, start, end) -> {
+        (log, firstSlot, endSlot) -> {
+          int start = log.slots.stepOf(firstSlot);
+          int end = start + endSlot - firstSlot;
           boolean adjoins =
               !ranges.isEmpty()
                   && ranges.getLast().to() == start
@@ -292,11 +294,11 @@ public final class Replica {
     return edits;
   }
 
-  private interface StepsVisitor {
+  private interface SlotsVisitor {
     void visit(AuthorLog log, int from, int to);
   }
 
-  private void forEachVisible(Section section, int from, int to, StepsVisitor visitor) {
+  private void forEachVisible(Section section, int from, int to, SlotsVisitor visitor) {
     if (from == to) {
       return;
     }
@@ -305,7 +307,7 @@ public final class Replica {
     int place = pieces.find(key);
     for (int rest = to - from; ; ) {
       int count = Math.min(rest, (int) (Piece.last(pieces.piece(place)) - key) + 1);
-      visitor.visit(history.logs.get(Piece.author(key)), Piece.step(key), Piece.step(key) + count);
+      visitor.visit(history.logs.get(Piece.author(key)), Piece.slot(key), Piece.slot(key) + count);
       rest -= count;
       if (rest == 0) {
         return;

@@ -46,8 +46,8 @@ final class RunAtCaret {
   /// Puts the caret at `position`, just before `key`, which is in the visible `piece`.
   void standBefore(int position, long key, long piece) {
     author = Piece.author(key);
-    leftFrom = Piece.step(Piece.first(piece));
-    leftTo = Piece.step(key);
+    leftTo = history.logs.get(author).step(key);
+    leftFrom = leftTo - (int) (key - Piece.first(piece));
     rightFrom = leftTo;
     rightTo = leftFrom + Piece.length(piece);
     moveTo(position);

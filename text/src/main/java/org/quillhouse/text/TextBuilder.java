@@ -17,9 +17,10 @@ final class TextBuilder {
     latin1 = new byte[length];
   }
 
+  /// Takes slots of one chunk.
   void append(Characters characters, int from, int to) {
     if (units == null) {
-      if (characters.isLatin1()) {
+      if (characters.isLatin1(from)) {
         characters.copyLatin1(from, latin1, size, to - from);
         size += to - from;
         return;

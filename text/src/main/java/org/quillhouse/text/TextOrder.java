@@ -52,6 +52,7 @@ final class TextOrder {
   private int spansPlaced;
   private final SpanWalk backlog;
   private final OpenRuns runs = new OpenRuns();
+  private final DeletedRanges deleted = new DeletedRanges();
 
   TextOrder(History history) {
     this.history = history;
@@ -107,7 +108,7 @@ final class TextOrder {
           };
       AuthorLog log = target == null ? null : logs.find(target.author());
       if (target != null && log != null && isInTree(log, target.number())) {
-        keys[count++] = Piece.key(log.index, target.number());
+        keys[count++] = log.key(target.number());
       }
     }
     if (count > 0) {
@@ -116,7 +117,7 @@ final class TextOrder {
   }
 
   private boolean isInTree(AuthorLog log, int step) {
-    int end = runs.isOpen(log.index) ? Piece.step(runs.anchor(log.index)) + 1 : placed[log.index];
+    int end = runs.isOpen(log.index) ? log.step(runs.anchor(log.index)) + 1 : placed[log.index];
     return step < end && log.isCharacter(step);
   }
 
@@ -173,11 +174,12 @@ final class TextOrder {
   }
 
   Id id(long key) {
-    return new Id(logs.get(Piece.author(key)).author, Piece.step(key));
+    AuthorLog log = logs.get(Piece.author(key));
+    return new Id(log.author, log.step(key));
   }
 
   long key(Id id) {
-    return Piece.key(logs.of(id.author()).index, id.number());
+    return logs.of(id.author()).key(id.number());
   }
 
   private void fallBehind(AuthorLog log, int countBefore) {
@@ -195,7 +197,7 @@ final class TextOrder {
     int owner = log.targetAuthor(span);
     switch (log.kind(span)) {
       case INSERT_RIGHT, INSERT_LEFT -> {
-        long first = Piece.key(log.index, from);
+        long first = log.key(from);
         if (from > log.start(span)) {
           placeRun(first, to - from, first - 1, RIGHT);
         } else {
@@ -203,19 +205,19 @@ final class TextOrder {
           long parent =
               owner == AuthorLog.NOBODY
                   ? Piece.root(Section.numbered(step))
-                  : Piece.key(owner, step);
+                  : logs.get(owner).key(step);
           int side = log.kind(span) == AuthorLog.Kind.INSERT_LEFT ? LEFT : RIGHT;
           placeRun(first, to - from, parent, side);
         }
         if (listener != null && tree.section(tree.find(first)) == Section.BODY) {
           int at = positionInTreeAfter(tree.find(first), first) - 1;
           runs.shift(at, to - from);
-          runs.open(Piece.key(log.index, to - 1), at + to - from);
-          listener.changed(runs.inText(at), 0, log.characters.text(from, to));
+          runs.open(log.key(to - 1), at + to - from);
+          listener.changed(runs.inText(at), 0, log.text(from, to));
         }
       }
       case DELETE_FORWARD, DELETE_BACKWARD ->
-          delete(Piece.key(owner, log.lowestDeleted(span, from, to)), to - from, listener);
+          delete(logs.get(owner).key(log.lowestDeleted(span, from, to)), to - from, listener);
       case NOTE -> {}
     }
   }
@@ -297,12 +299,16 @@ final class TextOrder {
   }
 
   private void delete(long first, int count, @Nullable ChangeListener listener) {
+    deleted.add(first, first + count, (from, to) -> deletePieces(from, to, listener));
+  }
+
+  private void deletePieces(long from, long to, @Nullable ChangeListener listener) {
     // Neighbouring pieces are reported as one change.
     int at = 0;
     int unreported = 0;
-    for (long key = first; key < first + count; ) {
+    for (long key = from; key < to; ) {
       int place = tree.find(key);
-      long last = Math.min(first + count - 1, Piece.last(tree.piece(place)));
+      long last = Math.min(to - 1, Piece.last(tree.piece(place)));
       if (!Piece.isDeleted(tree.piece(place))) {
         place = tree.cutAfter(tree.cutBefore(place, key), last);
         if (listener != null && tree.section(place) == Section.BODY) {
@@ -336,9 +342,9 @@ final class TextOrder {
 
   /// Closes `author`'s run if `step` is its anchor or is in it.
   private void closeRunAt(Author author, int step) {
-    int index = logs.of(author).index;
-    if (runs.isOpen(index) && step >= Piece.step(runs.anchor(index))) {
-      closeRun(index);
+    AuthorLog log = logs.of(author);
+    if (runs.isOpen(log.index) && step >= log.step(runs.anchor(log.index))) {
+      closeRun(log.index);
     }
   }
 

@@ -200,10 +200,11 @@ final class TreeWalk {
   }
 
   private void emit(int author, int from, int to, int rightDepth, int leftDepth) {
-    for (int step = from, end; step < to; step = end) {
-      end = markers.stretchEnd(author, step, Math.min(to, step + Piece.roomInBlock(step)));
-      long piece = Piece.of(Piece.key(author, step), end - step, markers.isDeleted(author, step));
-      visitor.visit(piece, rightDepth + step - from, leftDepth);
+    int first = logs.get(author).slots.slotOf(from);
+    for (int slot = first, limit = first + to - from, end; slot < limit; slot = end) {
+      end = markers.stretchEnd(author, slot, Math.min(limit, slot + Piece.roomInBlock(slot)));
+      long piece = Piece.of(Piece.key(author, slot), end - slot, markers.isDeleted(author, slot));
+      visitor.visit(piece, rightDepth + slot - first, leftDepth);
     }
   }
 

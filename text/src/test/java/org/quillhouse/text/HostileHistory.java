@@ -20,6 +20,7 @@ final class HostileHistory {
   private final History history = new History();
   private final int hotSpots;
   private final int letters;
+  private final int longest;
 
   /// `count` edits in an order in which they apply.
   static List<Edit> generate(Random random, int count) {
@@ -50,6 +51,7 @@ final class HostileHistory {
   private HostileHistory(Random random) {
     this.random = random;
     hotSpots = 1 << random.nextInt(10);
+    longest = random.nextInt(20) == 0 ? 6000 : 600;
     letters = 1 + random.nextInt(LETTERS.size());
     for (int i = 1 << random.nextInt(7); i > 0; i--) {
       authors.add(new Author(pick(USERS), random.nextLong()));
@@ -72,7 +74,7 @@ final class HostileHistory {
     } else if (kind > 28) {
       return new Edit.Delete(author, number, stamp, target(author), random.nextBoolean());
     }
-    String text = text(random, 1 + random.nextInt(random.nextInt(50) == 0 ? 600 : 4), letters);
+    String text = text(random, 1 + random.nextInt(random.nextInt(50) == 0 ? longest : 4), letters);
     if (kind == 0) {
       Section root = characters.isEmpty() ? Section.BODY : pick(List.of(Section.values()));
       return new Edit.Insert(author, number, stamp, null, root, Side.RIGHT, text);
@@ -97,7 +99,7 @@ final class HostileHistory {
     Id beside = besideLastDelete(author);
     Id start = beside != null ? beside : character();
     int end = start.number() + 1;
-    for (int more = random.nextInt(1 << random.nextInt(5));
+    for (int more = random.nextInt(1 << random.nextInt(random.nextInt(4) == 0 ? 12 : 5));
         more > 0 && history.areCharacters(start.author(), end, end + 1);
         more--) {
       end++;
