@@ -207,9 +207,10 @@ function nodeTable(nodes: NodeStatus[], earlier: Status | undefined): HTMLElemen
   );
 }
 
-function troubleOf({ up, ready, fitFor, homeOf, cannotReach }: NodeStatus): string {
+function troubleOf({ up, ready, fitFor, homeOf, waitsAsCopy, cannotReach }: NodeStatus): string {
   if (!up) return "out of reach";
   if (!ready) return "cut off from the other racks";
   if (cannotReach.length > 0) return `cannot reach ${names(cannotReach)}`;
+  if (waitsAsCopy > 0) return "copied folder: waits for both other homes";
   return fitFor < homeOf ? "copying" : "";
 }

@@ -14,6 +14,7 @@ export interface NodeStatus {
   ready: boolean;
   homeOf: number;
   fitFor: number;
+  waitsAsCopy: number;
   laptops: number;
   cannotReach: string[];
   saves: Bucket[];

@@ -48,13 +48,24 @@ final class InitCommand implements Runnable {
       description = "How long a node may be dead before others take its shards (5m).")
   Duration replaceAfter = REPLACE_AFTER;
 
+  @Option(
+      names = "--restores-snapshots",
+      description =
+          "Disks or machines may be restored from snapshots, so each start of a node waits for"
+              + " both other homes of each shard.")
+  boolean restoresSnapshots;
+
   @Override
   public void run() {
     check();
     boolean secure =
         tls || (!plaintext && !nodes.stream().allMatch(node -> node.address().isLoopback()));
     var folder = new ClusterFolder(dir);
-    found(folder, nodes.stream().map(node -> node.member(secure)).toList(), replaceAfter);
+    found(
+        folder,
+        nodes.stream().map(node -> node.member(secure)).toList(),
+        replaceAfter,
+        restoresSnapshots);
     System.err.printf(
         "Wrote %s, for %d nodes %s TLS. Copy each folder under %s to its machine, and there run:"
             + " quillhouse node FOLDER/node.json%n",
@@ -64,12 +75,17 @@ final class InitCommand implements Runnable {
         folder.path().resolve("nodes"));
   }
 
-  static void found(ClusterFolder folder, List<Member> founders, Duration replaceAfter) {
+  static void found(
+      ClusterFolder folder,
+      List<Member> founders,
+      Duration replaceAfter,
+      boolean restoresSnapshots) {
     // The disks are made side by side, and SLF4J complains if it is set up in the middle of that.
     LoggerFactory.getILoggerFactory();
     folder.found(
         founders,
         replaceAfter,
+        restoresSnapshots,
         config -> {
           DataFolder.prepare(config, Layout.firstMarks(config.self().name(), founders));
           MemberFolder.prepare(config);

@@ -62,7 +62,7 @@ final class UpCommand implements Callable<Integer> {
     if (!folder.isFounded()) {
       wanted.forEach(member -> checkIsFree(Address.of(member.url())));
       System.err.printf("Making a cluster of %d nodes in %s%n", wanted.size(), folder.path());
-      InitCommand.found(folder, wanted, InitCommand.REPLACE_AFTER);
+      InitCommand.found(folder, wanted, InitCommand.REPLACE_AFTER, false);
     }
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
     if ((count != null && count != nodes.size())

@@ -26,7 +26,7 @@ public final class Configs {
                 new Member("n" + i, "r" + i, new Address("127.0.0." + i, freePorts(i)).url(tls)))
             .toList();
     var folder = new ClusterFolder(dir);
-    folder.found(members, Duration.ofMinutes(1), _ -> {});
+    folder.found(members, Duration.ofMinutes(1), false, _ -> {});
     return folder.clusterFile().nodes().stream()
         .map(node -> NodeConfig.read(Path.of(node.config())))
         .toList();

@@ -89,6 +89,7 @@ final class Add implements Callable<Integer> {
             model.secret(),
             model.tls(),
             model.replaceAfterSeconds(),
+            model.restoresSnapshots(),
             roster.keepers(),
             members,
             model.founders());

@@ -9,6 +9,7 @@ import org.quillhouse.sync.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /// `quillhouse cluster recover`: the operator's word that what two lost disks held is not coming
@@ -16,7 +17,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "recover",
     description = {
-      "Rebuilds each shard that has lost two of its three disks, from what survives.",
+      "Rebuilds each shard that has lost two of its three disks, from what survives."
+          + " A copied data folder counts as lost until it has caught up.",
       "An edit that only those two disks held is lost, unless its laptop sends it again."
           + " All three homes must be running, so first start the lost ones with empty disks."
     })
@@ -25,8 +27,41 @@ final class Recover implements Callable<Integer> {
 
   @Mixin FolderOption dir;
 
+  @Option(
+      names = "--trust-copy",
+      paramLabel = "NODE",
+      arity = "1..*",
+      description =
+          "Instead, gives your word that these nodes' copied data folders are up to date, so that"
+              + " they do not wait for a home that is down. If one is old, reads may be too.")
+  List<String> trusted = List.of();
+
   @Override
   public Integer call() throws InterruptedException {
+    if (trusted.isEmpty()) {
+      rebuildLostShards();
+    } else {
+      trustCopies();
+    }
+    return 0;
+  }
+
+  private void trustCopies() {
+    try (var nodes = new RunningNodes(dir.folder())) {
+      Survey survey = nodes.survey();
+      for (String node : trusted) {
+        if (!survey.answers(node) || !nodes.trustCopy(node)) {
+          throw new SetupException(node + " does not answer");
+        }
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "%s trusts its copy of %s.%n", node, Plurals.shards(survey.copiedShardsOf(node)));
+      }
+    }
+  }
+
+  private void rebuildLostShards() throws InterruptedException {
     var progress = new Progress(spec.commandLine().getErr());
     try (var nodes = new RunningNodes(dir.folder())) {
       Survey first = nodes.survey();
@@ -50,7 +85,6 @@ final class Recover implements Callable<Integer> {
         spec.commandLine().getOut().println("No shard has lost two disks.");
       }
     }
-    return 0;
   }
 
   private static void rebuild(List<Placement> lost, RunningNodes nodes, Progress progress)

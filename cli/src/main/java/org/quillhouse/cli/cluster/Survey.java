@@ -41,11 +41,16 @@ record Survey(Map<String, Report> reports) {
       return false;
     }
     ShardStatus shard = report.shards().get(placement.shard());
-    return shard.fit() && shard.placement().since(node) == placement.since(node);
+    return shard.fit() && !shard.copied() && shard.placement().since(node) == placement.since(node);
   }
 
   List<String> unfitHomes(Placement placement) {
     return placement.names().stream().filter(home -> !isFit(home, placement)).toList();
+  }
+
+  long copiedShardsOf(String node) {
+    Report report = reports.get(node);
+    return report == null ? 0 : report.shards().stream().filter(ShardStatus::copied).count();
   }
 
   long shardsStoredBy(String node) {

@@ -57,7 +57,10 @@ public final class ClusterFolder {
   /// @param founders whose URLs say whether there is TLS
   /// @param prepareData is given each node's configuration, on several threads at once
   public void found(
-      List<Member> founders, Duration replaceAfter, Consumer<NodeConfig> prepareData) {
+      List<Member> founders,
+      Duration replaceAfter,
+      boolean restoresSnapshots,
+      Consumer<NodeConfig> prepareData) {
     if (isFounded() || Files.exists(dir.resolve("nodes"))) {
       throw new SetupException(dir + " already holds a cluster, or part of one; use a new folder");
     }
@@ -88,6 +91,7 @@ public final class ClusterFolder {
                       SECRET,
                       tls ? TLS_FILES : null,
                       replaceAfter.toSeconds(),
+                      restoresSnapshots,
                       keepers,
                       founders,
                       founders);

@@ -18,6 +18,7 @@ public record ConfigFile(
     String secret,
     @Nullable Tls tls,
     long replaceAfterSeconds,
+    boolean restoresSnapshots,
     List<Member> keepers,
     List<Member> members,
     List<Member> founders) {
@@ -55,7 +56,8 @@ public record ConfigFile(
                   folder.resolve(tls.key()),
                   folder.resolve(tls.ca())),
           folder.resolve("sign-in.json"),
-          Duration.ofSeconds(replaceAfterSeconds));
+          Duration.ofSeconds(replaceAfterSeconds),
+          restoresSnapshots);
     } catch (IllegalArgumentException e) {
       throw new SetupException(file + " is not valid", e);
     }

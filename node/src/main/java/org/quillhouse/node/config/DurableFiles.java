@@ -28,6 +28,14 @@ public final class DurableFiles {
     write(file, text, "rw-------");
   }
 
+  /// Unlike [#write] it does not rename, so the file's times are as durable as the file.
+  public static void createEmpty(Path file) throws IOException {
+    try (var out = FileChannel.open(file, CREATE_NEW, WRITE)) {
+      out.force(true);
+    }
+    syncFolder(parentOf(file));
+  }
+
   public static void createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createFolder(parentOf(folder));

@@ -17,6 +17,8 @@ import org.quillhouse.sync.Member;
 /// @param tls null if traffic is plaintext
 /// @param signIn the file that describes the OpenID Connect provider, if there is one
 /// @param replaceAfter how long a node may be dead before its shards are given to others
+/// @param restoresSnapshots whether this machine's disk may be put back from a snapshot of the
+///   device, which the node cannot see. It then takes its data folder for a copy at every start.
 public record NodeConfig(
     String clusterId,
     Member self,
@@ -27,7 +29,8 @@ public record NodeConfig(
     ClusterSecret secret,
     @Nullable TlsFiles tls,
     Path signIn,
-    Duration replaceAfter) {
+    Duration replaceAfter,
+    boolean restoresSnapshots) {
 
   public static NodeConfig read(Path file) {
     return ConfigFile.read(file).resolve(file);

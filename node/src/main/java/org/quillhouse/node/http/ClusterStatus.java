@@ -24,6 +24,7 @@ public record ClusterStatus(
       boolean ready,
       long homeOf,
       long fitFor,
+      long waitsAsCopy,
       long laptops,
       long storiesLoaded,
       List<String> cannotReach,
@@ -74,14 +75,24 @@ public record ClusterStatus(
               node.fitFor() + "/" + node.homeOf(),
               node.up() ? node.laptops() : "-",
               node.up() ? node.storiesLoaded() : "-",
-              node.cannotReach().isEmpty()
-                  ? ""
-                  : "cannot reach " + String.join(", ", node.cannotReach())));
+              remarksOn(node)));
     }
     lines.add("");
     racks.forEach(r -> lines.add("Rack %s: %d of %d nodes up.".formatted(r.name, r.up, r.nodes)));
     lines.addAll(shardLines());
     return lines.stream().map(String::stripTrailing).collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  private static String remarksOn(NodeLine node) {
+    var remarks = new ArrayList<String>();
+    if (!node.cannotReach().isEmpty()) {
+      remarks.add("cannot reach " + String.join(", ", node.cannotReach()));
+    }
+    if (node.waitsAsCopy() > 0) {
+      remarks.add(
+          "copied folder: waits for both other homes of %d shards".formatted(node.waitsAsCopy()));
+    }
+    return String.join("; ", remarks);
   }
 
   private List<String> shardLines() {
@@ -126,6 +137,7 @@ public record ClusterStatus(
         view != null && view.ready(),
         own.size(),
         own.stream().filter(shard -> hasCopy(views, member.name(), shard)).count(),
+        view == null ? 0 : view.shards().stream().filter(NodeView.Shard::copied).count(),
         view == null ? 0 : view.laptops(),
         view == null ? 0 : view.storiesLoaded(),
         // That nobody reaches a node that is down is no news.

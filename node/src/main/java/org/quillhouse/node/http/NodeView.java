@@ -22,7 +22,13 @@ public record NodeView(
 
   /// One shard's placement, and this node's own part in it.
   public record Shard(
-      int shard, int number, List<String> homes, boolean fit, boolean vouches, boolean stored) {}
+      int shard,
+      int number,
+      List<String> homes,
+      boolean fit,
+      boolean copied,
+      boolean vouches,
+      boolean stored) {}
 
   /// How many saves since the node started took longer than the bucket before, and up to this.
   ///
@@ -53,6 +59,7 @@ public record NodeView(
                     status.placement().number(),
                     status.placement().names(),
                     status.fit(),
+                    status.copied(),
                     status.vouches(),
                     status.stored()))
             .toList(),

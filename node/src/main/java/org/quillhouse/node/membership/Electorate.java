@@ -37,10 +37,12 @@ record Electorate(List<String> keepers, Map<String, Recollection> answers) {
             .allMatch(other -> waitsFor(other.getKey(), other.getValue(), self, ownZxid));
   }
 
-  /// Any majority has everything, unless a disk in it is lost or old. The nodes would remember.
+  /// Any majority has everything, unless a disk in it is lost or old. A copy may be, and the nodes
+  /// would remember more than any other old disk has.
   private boolean canDoWithoutTheRest(Map<String, Recollection> members, long newestZxid) {
     return 2 * members.size() > keepers.size()
-        && members.values().stream().noneMatch(it -> it.heldZxid() == Recollection.LOST)
+        && members.values().stream()
+            .noneMatch(it -> it.heldZxid() == Recollection.LOST || it.copied())
         && answers.values().stream().noneMatch(it -> it.toldZxid() > newestZxid);
   }
 

@@ -43,6 +43,7 @@ final class Keeper implements Runnable {
   private final MemberFolder folder;
   private volatile Supplier<Recollection> recollection;
   private volatile int connections;
+  private volatile boolean copied;
   private String lastComplaint = "";
 
   Keeper(NodeConfig config, RosterFile roster, ToldFile told, NodeClient neighbours) {
@@ -51,6 +52,7 @@ final class Keeper implements Runnable {
     this.told = told;
     this.neighbours = neighbours;
     this.folder = new MemberFolder(config);
+    this.copied = config.restoresSnapshots();
     this.recollection = recalling(Part.NONE, Recollection.LOST);
   }
 
@@ -86,6 +88,7 @@ final class Keeper implements Runnable {
 
   private void takePart(List<Member> keepers)
       throws IOException, ConfigException, InterruptedException {
+    copied |= !folder.checkSeal();
     long heldZxid = folder.lastZxid();
     recollection = recalling(Part.WAITING, heldZxid);
     if (awaitAdmission(keepers, heldZxid) && keep(keepers, heldZxid) == Ending.EMPTY_IT) {
@@ -150,7 +153,8 @@ final class Keeper implements Runnable {
               new Recollection(
                   told.zxid(),
                   member.isServing() ? Part.SERVING : Part.VOTING,
-                  member.lastZxid().orElse(heldZxid));
+                  member.lastZxid().orElse(heldZxid),
+                  copied);
       member.start();
       int aloneSeconds = 0;
       for (long seconds = 1; roster.get().keepers().equals(keepers); seconds++) {
@@ -159,6 +163,10 @@ final class Keeper implements Runnable {
         if (failure != null) {
           complain(failure);
           return member.isDamaged() ? Ending.EMPTY_IT : Ending.START_AGAIN;
+        }
+        if (copied && member.isServing()) {
+          folder.renewSeal();
+          copied = false;
         }
         connections = member.connections();
         aloneSeconds = member.isServing() ? 0 : aloneSeconds + 1;
@@ -189,7 +197,7 @@ final class Keeper implements Runnable {
   }
 
   private Supplier<Recollection> recalling(Part part, long heldZxid) {
-    return () -> new Recollection(told.zxid(), part, heldZxid);
+    return () -> new Recollection(told.zxid(), part, heldZxid, copied);
   }
 
   private void complain(Exception trouble) {

@@ -10,6 +10,7 @@ import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.disk.FolderTree;
+import org.quillhouse.node.disk.Seal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,19 +21,25 @@ public final class MemberFolder {
   /// Tells a member that has never had anything from one that has lost it.
   private static final String FOUNDER_MARK = "founder";
 
+  private static final String LOGS = "log\\.\\p{XDigit}+";
+
   private final Path folder;
+  private final Seal seal;
 
   MemberFolder(NodeConfig config) {
     folder = config.data().resolve("zookeeper");
+    seal = new Seal(folder, LOGS);
   }
 
   /// For `init`, so that any two of a new cluster's three members can begin.
   public static void prepare(NodeConfig config) {
     if (config.keepers().contains(config.self())) {
-      Path folder = new MemberFolder(config).folder;
+      var member = new MemberFolder(config);
+      Path folder = member.folder;
       try {
         DurableFiles.createFolder(folder);
         DurableFiles.write(folder.resolve(FOUNDER_MARK), "");
+        member.seal.renew();
       } catch (IOException e) {
         throw new SetupException("cannot write to " + folder, e);
       }
@@ -41,6 +48,22 @@ public final class MemberFolder {
 
   Path path() {
     return folder;
+  }
+
+  /// Whether the files are the very ones that the last run left. Only while no member runs.
+  boolean checkSeal() throws IOException {
+    boolean intact = seal.isIntact();
+    if (intact) {
+      seal.renew();
+    } else {
+      seal.remove();
+    }
+    return intact;
+  }
+
+  /// The member has caught up with a leader, so that its files can be trusted again.
+  void renewSeal() throws IOException {
+    seal.renew();
   }
 
   /// How far the files go, or [Recollection#LOST]. Only while no member runs.

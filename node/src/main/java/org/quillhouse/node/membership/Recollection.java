@@ -5,7 +5,8 @@ package org.quillhouse.node.membership;
 /// @param toldZxid how far ZooKeeper had got when it last answered this node
 /// @param part what this node's member of ZooKeeper is doing
 /// @param heldZxid how far that member's disk goes, or [#LOST]
-record Recollection(long toldZxid, Part part, long heldZxid) {
+/// @param copied whether that disk is a copy, which has not caught up with a leader since (R16)
+record Recollection(long toldZxid, Part part, long heldZxid, boolean copied) {
   /// The member has nothing, and may once have had something.
   static final long LOST = -1;
 

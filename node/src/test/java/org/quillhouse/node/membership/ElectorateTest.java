@@ -23,7 +23,7 @@ final class ElectorateTest {
   void anEmptyMemberWaitsForOneThatLagsWhateverThatSaysItIsDoing() {
     // It may have lost its leader and not know yet, or have been let in while "a" was down.
     for (Part part : Part.values()) {
-      var lagging = new Recollection(0, part, 8);
+      var lagging = new Recollection(0, part, 8, false);
       assertThat(admitted(Map.of("a", waiting(LOST), "b", lagging, "c", serving(9))))
           .as("while the other is " + part)
           .doesNotContain("a");
@@ -43,12 +43,21 @@ final class ElectorateTest {
   }
 
   @Test
+  void aCopiedMemberWaitsForBothOthersThoughNobodyRemembersMore() {
+    var copy = new Recollection(0, Part.WAITING, 7, true);
+
+    assertThat(admitted(Map.of("a", copy, "b", waiting(7), "d", told(7)))).isEmpty();
+    assertThat(admitted(Map.of("a", copy, "b", serving(9), "c", serving(9)))).containsExactly("a");
+    assertThat(admitted(Map.of("a", copy, "b", copy, "c", copy))).isEqualTo(KEEPERS);
+  }
+
+  @Test
   void twoMembersThatAreBehindAreNeverBothLetIn() {
     assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(3), "c", waiting(7))))
         .containsExactly("b", "c");
     assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(LOST), "c", waiting(7))))
         .containsExactly("a", "c");
-    var lagging = new Recollection(0, Part.VOTING, 3);
+    var lagging = new Recollection(0, Part.VOTING, 3, false);
     assertThat(admitted(Map.of("a", waiting(LOST), "b", lagging, "c", waiting(7))))
         .containsExactly("c");
   }
@@ -72,14 +81,14 @@ final class ElectorateTest {
   }
 
   private static Recollection waiting(long heldZxid) {
-    return new Recollection(0, Part.WAITING, heldZxid);
+    return new Recollection(0, Part.WAITING, heldZxid, false);
   }
 
   private static Recollection serving(long heldZxid) {
-    return new Recollection(heldZxid, Part.SERVING, heldZxid);
+    return new Recollection(heldZxid, Part.SERVING, heldZxid, false);
   }
 
   private static Recollection told(long zxid) {
-    return new Recollection(zxid, Part.NONE, LOST);
+    return new Recollection(zxid, Part.NONE, LOST, false);
   }
 }

@@ -106,7 +106,7 @@ class MoverTest {
   private List<Join> step(Mover mover, Member self, long nowMillis) {
     List<ShardStatus> shards =
         placements.stream()
-            .map(it -> new ShardStatus(it, it.hasHome(self.name()), true, true))
+            .map(it -> new ShardStatus(it, it.hasHome(self.name()), false, true, true))
             .toList();
     var reachable = Stream.concat(alive.stream(), notYetInHelix.stream());
     var view = new Mover.View(shards, reachable.map(Member::name).collect(toSet()));

@@ -101,7 +101,8 @@ final class PeerNetworkTest {
             n2.secret(),
             nodes.get(2).tls(),
             n2.signIn(),
-            n2.replaceAfter()));
+            n2.replaceAfter(),
+            n2.restoresSnapshots()));
 
     assertTurnedAway(nodes.get(0), n2.self().url());
   }

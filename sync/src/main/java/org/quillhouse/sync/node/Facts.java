@@ -22,6 +22,7 @@ final class Facts {
   final Map<String, Progress> peerProgress = new TreeMap<>();
   final Map<Integer, Placement> placements = new HashMap<>();
   final Set<Integer> fit = new HashSet<>();
+  final Set<Integer> copied = new HashSet<>();
 
   static Facts read(Iterator<Disk.Entry> entries) {
     var facts = new Facts();
@@ -39,7 +40,12 @@ final class Facts {
       case MEMBERS -> members = Parts.readList(in, Parts::readMember);
       case PEER_PROGRESS -> peerProgress.put(name, Parts.readProgress(in));
       case PLACEMENT -> placements.put(Integer.valueOf(name), Parts.readPlacement(in));
-      case FIT -> fit.add(Integer.valueOf(name));
+      case FIT -> {
+        fit.add(Integer.valueOf(name));
+        if (entry.value().length > 0 && in.readByte() == Layout.COPIED[0]) {
+          copied.add(Integer.valueOf(name));
+        }
+      }
     }
     in.expectEnd();
   }

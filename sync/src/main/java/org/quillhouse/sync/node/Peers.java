@@ -60,6 +60,19 @@ final class Peers {
     return peer;
   }
 
+  /// The latest run of each other node that this node's disk knows of.
+  List<Reply.Started> latestRuns() {
+    return peers.values().stream().flatMap(peer -> peer.latestRun().stream()).toList();
+  }
+
+  /// A connection to an earlier run may be half open, with votes on it that no disk has (R15).
+  void onStarted(Reply.Started news) {
+    Peer peer = peers.get(news.node());
+    if (peer != null) {
+      peer.hangUpIfOlderThan(news.run());
+    }
+  }
+
   long reachable() {
     return peers.values().stream().filter(Peer::isAnswering).count();
   }

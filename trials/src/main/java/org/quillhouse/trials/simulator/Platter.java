@@ -54,6 +54,12 @@ final class Platter {
     return destructive;
   }
 
+  /// What a node does to a folder whose seal is broken, before it starts.
+  Platter markedAsCopied() {
+    apply(Layout.markAsCopied(read(Layout.fitMarksPrefix()).iterator()));
+    return this;
+  }
+
   boolean has(byte[] key) {
     return entries.containsKey(key);
   }
