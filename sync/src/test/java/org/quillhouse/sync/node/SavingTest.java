@@ -22,7 +22,7 @@ class SavingTest {
 
   private final Replica laptop = new Replica();
   private final Copy copy = new Copy(CHECKSUM);
-  private final Tally tally = new Tally(copy, (_, _) -> {});
+  private final Tally tally = new Tally(copy, (_, _, _) -> {});
 
   @Test
   void oneHomeSavesNothingHoweverOftenItVotes() {
