@@ -33,6 +33,8 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.Dismissal;
 import org.quillhouse.node.net.Dismissals;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quotas;
 
 /// What `/metrics` says. Meters are added before the node listens; then any thread may record. The
 /// core's own figures are copied on its thread, all at one moment, for each request.
@@ -133,6 +135,25 @@ final class Metrics {
           "reason",
           reason.name().toLowerCase(Locale.ROOT));
     }
+  }
+
+  void add(Quotas quotas) {
+    for (Limit limit : Limit.values()) {
+      String[] tags = {"limit", limit.key()};
+      add("quota_limit", "A limit's value", () -> quotas.valueOf(limit), tags);
+      add(
+          "quota_refusals_total",
+          "Times that a user met a limit",
+          () -> quotas.refusals(limit),
+          tags);
+    }
+    quotas
+        .all()
+        .forEach((limit, quota) -> {
+          String[] tags = {"limit", limit.key()};
+          add("quota_used", "What all users hold", quota::used, tags);
+          add("quota_largest_user", "The most that one user holds", quota::largestHolding, tags);
+        });
   }
 
   Route route() {

@@ -3,23 +3,24 @@ package org.quillhouse.text;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/// A bound on bytes, which may be part of a larger one: a connection's under its node's. Any thread
+/// A bound on bytes, which may be part of a larger one: a connection's under its user's. Any thread
 /// may call it.
-public final class Budget {
+public final class Budget implements BudgetSource {
   private final long limitBytes;
-  private final @Nullable Budget parent;
+  private final @Nullable BudgetSource parent;
   private final AtomicLong usedBytes = new AtomicLong();
 
   public Budget(long limitBytes) {
     this(limitBytes, null);
   }
 
-  public Budget(long limitBytes, @Nullable Budget parent) {
+  public Budget(long limitBytes, @Nullable BudgetSource parent) {
     this.limitBytes = limitBytes;
     this.parent = parent;
   }
 
   /// Takes `bytes` from this budget and all above it, or from none.
+  @Override
   public boolean tryTake(long bytes) {
     long before = usedBytes.getAndUpdate(used -> bytes <= limitBytes - used ? used + bytes : used);
     if (bytes > limitBytes - before) {
@@ -32,6 +33,7 @@ public final class Budget {
     return true;
   }
 
+  @Override
   public void giveBack(long bytes) {
     Checks.checkState(usedBytes.addAndGet(-bytes) >= 0, "more was given back than taken");
     if (parent != null) {

@@ -90,6 +90,7 @@ final class Add implements Callable<Integer> {
             model.tls(),
             model.replaceAfterSeconds(),
             model.restoresSnapshots(),
+            model.limits(),
             roster.keepers(),
             members,
             model.founders());

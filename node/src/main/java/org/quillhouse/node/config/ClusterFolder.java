@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.quillhouse.sync.Member;
@@ -92,6 +93,7 @@ public final class ClusterFolder {
                       tls ? TLS_FILES : null,
                       replaceAfter.toSeconds(),
                       restoresSnapshots,
+                      Map.of(),
                       keepers,
                       founders,
                       founders);

@@ -2,12 +2,15 @@ package org.quillhouse.node.config;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.quota.Limit;
 
 /// A node's `node.json`, field for field; [NodeConfig] says what each means. Paths are relative to
 /// the file, so a node's folder can be copied to its machine as it is.
@@ -19,6 +22,7 @@ public record ConfigFile(
     @Nullable Tls tls,
     long replaceAfterSeconds,
     boolean restoresSnapshots,
+    Map<String, Long> limits,
     List<Member> keepers,
     List<Member> members,
     List<Member> founders) {
@@ -57,10 +61,21 @@ public record ConfigFile(
                   folder.resolve(tls.ca())),
           folder.resolve("sign-in.json"),
           Duration.ofSeconds(replaceAfterSeconds),
-          restoresSnapshots);
+          restoresSnapshots,
+          resolveLimits());
     } catch (IllegalArgumentException e) {
       throw new SetupException(file + " is not valid", e);
     }
+  }
+
+  private Map<Limit, Long> resolveLimits() {
+    require(limits != null, "limits is null");
+    var resolved = new EnumMap<Limit, Long>(Limit.class);
+    limits.forEach((key, value) -> {
+      require(value != null && value > 0, "the limit " + key + " must be positive");
+      resolved.put(Limit.withKey(key), value);
+    });
+    return resolved;
   }
 
   private void check() {

@@ -3,8 +3,10 @@ package org.quillhouse.node.config;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.quota.Limit;
 
 /// All that one node is told before it starts. [ConfigFile] says how it is spelled on disk.
 ///
@@ -19,6 +21,7 @@ import org.quillhouse.sync.Member;
 /// @param replaceAfter how long a node may be dead before its shards are given to others
 /// @param restoresSnapshots whether this machine's disk may be put back from a snapshot of the
 ///   device, which the node cannot see. It then takes its data folder for a copy at every start.
+/// @param limits those that are not to have their defaults
 public record NodeConfig(
     String clusterId,
     Member self,
@@ -30,7 +33,8 @@ public record NodeConfig(
     @Nullable TlsFiles tls,
     Path signIn,
     Duration replaceAfter,
-    boolean restoresSnapshots) {
+    boolean restoresSnapshots,
+    Map<Limit, Long> limits) {
 
   public static NodeConfig read(Path file) {
     return ConfigFile.read(file).resolve(file);

@@ -49,7 +49,7 @@ final class Catalogue {
 
   private final ThreadPoolExecutor lists = thread("desk-list");
   private final ThreadPoolExecutor searches = thread("desk-search");
-  private final SharedAnswers<Part.Request, Part> shared = new SharedAnswers<>(this::enqueue);
+  private final SharedAnswers<Part.Request, Part> shared = new SharedAnswers<>();
 
   Catalogue(CoreLoop core, Node node, Changes changes, Indexer indexer) {
     this.core = core;
@@ -60,7 +60,7 @@ final class Catalogue {
 
   /// Any thread may ask.
   CompletableFuture<Part> ask(Part.Request request) {
-    return shared.get(request);
+    return shared.get(request, () -> enqueue(request));
   }
 
   int waiting() {

@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.http.Request;
@@ -18,6 +17,7 @@ import org.quillhouse.sync.Role;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ShardStatus;
+import org.quillhouse.sync.quota.Quota;
 
 /// `GET /api/stories`, and the request by which nodes ask each other for their parts of it.
 final class DeskRoutes {
@@ -32,8 +32,8 @@ final class DeskRoutes {
   private final Node node;
   private final Catalogue catalogue;
   private final NodeClient others;
-  private final Semaphore canvasses = new Semaphore(MAX_CANVASSES);
-  private final SharedAnswers<Question, Response> shared = new SharedAnswers<>(this::begin);
+  private final Quota canvasses = new Quota(MAX_CANVASSES);
+  private final SharedAnswers<Question, Response> shared = new SharedAnswers<>();
 
   DeskRoutes(Member self, CoreLoop core, Node node, Catalogue catalogue, NodeClient others) {
     this.self = self;
@@ -50,7 +50,7 @@ final class DeskRoutes {
   }
 
   int underWay() {
-    return MAX_CANVASSES - canvasses.availablePermits();
+    return (int) canvasses.used();
   }
 
   private Response list(Request request) throws InterruptedException {
@@ -67,7 +67,12 @@ final class DeskRoutes {
     } catch (IllegalArgumentException e) {
       throw Problem.badRequest(String.valueOf(e.getMessage()));
     }
-    return await(shared.get(question));
+    // Refused here, or others who ask the same would be given this user's refusal.
+    String user = request.user();
+    if (canvasses.heldBy(user) > 0 && !canvasses.hasRoom(user, 1)) {
+      throw Problem.notNow("This user has too many searches under way.");
+    }
+    return await(shared.get(question, () -> begin(question, user)));
   }
 
   private Response part(Request request) throws InterruptedException {
@@ -75,13 +80,13 @@ final class DeskRoutes {
     return Response.json(await(catalogue.ask(asked)));
   }
 
-  private CompletableFuture<Response> begin(Question question) {
-    if (!canvasses.tryAcquire()) {
+  private CompletableFuture<Response> begin(Question question, String user) {
+    if (!canvasses.tryTake(user, 1)) {
       return CompletableFuture.failedFuture(Problem.notNow("This node has too many searches."));
     }
     return CompletableFuture.supplyAsync(
             () -> Response.json(canvass(question)), Thread::startVirtualThread)
-        .whenComplete((_, _) -> canvasses.release());
+        .whenComplete((_, _) -> canvasses.giveBack(user, 1));
   }
 
   private Listing canvass(Question question) {

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /// Gives all who ask the same question at about the same time one answer, so that the work follows
 /// the number of different questions and not the number of open pages. Any thread may ask.
@@ -12,24 +12,19 @@ final class SharedAnswers<Q, A> {
   private static final int KEEP_MILLIS = 400;
   private static final int MAX_QUESTIONS = 256;
 
-  private final Function<Q, CompletableFuture<A>> source;
   private final Map<Q, CompletableFuture<A>> answers = new ConcurrentHashMap<>();
 
-  /// Makes one. `source` must neither block nor throw.
-  SharedAnswers(Function<Q, CompletableFuture<A>> source) {
-    this.source = source;
-  }
-
-  CompletableFuture<A> get(Q question) {
+  /// `source` must neither block nor throw.
+  CompletableFuture<A> get(Q question, Supplier<CompletableFuture<A>> source) {
     if (answers.size() >= MAX_QUESTIONS && !answers.containsKey(question)) {
-      return source.apply(question);
+      return source.get();
     }
-    return answers.computeIfAbsent(question, this::begin);
+    return answers.computeIfAbsent(question, _ -> begin(question, source));
   }
 
-  private CompletableFuture<A> begin(Q question) {
+  private CompletableFuture<A> begin(Q question, Supplier<CompletableFuture<A>> source) {
     return source
-        .apply(question)
+        .get()
         .whenComplete((_, _) ->
             CompletableFuture.delayedExecutor(KEEP_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
                 .execute(() -> answers.remove(question)));

@@ -26,6 +26,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quillhouse.node.net.Dismissal;
 import org.quillhouse.node.net.Visit;
+import org.quillhouse.sync.node.Doorman;
+import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.sync.wire.Wire;
 
 /// The requests of one connection, answered one at a time and in order. Called on the connection's
@@ -35,7 +37,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final int SLICE_BYTES = 1 << 20;
 
   /// @param instant whether the answer needs no thread of its own, and so no limit can refuse it
-  private record Turn(Supplier<Response> answer, boolean instant, boolean keepAlive) {}
+  private record Turn(String user, Supplier<Response> answer, boolean instant, boolean keepAlive) {}
 
   private final Router router;
   private final Visit visit;
@@ -60,7 +62,9 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
     } else if (new QueryStringDecoder(request.uri()).rawPath().equals(Wire.SOCKET_PATH)) {
       upgrade(context, request);
     } else if (CrossOrigin.isPreflight(request)) {
-      enqueue(context, new Turn(CrossOrigin::permission, true, HttpUtil.isKeepAlive(request)));
+      enqueue(
+          context,
+          new Turn(Quotas.NOBODY, CrossOrigin::permission, true, HttpUtil.isKeepAlive(request)));
     } else {
       String method = request.method().name();
       String target = request.uri();
@@ -70,6 +74,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
       enqueue(
           context,
           new Turn(
+              router.passOf(authorization).map(Doorman.Pass::user).orElse(Quotas.NOBODY),
               () ->
                   CrossOrigin.allowing(target, router.answer(method, target, authorization, body))
                       .encodedFor(accepted),
@@ -107,7 +112,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void refuse(ChannelHandlerContext context, Problem problem) {
-    enqueue(context, new Turn(problem::response, true, false));
+    enqueue(context, new Turn(Quotas.NOBODY, problem::response, true, false));
   }
 
   private void enqueue(ChannelHandlerContext context, Turn turn) {
@@ -123,20 +128,21 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void begin(ChannelHandlerContext context, Turn turn) {
+    visit.identify(turn.user());
     Consumer<Response> reply =
         response -> context.executor().execute(() -> send(context, response, turn.keepAlive()));
     if (turn.instant()) {
       reply.accept(turn.answer().get());
     } else {
-      router.begin(turn.answer(), reply);
+      router.begin(turn.user(), turn.answer(), reply);
     }
   }
 
   private void send(ChannelHandlerContext context, Response wanted, boolean keepAlive) {
     Response response =
-        visit.isTooCrowdedFor(wanted.body().length)
-            ? Problem.notNow("This node is sending too much to slow readers.").response()
-            : wanted;
+        visit.tryHoldAnswer(wanted.body().length)
+            ? wanted
+            : Problem.notNow("Too many earlier answers are still waiting to be read.").response();
     var status = HttpResponseStatus.valueOf(response.status());
     var message = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     message
@@ -166,6 +172,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void onSent(ChannelHandlerContext context, boolean keepAlive) {
+    visit.releaseAnswer();
     if (!keepAlive) {
       visit.finish();
       return;

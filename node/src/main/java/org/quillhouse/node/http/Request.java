@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.Role;
 import org.quillhouse.sync.node.Doorman;
+import org.quillhouse.sync.quota.Quotas;
 import tools.jackson.core.JacksonException;
 
 /// A request that has matched a [Route].
@@ -25,6 +26,11 @@ public record Request(
 
   public String name(String placeholder) {
     return Objects.requireNonNull(names.get(placeholder), placeholder);
+  }
+
+  /// Whose quotas the request counts against.
+  public String user() {
+    return pass == null ? Quotas.NOBODY : pass.user();
   }
 
   public void require(Role role) {

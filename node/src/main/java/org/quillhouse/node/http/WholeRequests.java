@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import org.quillhouse.node.net.Visit;
+import org.quillhouse.sync.Role;
 import org.quillhouse.sync.wire.Wire;
 
 /// Joins a request to its body. One that is too large is left to the [Conversation] to refuse,
@@ -29,11 +30,17 @@ final class WholeRequests extends HttpObjectAggregator {
 
   @Override
   protected boolean isContentLengthInvalid(HttpMessage head, int most) {
+    if (!super.isContentLengthInvalid(head, 0)) {
+      return false;
+    }
+    // Before the body comes, so that it counts against its sender and not against all strangers.
+    var pass = router.passOf(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    pass.ifPresent(it -> visit.identify(it.user()));
     if (!super.isContentLengthInvalid(head, MAX_BODY_BYTES)) {
       return false;
     }
     if (super.isContentLengthInvalid(head, most)
-        || !router.isEditor(head.headers().get(HttpHeaderNames.AUTHORIZATION))) {
+        || pass.filter(it -> it.role().includes(Role.EDITOR)).isEmpty()) {
       return true;
     }
     visit.expectLargeRequest();

@@ -1,9 +1,12 @@
 package org.quillhouse.node.net;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
-/// Gives the laptops that have sent something one message each in turn, so a flood waits behind its
-/// own messages and nobody else's. It stops after a slice of time, so that other nodes are heard.
+/// Gives the users who have sent something one message each in turn, and a user's laptops take
+/// turns at that, so a flood on any number of connections waits behind its own messages and nobody
+/// else's. It stops after a slice of time, so that other nodes are heard.
 ///
 /// On a machine that is short of processor the rest of a turn may take fifty slices, and a crowd
 /// that has just come back would wait for seconds. So while there is a line, it may take as long as
@@ -16,13 +19,15 @@ final class Intake {
   /// Well short of the silence after which other nodes count this one out.
   private static final long LONGEST_SLICE_NANOS = 100_000_000;
 
-  private final ArrayDeque<LaptopConnection> line = new ArrayDeque<>();
+  private final SequencedMap<Object, ArrayDeque<LaptopConnection>> line = new LinkedHashMap<>();
+  private int laptops;
   private long bytes;
   private long leftAtNanos;
   private boolean leftWaiting;
 
   void join(LaptopConnection laptop) {
-    line.add(laptop);
+    line.computeIfAbsent(laptop.party(), _ -> new ArrayDeque<>(2)).add(laptop);
+    laptops++;
   }
 
   void count(long changeBytes) {
@@ -40,14 +45,19 @@ final class Intake {
   void serve() {
     long start = System.nanoTime();
     long owedNanos = leftWaiting ? Math.min(start - leftAtNanos, LONGEST_SLICE_NANOS) : 0;
-    for (int unserved = line.size(); !line.isEmpty(); unserved--) {
+    for (int unserved = laptops; !line.isEmpty(); unserved--) {
       leftAtNanos = System.nanoTime();
       if (leftAtNanos - start >= Math.max(SLICE_NANOS, unserved > 0 ? owedNanos : 0)) {
         break;
       }
-      LaptopConnection laptop = line.remove();
+      var first = line.pollFirstEntry();
+      LaptopConnection laptop = first.getValue().remove();
+      laptops--;
+      if (!first.getValue().isEmpty()) {
+        line.put(first.getKey(), first.getValue());
+      }
       if (laptop.handleNext()) {
-        line.add(laptop);
+        join(laptop);
       }
     }
     leftWaiting = !line.isEmpty();

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /// One of the few loops that carry laptops and HTTP. It owns its [Visit]s, and the sums of what
 /// they hold. The first is the core's own, since waking a thread costs more than a keystroke does.
@@ -28,6 +29,7 @@ final class Lane {
   private final CoreLoop core;
   private final PublicPort.Plan plan;
   private final PortLimits limits;
+  private final LongSupplier portUnsentBytes;
   private final Handover toCore;
   private final Handover fromCore;
   private final Strangers<Visit> strangers;
@@ -38,25 +40,34 @@ final class Lane {
   private final AtomicLong unsentBytes = new AtomicLong();
 
   /// @param limits this lane's share
-  static Lane onTheCore(CoreLoop core, PublicPort.Plan plan, PortLimits limits) {
-    return new Lane(core.eventLoop(), core::guard, core, plan, limits);
+  static Lane onTheCore(
+      CoreLoop core, PublicPort.Plan plan, PortLimits limits, LongSupplier portUnsentBytes) {
+    return new Lane(core.eventLoop(), core::guard, core, plan, limits, portUnsentBytes);
   }
 
   /// @param limits this lane's share
-  static Lane onANewThread(CoreLoop core, PublicPort.Plan plan, PortLimits limits) {
+  static Lane onANewThread(
+      CoreLoop core, PublicPort.Plan plan, PortLimits limits, LongSupplier portUnsentBytes) {
     EventLoop loop =
         new SingleThreadIoEventLoop(null, new DefaultThreadFactory("lane"), Transport.handlers());
     // Half a batch would leave gaps in other laptops' streams, so here too a failure stops the
     // node.
-    return new Lane(loop, batch -> loop.execute(() -> core.guard(batch)), core, plan, limits);
+    return new Lane(
+        loop, batch -> loop.execute(() -> core.guard(batch)), core, plan, limits, portUnsentBytes);
   }
 
   private Lane(
-      EventLoop loop, Executor fromCore, CoreLoop core, PublicPort.Plan plan, PortLimits limits) {
+      EventLoop loop,
+      Executor fromCore,
+      CoreLoop core,
+      PublicPort.Plan plan,
+      PortLimits limits,
+      LongSupplier portUnsentBytes) {
     this.loop = loop;
     this.core = core;
     this.plan = plan;
     this.limits = limits;
+    this.portUnsentBytes = portUnsentBytes;
     this.strangers = new Strangers<>(limits.strangers(), visit -> visit.dismiss(Dismissal.CROWDED));
     this.toCore = new Handover(core, handover -> loop.execute(handover::flush));
     this.fromCore = new Handover(fromCore, core::flushThisTurn);
@@ -123,9 +134,9 @@ final class Lane {
   }
 
   /// Makes it a stranger, if it has been turned away, and the last that would be pushed out.
-  void renew(Visit visit, Channel socket) {
+  void renew(Visit visit) {
     if (strangers.remove(visit) || laptops.remove(visit)) {
-      strangers.add(visit, socket);
+      strangers.add(visit, visit.origin());
       introduced.set(laptops.size());
     }
   }
@@ -149,17 +160,13 @@ final class Lane {
     return laptops.size() >= limits.laptops();
   }
 
-  boolean holdsTooMuchUnfinished() {
-    return unfinishedBytes.get() > limits.unfinishedBytes();
-  }
-
   boolean isShortOfMemory() {
-    return unsentBytes.get() > limits.unsentBytes();
+    return portUnsentBytes.getAsLong() > limits.unsentBytes();
   }
 
   private void welcome(Channel socket) {
-    var visit = new Visit(this, socket, limits);
-    strangers.add(visit, socket);
+    var visit = new Visit(this, socket, limits, plan.quotas());
+    strangers.add(visit, visit.origin());
     Transport.tune(socket, MAX_READ_BYTES, READS_IN_A_ROW);
     if (plan.tls() != null) {
       socket.pipeline().addLast(plan.tls().forVisitor());

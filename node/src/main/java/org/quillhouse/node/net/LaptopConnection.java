@@ -16,6 +16,7 @@ final class LaptopConnection extends Outlet {
   private final Function<Connection, Receiver> accept;
   private final ArrayDeque<byte[]> received = new ArrayDeque<>(2);
   private @Nullable Receiver receiver;
+  private Object party = this;
   private boolean socketClosed;
   private int handledCost;
 
@@ -25,6 +26,17 @@ final class LaptopConnection extends Outlet {
     this.socket = socket;
     this.toLane = toLane;
     this.accept = accept;
+  }
+
+  @Override
+  public void identify(String user) {
+    party = user;
+    toLane.add(() -> socket.identify(user));
+  }
+
+  /// With whom it shares its turns: its user, or until that is known nobody.
+  Object party() {
+    return party;
   }
 
   void onMessage(byte[] message) {

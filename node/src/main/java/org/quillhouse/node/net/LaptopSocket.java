@@ -83,6 +83,10 @@ final class LaptopSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
   }
 
+  void identify(String user) {
+    visit.identify(user);
+  }
+
   void onHandled(int cost) {
     unhandledCost -= cost;
     if (unhandledCost < WINDOW_COST) {

@@ -136,7 +136,7 @@ public final class PeerNetwork implements Network {
 
   private void onAccepted(Channel socket, Function<Connection, Receiver> accept) {
     var peer = new PeerConnection(core, socket, bulletins, dismissals);
-    unproven.add(peer, socket);
+    unproven.add(peer, Strangers.addressOf(socket));
     if (tls != null) {
       socket.pipeline().addLast(tls.fromNode());
     }

@@ -6,15 +6,11 @@ import java.lang.management.ManagementFactory;
 /// What the public port allows, or one [Lane]'s share of it. [Visit] has the limits on one
 /// connection's bytes.
 ///
+/// @param unsentBytes for all lanes together, since one user's readers may all be on one
 /// @param strangerMillis for a handshake, a request or a Hello to arrive
 /// @param frameMillis for any later frame to arrive
 record PortLimits(
-    int strangers,
-    int laptops,
-    long unfinishedBytes,
-    long unsentBytes,
-    int strangerMillis,
-    int frameMillis) {
+    int strangers, int laptops, long unsentBytes, int strangerMillis, int frameMillis) {
   static final int MAX_STRANGERS = 4096;
   private static final int MAX_LAPTOPS = 16_384;
 
@@ -24,8 +20,7 @@ record PortLimits(
   static PortLimits ofThisProcess() {
     int connections = Math.clamp(maxFiles() - RESERVED_FILES, 256, MAX_LAPTOPS + 2 * MAX_STRANGERS);
     int strangers = Math.min(MAX_STRANGERS, connections / 6);
-    return new PortLimits(
-        strangers, connections - 2 * strangers, 32 << 20, 96 << 20, 10_000, 30_000);
+    return new PortLimits(strangers, connections - 2 * strangers, 128 << 20, 10_000, 30_000);
   }
 
   /// Strangers count twice: those that were let in may all become laptops.
@@ -35,12 +30,7 @@ record PortLimits(
 
   PortLimits sharedBy(int lanes) {
     return new PortLimits(
-        strangers / lanes,
-        laptops / lanes,
-        unfinishedBytes / lanes,
-        unsentBytes / lanes,
-        strangerMillis,
-        frameMillis);
+        strangers / lanes, laptops / lanes, unsentBytes, strangerMillis, frameMillis);
   }
 
   private static long maxFiles() {

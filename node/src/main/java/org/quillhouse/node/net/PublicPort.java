@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Address;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.quota.Quotas;
 
 /// A node's first port, for laptops and HTTP, and the [Lane]s among which it shares them out. Any
 /// thread may ask for its figures.
@@ -39,6 +40,7 @@ public final class PublicPort {
       @Nullable Tls tls,
       BiConsumer<ChannelPipeline, Visit> speakHttp,
       Function<Connection, Receiver> acceptLaptop,
+      Quotas quotas,
       Dismissals dismissals) {}
 
   public PublicPort(CoreLoop core, Plan plan) {
@@ -54,10 +56,17 @@ public final class PublicPort {
     maxConnections = limits.connections();
     laptopsEach = share.laptops();
     lanes =
-        Stream.iterate(Lane.onTheCore(core, plan, share), _ -> Lane.onANewThread(core, plan, share))
+        Stream.iterate(
+                Lane.onTheCore(core, plan, share, this::unsentBytes),
+                _ -> Lane.onANewThread(core, plan, share, this::unsentBytes))
             .limit(laneCount)
             .toList();
     dismissals = plan.dismissals();
+  }
+
+  /// How many laptops this process has files for.
+  public static int maxLaptops() {
+    return PortLimits.ofThisProcess().laptops();
   }
 
   /// Blocks until it has the port, and throws if it cannot have it.

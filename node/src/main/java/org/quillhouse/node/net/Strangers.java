@@ -15,16 +15,17 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /// The connections to a port that have not shown who they are, and which of them makes way when
-/// there are too many: the oldest from the address that has the most.
+/// there are too many: the oldest from the origin that has the most. An origin is the user, if a
+/// request has had a token, and otherwise the address.
 ///
 /// So a flood pushes out only its own, and no address has a quota, which a load balancer with the
 /// whole desk behind it would exceed. One thread calls it, and any may ask its size. Making way
-/// looks at each address once.
+/// looks at each origin once.
 final class Strangers<T> {
   private final int limit;
   private final Consumer<T> pushOut;
-  private final Map<T, InetAddress> addresses = new HashMap<>();
-  private final Map<InetAddress, SequencedSet<T>> byAddress = new LinkedHashMap<>();
+  private final Map<T, Object> origins = new HashMap<>();
+  private final Map<Object, SequencedSet<T>> byOrigin = new LinkedHashMap<>();
   private volatile int size;
 
   Strangers(int limit, Consumer<T> pushOut) {
@@ -32,42 +33,44 @@ final class Strangers<T> {
     this.pushOut = pushOut;
   }
 
+  static InetAddress addressOf(Channel socket) {
+    // A socket that is already broken may have no address, and is about to be removed.
+    return socket.remoteAddress() instanceof InetSocketAddress remote
+        ? remote.getAddress()
+        : InetAddress.getLoopbackAddress();
+  }
+
   /// Adds it as the youngest, also if it is here already.
-  void add(T stranger, Channel socket) {
+  void add(T stranger, Object origin) {
     remove(stranger);
     if (size >= limit) {
       T oldest =
-          Collections.max(byAddress.values(), Comparator.comparingInt(SequencedSet::size))
+          Collections.max(byOrigin.values(), Comparator.comparingInt(SequencedSet::size))
               .getFirst();
       remove(oldest);
       pushOut.accept(oldest);
     }
-    // A socket that is already broken may have no address, and is about to be removed.
-    InetAddress address =
-        socket.remoteAddress() instanceof InetSocketAddress remote
-            ? remote.getAddress()
-            : InetAddress.getLoopbackAddress();
-    addresses.put(stranger, address);
-    byAddress.computeIfAbsent(address, _ -> new LinkedHashSet<>()).add(stranger);
-    size = addresses.size();
+    origins.put(stranger, origin);
+    byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(stranger);
+    size = origins.size();
   }
 
   boolean remove(T stranger) {
-    InetAddress address = addresses.remove(stranger);
-    if (address == null) {
+    Object origin = origins.remove(stranger);
+    if (origin == null) {
       return false;
     }
-    SequencedSet<T> fellows = Objects.requireNonNull(byAddress.get(address));
+    SequencedSet<T> fellows = Objects.requireNonNull(byOrigin.get(origin));
     fellows.remove(stranger);
     if (fellows.isEmpty()) {
-      byAddress.remove(address);
+      byOrigin.remove(origin);
     }
-    size = addresses.size();
+    size = origins.size();
     return true;
   }
 
   List<T> all() {
-    return List.copyOf(addresses.keySet());
+    return List.copyOf(origins.keySet());
   }
 
   int size() {

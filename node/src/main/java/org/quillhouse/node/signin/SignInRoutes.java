@@ -22,7 +22,9 @@ import org.slf4j.LoggerFactory;
 /// so only a few at a time get as far as the provider.
 public final class SignInRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(SignInRoutes.class);
-  private static final int MAX_UNDER_WAY = 16;
+
+  /// Those who sign in have no token yet, so they count as one user, who has half of these.
+  private static final int MAX_UNDER_WAY = 32;
 
   private record Offer(@Nullable String name) {}
 

@@ -102,7 +102,8 @@ final class PeerNetworkTest {
             nodes.get(2).tls(),
             n2.signIn(),
             n2.replaceAfter(),
-            n2.restoresSnapshots()));
+            n2.restoresSnapshots(),
+            n2.limits()));
 
     assertTurnedAway(nodes.get(0), n2.self().url());
   }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -29,6 +30,8 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Router;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quotas;
 
 /// Each limit of the public port, made small and then passed, on real sockets.
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -184,7 +187,9 @@ final class PortLimitsTest {
         List.of(
             Route.open("/small", _ -> Response.text("")),
             Route.open("/large", _ -> Response.text("x".repeat(BYTES / 2))));
-    var router = new Router(routes, new Tokens(config.secret(), InstantSource.system()));
+    // One user may have half, and to the edge all these laptops are one user's.
+    var quotas = new Quotas(Map.of(Limit.UNFINISHED_BYTES, 2L * BYTES), 512L << 20, () -> 0);
+    var router = new Router(routes, new Tokens(config.secret(), InstantSource.system()), quotas);
     var plan =
         new PublicPort.Plan(
             null,
@@ -193,8 +198,9 @@ final class PortLimitsTest {
               accepted.add(connection);
               return new Ear();
             },
+            quotas,
             dismissals);
-    var limits = new PortLimits(STRANGERS, LAPTOPS, BYTES, BYTES, patienceMillis, patienceMillis);
+    var limits = new PortLimits(STRANGERS, LAPTOPS, BYTES, patienceMillis, patienceMillis);
     port = new PublicPort(core, plan, 1, limits);
     port.listen(config.address());
   }

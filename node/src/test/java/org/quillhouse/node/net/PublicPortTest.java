@@ -12,6 +12,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,6 +34,7 @@ import org.quillhouse.node.http.Router;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.quota.Quotas;
 
 /// The lanes and the core's loop on real sockets, with a test in the place of the core's decisions.
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -54,8 +56,10 @@ final class PublicPortTest {
     config = Configs.found(dir, false).getFirst();
     var echo =
         Route.open("/echo/{word}", request -> Response.text("<" + request.name("word") + ">"));
-    var router = new Router(List.of(echo), new Tokens(config.secret(), InstantSource.system()));
-    var plan = new PublicPort.Plan(null, router::serve, this::accept, dismissals);
+    var quotas = new Quotas(Map.of(), 512L << 20, () -> 0);
+    var router =
+        new Router(List.of(echo), new Tokens(config.secret(), InstantSource.system()), quotas);
+    var plan = new PublicPort.Plan(null, router::serve, this::accept, quotas, dismissals);
     port = new PublicPort(core, plan, 2, PortLimits.ofThisProcess());
     port.listen(config.address());
     for (int i = 0; i < others; i++) {

@@ -9,7 +9,8 @@ public interface LaptopListener {
   default void onSaved(String story, long edit) {}
 
   /// A node refused edits. They stay here, and are offered again: soon if `retryable`, and
-  /// otherwise with the next token.
+  /// otherwise with the next token. A user who is over a quota also hears this of a story that must
+  /// wait to be opened.
   default void onRefused(String story, boolean retryable, String reason) {}
 
   /// Edits now go to `node`, or the last connection has been lost.

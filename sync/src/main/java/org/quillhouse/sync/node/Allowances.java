@@ -3,39 +3,40 @@ package org.quillhouse.sync.node;
 import java.util.HashMap;
 import java.util.Map;
 
-/// Shares a node among users, so that a runaway feed slows only itself.
+/// Limits the rate at which each user may use something, so that a runaway feed slows only itself.
 ///
-/// Each user runs up a debt for the work that they cause, on any number of connections, and it is
-/// forgiven at a steady rate. Nobody who types comes near the limit, nor does the largest paste.
+/// Each user runs up a debt, on any number of connections, and it is forgiven at a steady rate.
+/// Debts are in this node's memory alone.
 final class Allowances {
-  static final String EXCEEDED = "this user is sending faster than a node allows";
+  private final double forgivenPerMilli;
+  private final double overdrawn;
+  private final Map<String, Double> debts = new HashMap<>();
 
-  private static final long FORGIVEN_PER_MILLI = 1_000;
-  private static final long OVERDRAWN = 8L << 20;
+  /// Allows `amount` in each `periodMillis`, and at once as much as comes in `burstMillis`.
+  Allowances(long amount, long periodMillis, long burstMillis) {
+    forgivenPerMilli = (double) amount / periodMillis;
+    overdrawn = forgivenPerMilli * burstMillis;
+  }
 
-  /// Refusals are cheap but not free. Only a sender that ignores them gets this far.
-  private static final long FLOODING = 2 * OVERDRAWN;
-
-  private final Map<String, Long> debts = new HashMap<>();
-
-  void charge(String user, long weight) {
-    debts.merge(user, weight, Long::sum);
+  void charge(String user, long amount) {
+    debts.merge(user, (double) amount, Double::sum);
   }
 
   boolean isOverdrawn(String user) {
-    return debt(user) > OVERDRAWN;
+    return debt(user) > overdrawn;
   }
 
+  /// Refusals are cheap but not free. Only a sender that ignores them gets this far.
   boolean isFlooding(String user) {
-    return debt(user) > FLOODING;
+    return debt(user) > 2 * overdrawn;
   }
 
   void tick(long elapsedMillis) {
-    debts.replaceAll((_, debt) -> debt - elapsedMillis * FORGIVEN_PER_MILLI);
+    debts.replaceAll((_, debt) -> debt - elapsedMillis * forgivenPerMilli);
     debts.values().removeIf(debt -> debt <= 0);
   }
 
-  private long debt(String user) {
-    return debts.getOrDefault(user, 0L);
+  private double debt(String user) {
+    return debts.getOrDefault(user, 0.0);
   }
 }

@@ -1,7 +1,9 @@
 package org.quillhouse.sync.node;
 
 import java.util.List;
+import java.util.Map;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.quota.Limit;
 
 /// What a node knows before it has read its disk or met anyone.
 ///
@@ -10,5 +12,11 @@ import org.quillhouse.sync.Member;
 /// @param checksumKey the same on all nodes, and secret, so that a laptop cannot aim for a
 ///   collision
 /// @param heapBytes all the memory that the node has
+/// @param limits those that are not to have their defaults
 public record Charter(
-    Member self, List<Member> founders, List<Member> members, long checksumKey, long heapBytes) {}
+    Member self,
+    List<Member> founders,
+    List<Member> members,
+    long checksumKey,
+    long heapBytes,
+    Map<Limit, Long> limits) {}

@@ -4,7 +4,7 @@ package org.quillhouse.sync.node;
 /// belongs to the thread that reads the story from disk, and then to the node's.
 final class Footprint {
   /// What a story costs before it has any text.
-  private static final long EMPTY_BYTES = 6 << 10;
+  static final long EMPTY_BYTES = 6 << 10;
 
   /// Measuring costs O(authors), so it waits for this much growth.
   private static final long MEASURE_EVERY_WEIGHT = 4 << 10;

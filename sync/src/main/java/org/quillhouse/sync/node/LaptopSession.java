@@ -1,10 +1,14 @@
 package org.quillhouse.sync.node;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Role;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
 import org.quillhouse.sync.wire.Wire;
@@ -23,13 +27,26 @@ final class LaptopSession extends Session {
   private static final int MESSAGE_WEIGHT = 32;
 
   private static final int OPEN_WEIGHT = 2048;
+  private static final int DECLINED_OPEN_WEIGHT = 128;
 
+  /// So much may wait on any connection uncounted, so that a keystroke touches no quota.
+  private static final int UNCOUNTED_QUEUED_BYTES = 4 << 10;
+
+  /// A longer time was a pause of the whole process, which is not the user's doing.
+  private static final int LONGEST_WORK_MILLIS = 250;
+
+  private final StoryQuota storyQuota;
+  private final Quota queued;
+  private final Map<String, Link> admitted = new HashMap<>();
+  private long countedQueuedBytes;
   private Doorman.@Nullable Pass pass;
   private String token = "";
   private long sentElsewhereMillis;
 
-  LaptopSession(Node node, Connection connection, Budget allLaptops) {
-    super(node, connection, new Budget(MAX_HELD_BYTES, allLaptops), BEHIND_BYTES);
+  LaptopSession(Node node, Connection connection, StoryQuota storyQuota) {
+    super(node, connection, new Budget(0), BEHIND_BYTES);
+    this.storyQuota = storyQuota;
+    this.queued = node.quotas.get(Limit.QUEUED_BYTES);
   }
 
   @Override
@@ -39,7 +56,7 @@ final class LaptopSession extends Session {
 
   @Override
   boolean mayOffer(Link link, List<Edit> edits) {
-    boolean overdrawn = isOverdrawn();
+    Limit overdrawn = overdrawn();
     charge(Batches.weight(edits));
     if (!pass().role().includes(Role.REPORTER)) {
       link.refuse(false, "a reader may not edit");
@@ -50,8 +67,10 @@ final class LaptopSession extends Session {
     } else if (!pass().role().includes(Role.EDITOR)
         && edits.stream().anyMatch(LaptopSession::isPrivileged)) {
       link.refuse(false, "only an editor may make an editor's annotation");
-    } else if (overdrawn) {
-      link.refuse(true, Allowances.EXCEEDED);
+    } else if (overdrawn != null) {
+      link.refuse(overdrawn);
+    } else if (node.rates.written.isOverdrawn(caller())) {
+      link.refuse(Limit.WRITTEN_BYTES_PER_DAY);
     } else {
       return true;
     }
@@ -60,12 +79,94 @@ final class LaptopSession extends Session {
 
   @Override
   void charge(long weight) {
-    node.allowances.charge(caller(), weight);
+    node.rates.weight.charge(caller(), weight);
+  }
+
+  /// A user who has the node alone may have all its time.
+  @Override
+  void chargeTime(long millis) {
+    Quota connections = node.quotas.get(Limit.CONNECTIONS);
+    if (pass != null && connections.heldBy(caller()) < connections.used()) {
+      node.rates.coreMillis.charge(caller(), Math.min(millis, LONGEST_WORK_MILLIS));
+    }
   }
 
   @Override
-  boolean isOverdrawn() {
-    return node.allowances.isOverdrawn(caller());
+  void chargeWritten(Edit edit) {
+    node.rates.written.charge(caller(), edit.weight());
+  }
+
+  @Override
+  @Nullable Limit overdrawn() {
+    return node.rates.overdrawn(caller());
+  }
+
+  @Override
+  boolean tryKeep(long bytes) {
+    return node.quotas.get(Limit.KEPT_BYTES).tryTake(caller(), bytes);
+  }
+
+  @Override
+  void release(long keptBytes) {
+    node.quotas.get(Limit.KEPT_BYTES).giveBack(caller(), keptBytes);
+  }
+
+  @Override
+  boolean hasRoomFor(long bytes) {
+    countQueued(connection.queuedBytes());
+    return connection.queuedBytes() + bytes <= UNCOUNTED_QUEUED_BYTES
+        || queued.hasRoom(caller(), bytes);
+  }
+
+  /// Downloads and live edits stop at half the quota at most, which leaves room for the rest.
+  @Override
+  protected boolean mayQueue(int bytes) {
+    countQueued(connection.queuedBytes() + bytes);
+    if (countedQueuedBytes > 0 && queued.heldBy(caller()) > queued.capacity() / 4 * 3) {
+      node.quotas.refuse(Limit.QUEUED_BYTES, caller());
+      return false;
+    }
+    return super.mayQueue(bytes);
+  }
+
+  @Override
+  protected boolean admit(Link link) {
+    Quota links = node.quotas.get(Limit.LINKS);
+    if (admitted.containsKey(link.storyId)) {
+      link.decline("the story is open on this connection already");
+    } else if (!links.hasRoom(caller(), 1)) {
+      link.decline(Limit.LINKS);
+    } else if (!storyQuota.tryAdd(link)) {
+      link.decline(Limit.STORY_BYTES);
+    } else {
+      links.add(caller(), 1);
+      admitted.put(link.storyId, link);
+      charge(OPEN_WEIGHT);
+      return true;
+    }
+    charge(DECLINED_OPEN_WEIGHT);
+    return false;
+  }
+
+  @Override
+  protected boolean isListening() {
+    return pass == null || !rejectsFlood(caller());
+  }
+
+  @Override
+  protected void onRemoved(Link link) {
+    if (admitted.remove(link.storyId, link)) {
+      node.quotas.get(Limit.LINKS).giveBack(caller(), 1);
+      storyQuota.remove(link);
+    }
+  }
+
+  @Override
+  protected void onEnded() {
+    if (pass != null) {
+      countQueued(0);
+      node.quotas.get(Limit.CONNECTIONS).giveBack(caller(), 1);
+    }
   }
 
   boolean isWelcome() {
@@ -81,12 +182,7 @@ final class LaptopSession extends Session {
   @Override
   protected void onRequest(Request request, int bytes) {
     if (pass != null) {
-      boolean costly = request instanceof Request.Open || request instanceof Request.Hello;
-      charge((costly ? OPEN_WEIGHT : MESSAGE_WEIGHT) + bytes / 8L);
-      if (node.allowances.isFlooding(caller())) {
-        reject(true, Allowances.EXCEEDED);
-        return;
-      }
+      charge((request instanceof Request.Hello ? OPEN_WEIGHT : MESSAGE_WEIGHT) + bytes / 8L);
     } else if (!(request instanceof Request.Hello)) {
       throw new MalformedException("a laptop says hello first");
     }
@@ -107,6 +203,7 @@ final class LaptopSession extends Session {
     } else if (pass != null && node.clock.epochMillis() >= pass.expiresAtEpochMillis()) {
       reject(false, "the token has expired");
     } else if (pass != null) {
+      countQueued(connection.queuedBytes());
       sendElsewhereIfLoadsHang();
       if (quietMillis() >= Wire.HEARTBEAT_MILLIS - Node.TICK_MILLIS) {
         send(new Reply.Pong(0));
@@ -123,10 +220,44 @@ final class LaptopSession extends Session {
       case Doorman.Pass other when pass != null && !other.user().equals(pass.user()) ->
           reject(false, "a connection is for one user");
       case Doorman.Pass granted -> {
+        if (pass == null && !trySeat(granted.user())) {
+          return;
+        }
         pass = granted;
         token = hello.token();
         send(new Reply.Welcome(node.name, granted.user(), granted.role(), node.members()));
       }
+    }
+  }
+
+  /// Counts the connection as the user's, or else rejects it.
+  private boolean trySeat(String user) {
+    if (rejectsFlood(user)) {
+      return false;
+    }
+    if (!node.quotas.get(Limit.CONNECTIONS).tryTake(user, 1)) {
+      reject(true, node.quotas.refuse(Limit.CONNECTIONS, user));
+      return false;
+    }
+    holdBudget = new Budget(MAX_HELD_BYTES, node.quotas.get(Limit.HELD_BYTES).partOf(user));
+    connection.identify(user);
+    return true;
+  }
+
+  private boolean rejectsFlood(String user) {
+    Limit flooded = node.rates.flooded(user);
+    if (flooded != null) {
+      reject(true, node.quotas.refuse(flooded, user));
+    }
+    return flooded != null;
+  }
+
+  /// The network takes bytes unannounced, so the count may be too high until the next tick.
+  private void countQueued(long queuedBytes) {
+    long counted = pass == null ? 0 : Math.max(0, queuedBytes - UNCOUNTED_QUEUED_BYTES);
+    if (counted != countedQueuedBytes) {
+      queued.add(caller(), counted - countedQueuedBytes);
+      countedQueuedBytes = counted;
     }
   }
 

@@ -1,12 +1,14 @@
 package org.quillhouse.sync.node;
 
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.wire.Presence;
+import org.quillhouse.sync.wire.Replies;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.MalformedException;
@@ -15,7 +17,8 @@ import org.quillhouse.text.MalformedException;
 ///
 /// News takes the same way as edits, from a laptop's node to the homes and on to their guests, but
 /// only five times a second. A node renews its own laptops now and then, and what nobody renews
-/// expires.
+/// expires. Only a user's first few windows are shown, counting those that have lately closed, so
+/// that nobody can make much news for the others to read.
 final class Room {
   private static final int FLUSH_MILLIS = 200;
   private static final int RENEW_MILLIS = 10_000;
@@ -37,6 +40,7 @@ final class Room {
   private final Story story;
   private final Node node;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final Map<String, Integer> entriesOfUser = new HashMap<>();
   private final Map<Link, Long> keysOfLaptops = new LinkedHashMap<>();
   private final Map<Long, Entry> forNodes = new LinkedHashMap<>();
   private final Map<Long, Presence> forLaptops = new LinkedHashMap<>();
@@ -105,6 +109,7 @@ final class Room {
       } else if (age >= EXPIRE_MILLIS) {
         Presence was = entry.presence();
         entries.remove(was.key());
+        entriesOfUser.computeIfPresent(was.user(), (_, count) -> count == 1 ? null : count - 1);
         if (!entry.isGone()) {
           tellLaptops(new Presence(was.key(), was.revision() + 1, was.user(), GONE));
         }
@@ -128,15 +133,15 @@ final class Room {
   private void put(Presence presence, @Nullable Link via) {
     Entry old = entries.get(presence.key());
     boolean isNews =
-        old == null
-            ? entries.size() < MAX_PRESENCES
-            : presence.revision() > old.presence().revision();
+        old == null ? hasRoomFor(presence.user()) : presence.revision() > old.presence().revision();
     // Only this node speaks for its own laptops, whatever a home that lost its link has concluded.
     if (!isNews || (old != null && old.isLocal() && via != old.via())) {
       return;
     }
     var entry = new Entry(presence, via, node.clock.nowMillis());
-    entries.put(presence.key(), entry);
+    if (entries.put(presence.key(), entry) == null) {
+      entriesOfUser.merge(presence.user(), 1, Integer::sum);
+    }
     if (via != null) {
       forNodes.put(presence.key(), entry);
       flushing.ringWithin(FLUSH_MILLIS);
@@ -144,6 +149,14 @@ final class Room {
     if (!Arrays.equals(presence.whereabouts(), old == null ? GONE : old.presence().whereabouts())) {
       tellLaptops(presence);
     }
+  }
+
+  private boolean hasRoomFor(String user) {
+    if (entriesOfUser.getOrDefault(user, 0) >= node.quotas.valueOf(Limit.WINDOWS_PER_STORY)) {
+      node.quotas.refuse(Limit.WINDOWS_PER_STORY, user);
+      return false;
+    }
+    return entries.size() < MAX_PRESENCES;
   }
 
   private void tellLaptops(Presence presence) {
@@ -158,18 +171,27 @@ final class Room {
     }
     var all = forNodes.values().stream().map(Entry::presence).toList();
     story.audience.nodes().stream().filter(link -> !link.isFromHome()).forEach(l -> send(l, all));
-    keysOfLaptops.forEach((laptop, ownKey) -> {
-      var others = new ArrayList<>(forLaptops.values());
-      others.remove(forLaptops.get(ownKey));
-      send(laptop, others);
-    });
+    if (!forLaptops.isEmpty()) {
+      byte[] news = encode(List.copyOf(forLaptops.values()));
+      keysOfLaptops.forEach((laptop, ownKey) -> {
+        if (forLaptops.containsKey(ownKey)) {
+          send(laptop, forLaptops.values().stream().filter(it -> it.key() != ownKey).toList());
+        } else {
+          laptop.sendShared(news);
+        }
+      });
+    }
     forNodes.clear();
     forLaptops.clear();
   }
 
   private static void send(Link link, List<Presence> presences) {
     if (!presences.isEmpty()) {
-      link.send(new Reply.Company(link.id, presences));
+      link.sendShared(encode(presences));
     }
+  }
+
+  private static byte[] encode(List<Presence> presences) {
+    return Replies.encode(new Reply.Company(0, presences));
   }
 }

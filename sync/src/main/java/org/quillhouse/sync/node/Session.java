@@ -4,9 +4,11 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.wire.Replies;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
@@ -22,9 +24,9 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
   /// What is queued beyond `behindBytes` is only small replies, unless the other end is hostile.
   private static final int HANG_UP_FACTOR = 4;
 
-  final Budget holdBudget;
+  Budget holdBudget;
   protected final Node node;
-  private final Connection connection;
+  protected final Connection connection;
   private final long behindBytes;
   private final Map<Integer, Link> links = new LinkedHashMap<>();
   private long silentMillis;
@@ -45,10 +47,51 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
   /// Says whether the edits may be taken in, and if not refuses them on `link`.
   abstract boolean mayOffer(Link link, List<Edit> edits);
 
-  /// Counts work done for the caller, in the units of an edit's weight.
-  abstract void charge(long weight);
+  // The rest of these count what the caller uses. Other nodes are trusted, and have no quotas.
 
-  abstract boolean isOverdrawn();
+  /// Counts work done for the caller, in the units of an edit's weight.
+  void charge(long weight) {}
+
+  void chargeTime(long millis) {}
+
+  /// Counts a new edit, which will stay on three disks.
+  void chargeWritten(Edit edit) {}
+
+  /// The rate that the caller has exceeded, if any.
+  @Nullable Limit overdrawn() {
+    return null;
+  }
+
+  /// Asks for memory that a link needs for what the caller has sent.
+  boolean tryKeep(long bytes) {
+    return true;
+  }
+
+  void release(long keptBytes) {}
+
+  /// Whether this much more may wait for the caller to read it.
+  boolean hasRoomFor(long bytes) {
+    return true;
+  }
+
+  /// The same for a reply that cannot wait, so that the connection ends if the answer is no.
+  protected boolean mayQueue(int bytes) {
+    return connection.queuedBytes() <= HANG_UP_FACTOR * behindBytes;
+  }
+
+  /// Says whether a new link may go ahead, and if not declines it.
+  protected boolean admit(Link link) {
+    return true;
+  }
+
+  /// Says whether the caller's next message is to be read, and if not ends the session.
+  protected boolean isListening() {
+    return true;
+  }
+
+  protected void onRemoved(Link link) {}
+
+  protected void onEnded() {}
 
   protected abstract void onRequest(Request request, int bytes);
 
@@ -57,7 +100,7 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
 
   @Override
   public final void onMessage(byte[] message) {
-    if (!closed) {
+    if (!closed && isListening()) {
       silentMillis = 0;
       guard(() -> onRequest(Requests.decode(message), message.length));
     }
@@ -70,11 +113,17 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
 
   /// Runs work on the caller's input, and ends the session if that proves malformed.
   final void guard(Runnable work) {
+    long startMillis = node.clock.nowMillis();
     try {
       work.run();
     } catch (MalformedException e) {
       node.meters.count(Meter.BAD_MESSAGES_TOTAL);
       reject(false, "bad message: " + e.getMessage());
+    }
+    // Most work sees no tick of the clock and some sees a whole one, which is right on average.
+    long millis = node.clock.nowMillis() - startMillis;
+    if (millis > 0) {
+      chargeTime(millis);
     }
   }
 
@@ -92,13 +141,22 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
   }
 
   final void send(Reply reply, boolean hurried) {
-    if (!mayQueue()) {
+    send(Replies.encode(reply), hurried);
+  }
+
+  /// On overflow nothing more is sent, so the stream ends without a gap. The close waits for the
+  /// next tick, because the sender may be going through a list that this session's links are on.
+  final void send(byte[] reply, boolean hurried) {
+    lastSentMillis = node.clock.nowMillis();
+    if (closed || overflowed) {
       return;
     }
-    if (hurried) {
-      connection.send(Replies.encode(reply));
+    if (!mayQueue(reply.length)) {
+      overflowed = true;
+    } else if (hurried) {
+      connection.send(reply);
     } else {
-      connection.sendUnhurried(Replies.encode(reply));
+      connection.sendUnhurried(reply);
     }
   }
 
@@ -108,6 +166,7 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
 
   final void remove(Link link) {
     links.remove(link.id);
+    onRemoved(link);
   }
 
   final void reject(boolean retryable, String reason) {
@@ -121,6 +180,7 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
       connection.close();
       List.copyOf(links.values()).forEach(Link::close);
       node.sessions.remove(this);
+      onEnded();
     }
   }
 
@@ -145,10 +205,11 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
       if (link != null || !mayOpen(open.story())) {
         throw new MalformedException(link != null ? "the link is open" : "not a story's id");
       }
-      var opened = new Link(open.link(), this, node);
+      var opened = new Link(open, this, node);
       links.put(opened.id, opened);
-      node.stories.with(
-          open.story(), opened::isOpen, story -> opened.attach(story, open.version()));
+      if (admit(opened) && opened.tryKeepVersion(open.version(), bytes)) {
+        node.stories.with(open.story(), opened::isOpen, opened::attach);
+      }
     } else if (link != null && request instanceof Request.Close) {
       link.close();
     } else if (link != null) {
@@ -158,13 +219,5 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
 
   private boolean mayOpen(String story) {
     return Names.isValid(story) || (this instanceof NodeSession && Names.isInternal(story));
-  }
-
-  /// On overflow nothing more is sent, so the stream ends without a gap. The close waits for the
-  /// next tick, because the sender may be going through a list that this session's links are on.
-  private boolean mayQueue() {
-    overflowed |= connection.queuedBytes() > HANG_UP_FACTOR * behindBytes;
-    lastSentMillis = node.clock.nowMillis();
-    return !closed && !overflowed;
   }
 }

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.text.Budget;
 
@@ -13,16 +14,17 @@ final class Sessions {
   private final Set<LaptopSession> laptops = new LinkedHashSet<>();
   private final Set<NodeSession> nodes = new LinkedHashSet<>();
 
-  // Apart, so that a flood from laptops cannot crowd out what homes hold for each other.
-  private final Budget heldForLaptops = new Budget(32L << 20);
+  // Apart from the laptops', so that their flood cannot crowd out what homes hold for each other.
   private final Budget heldForNodes = new Budget(32L << 20);
+  private final StoryQuota storyQuota;
 
   Sessions(Node node) {
     this.node = node;
+    storyQuota = new StoryQuota(node.quotas.get(Limit.STORY_BYTES), this::bytesOfStory);
   }
 
   Session acceptLaptop(Connection connection) {
-    var session = new LaptopSession(node, connection, heldForLaptops);
+    var session = new LaptopSession(node, connection, storyQuota);
     laptops.add(session);
     return session;
   }
@@ -45,7 +47,7 @@ final class Sessions {
   }
 
   long heldBytes() {
-    return heldForLaptops.usedBytes() + heldForNodes.usedBytes();
+    return node.quotas.get(Limit.HELD_BYTES).used() + heldForNodes.usedBytes();
   }
 
   void tellNodes(Reply reply) {
@@ -76,5 +78,17 @@ final class Sessions {
   void tick(long elapsedMillis) {
     List.copyOf(laptops).forEach(session -> session.tick(elapsedMillis));
     List.copyOf(nodes).forEach(session -> session.tick(elapsedMillis));
+  }
+
+  void sweep() {
+    storyQuota.sweep().forEach(link -> link.decline(Limit.STORY_BYTES));
+  }
+
+  /// A big story counts as the largest small one, since the [WaitingList] shares out the rest.
+  private long bytesOfStory(String id) {
+    Story story = node.stories.find(id);
+    return story == null
+        ? Footprint.EMPTY_BYTES
+        : Math.min(story.footprint.usedBytes(), Memory.SMALL_BYTES);
   }
 }

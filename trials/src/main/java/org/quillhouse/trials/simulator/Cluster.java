@@ -181,7 +181,9 @@ final class Cluster {
   }
 
   private Server build(Member member) {
-    var server = new Server(world, new Charter(member, founders, members, checksumKey, 512L << 20));
+    var server =
+        new Server(
+            world, new Charter(member, founders, members, checksumKey, 512L << 20, Map.of()));
     servers.put(member.name(), server);
     return server;
   }

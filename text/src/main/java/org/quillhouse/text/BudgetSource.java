@@ -1,0 +1,8 @@
+package org.quillhouse.text;
+
+/// What a [Budget] draws on: a larger budget, or a user's part of what a node has.
+public interface BudgetSource {
+  boolean tryTake(long bytes);
+
+  void giveBack(long bytes);
+}
