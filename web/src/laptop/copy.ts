@@ -32,6 +32,7 @@ export class Copy {
   readonly company: Company;
   readonly changeListeners = new Listeners<readonly SectionChange[]>();
   readonly fieldListeners = new Listeners();
+  readonly signOffListeners = new Listeners();
   readonly statusListeners = new Listeners();
   /** Resolves once what storage has of the story is in the replica. */
   readonly loading: Promise<void>;

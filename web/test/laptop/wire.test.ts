@@ -45,6 +45,7 @@ test("replies are read as Java means them", () => {
     { kind: "refused", link: 1, retryable: true, reason: "busy" },
     { kind: "reopen", link: 1 },
     { kind: "elsewhere", link: 1 },
+    { kind: "signedOff", link: 1 },
     { kind: "company", link: 1, presences },
     { kind: "nearer", link: 1, node: "n2" },
     { kind: "members", members },

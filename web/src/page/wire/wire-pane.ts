@@ -56,12 +56,7 @@ export class WirePane implements Pane {
       this.#remark,
       this.#list,
     );
-    let known = story.signOffEdits;
-    story.onFields(() => {
-      if (!this.element.isConnected || known === story.signOffEdits) return;
-      known = story.signOffEdits;
-      this.refresh();
-    });
+    story.onSignOff(() => this.refresh());
   }
 
   refresh(): void {

@@ -29,7 +29,7 @@ final class TokenCommand implements Runnable {
   @Option(
       names = "--role",
       paramLabel = "ROLE",
-      description = "reader, reporter, editor (the default) or admin.")
+      description = "wire (a customer), reader, reporter, editor (the default) or admin.")
   Role role = Role.EDITOR;
 
   @Option(

@@ -13,6 +13,9 @@ public final class Names {
   /// Starts the id of a story that the nodes keep for themselves, and that no laptop may open.
   public static final String INTERNAL = "_";
 
+  /// In an internal id, comes before the id of the story that it is attached to.
+  private static final char ATTACHED = '@';
+
   private Names() {}
 
   public static boolean isValid(String name) {
@@ -20,6 +23,22 @@ public final class Names {
   }
 
   public static boolean isInternal(String story) {
-    return story.startsWith(INTERNAL) && isValid(story.substring(INTERNAL.length()));
+    if (!story.startsWith(INTERNAL)) {
+      return false;
+    }
+    int at = story.indexOf(ATTACHED);
+    return at < 0
+        ? isValid(story.substring(INTERNAL.length()))
+        : isValid(story.substring(INTERNAL.length(), at)) && isValid(story.substring(at + 1));
+  }
+
+  /// The id of an internal story that is in the same shard as `story`, and so has the same homes.
+  public static String attachedTo(String story, String name) {
+    return INTERNAL + name + ATTACHED + story;
+  }
+
+  /// The story whose id decides the shard of this one: itself, unless it is [#attachedTo] another.
+  static String placedWith(String story) {
+    return story.startsWith(INTERNAL) ? story.substring(story.indexOf(ATTACHED) + 1) : story;
   }
 }

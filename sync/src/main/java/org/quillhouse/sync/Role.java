@@ -2,6 +2,8 @@ package org.quillhouse.sync;
 
 /// What a user may do. Each role includes those before it.
 public enum Role {
+  /// A customer, who may read the feed and the items that it lists, and nothing else.
+  WIRE,
   READER,
   REPORTER,
   EDITOR,

@@ -10,7 +10,7 @@ public final class Shards {
   private Shards() {}
 
   public static int of(String story) {
-    return Math.floorMod(hash(story), COUNT);
+    return Math.floorMod(hash(Names.placedWith(story)), COUNT);
   }
 
   public static int bucketOf(String story) {

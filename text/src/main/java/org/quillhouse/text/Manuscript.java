@@ -2,6 +2,8 @@ package org.quillhouse.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,6 +81,40 @@ public final class Manuscript {
 
   public String text(Section section) {
     return new String(utf8(section), UTF_8);
+  }
+
+  /// The identity of the character at each position of the body, or nothing for a position outside
+  /// it. O(story).
+  public List<Optional<Id>> charactersAt(int... positions) {
+    var found =
+        new ArrayList<Optional<Id>>(Collections.nCopies(positions.length, Optional.empty()));
+    TreeWalk.visit(
+        logs,
+        new Markers(logs),
+        new TreeWalk.Visitor() {
+          private boolean inBody;
+          private int passed;
+
+          @Override
+          public void begin(Section section) {
+            inBody = section == Section.BODY;
+          }
+
+          @Override
+          public void visit(long piece, int rightDepth, int leftDepth) {
+            int visible = inBody ? Piece.visible(piece) : 0;
+            for (int i = 0; i < positions.length; i++) {
+              int offset = positions[i] - passed;
+              if (0 <= offset && offset < visible) {
+                long key = Piece.first(piece) + offset;
+                AuthorLog log = logs.get(Piece.author(key));
+                found.set(i, Optional.of(new Id(log.author, log.step(key))));
+              }
+            }
+            passed += visible;
+          }
+        });
+    return found;
   }
 
   /// The body.

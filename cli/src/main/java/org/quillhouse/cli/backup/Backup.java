@@ -34,10 +34,10 @@ public final class Backup implements Callable<Integer> {
   private static final int SHARDS_AT_ONCE = 4;
   private static final int STORIES_A_REQUEST = 256;
 
-  /// Stories are copied at different moments. In this order, whatever the wire feed lists has its
-  /// embargo noted, and its words in their story, and each sign-off has its version. A story goes
-  /// with the longest prefix that it has.
-  private static final List<String> PREFIXES = List.of("_wire.", "_", "", "_version.");
+  /// Stories are copied at different moments. This is the reverse of the order in which a sign-off
+  /// is written, so whatever a story lists is in the feed, and whatever is in the feed has its
+  /// words and its embargo noted. A story goes with the longest prefix that it has.
+  private static final List<String> PREFIXES = List.of("_signoffs", "_wire.", "_", "");
 
   @Mixin FolderOption dir;
 

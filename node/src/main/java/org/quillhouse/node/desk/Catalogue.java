@@ -1,6 +1,7 @@
 package org.quillhouse.node.desk;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -43,6 +44,7 @@ final class Catalogue {
   private final Node node;
   private final Changes changes;
   private final Indexer indexer;
+  private final WireStates wire;
 
   /// For each shard, the number of the placement under which it was last found sound, or 0.
   private final int[] soundAt = new int[Shards.COUNT];
@@ -51,11 +53,12 @@ final class Catalogue {
   private final ThreadPoolExecutor searches = thread("desk-search");
   private final SharedAnswers<Part.Request, Part> shared = new SharedAnswers<>();
 
-  Catalogue(CoreLoop core, Node node, Changes changes, Indexer indexer) {
+  Catalogue(CoreLoop core, Node node, Changes changes, Indexer indexer, WireStates wire) {
     this.core = core;
     this.node = node;
     this.changes = changes;
     this.indexer = indexer;
+    this.wire = wire;
   }
 
   /// Any thread may ask.
@@ -124,7 +127,7 @@ final class Catalogue {
     }
     cards.addAll(found.cards());
     return new Part(
-        withPresent(Card.latest(cards, question.limit())),
+        upToDate(Card.latest(cards, question.limit())),
         found.complete() ? covered.stream().boxed().toList() : List.of());
   }
 
@@ -165,12 +168,14 @@ final class Catalogue {
         : Optional.empty();
   }
 
-  private List<Card> withPresent(List<Card> cards) throws InterruptedException, CoreBusyException {
+  /// Adds what the index does not keep: who is there, and the state on the wire.
+  private List<Card> upToDate(List<Card> cards) throws InterruptedException, CoreBusyException {
     List<String> stories = cards.stream().map(Card::id).toList();
     Map<String, List<String>> present =
         cards.isEmpty() ? Map.of() : core.ask(() -> node.usersIn(stories));
+    Instant now = Instant.now();
     return cards.stream()
-        .map(card -> card.withPresent(present.getOrDefault(card.id(), List.of())))
+        .map(card -> card.with(present.getOrDefault(card.id(), List.of()), wire.of(card.id(), now)))
         .toList();
   }
 

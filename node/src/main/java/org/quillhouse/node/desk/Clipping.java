@@ -105,7 +105,8 @@ record Clipping(
         Words.excerpt(text, 0),
         changedAtMillis,
         List.of(),
-        0);
+        0,
+        List.of());
   }
 
   String field(String name) {

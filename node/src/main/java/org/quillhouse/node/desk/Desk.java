@@ -22,7 +22,7 @@ public final class Desk {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes;
     indexer = new Indexer(folder, watched.disk, watched.changes, node.memory());
-    catalogue = new Catalogue(core, node, watched.changes, indexer);
+    catalogue = new Catalogue(core, node, watched.changes, indexer, new WireStates(watched.disk));
     routes = new DeskRoutes(config.self(), core, node, catalogue, others);
   }
 

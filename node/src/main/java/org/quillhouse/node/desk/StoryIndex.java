@@ -196,7 +196,9 @@ final class StoryIndex implements Closeable {
         String[] card = document.getValues(CARD);
         long changed = (Long) ((FieldDoc) hit).fields[0];
         cards.add(
-            new Card(card[0], card[1], card[2], card[3], card[4], excerpt, changed, List.of(), 0));
+            new Card(
+                card[0], card[1], card[2], card[3], card[4], excerpt, changed, List.of(), 0,
+                List.of()));
       }
       return new Found(cards, !searcher.timedOut());
     } finally {

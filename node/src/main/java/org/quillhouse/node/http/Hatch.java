@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.sync.quota.Quota;
 
 /// Serves a few requests at a time, since each may hold much or take long. The places are a
@@ -13,6 +14,12 @@ import org.quillhouse.sync.quota.Quota;
 /// user, and are then told "not now". The lines take turns. For any thread.
 public final class Hatch {
   private static final int WAIT_MILLIS = 3000;
+
+  /// All or part of answering a request.
+  @FunctionalInterface
+  public interface Work<T> {
+    T run() throws InterruptedException, CoreBusyException;
+  }
 
   private final Quota places;
   private final Map<String, ArrayDeque<CountDownLatch>> lines = new LinkedHashMap<>();
@@ -22,18 +29,20 @@ public final class Hatch {
   }
 
   public Route.Handler serving(Route.Handler handler) {
-    return request -> {
-      String user = request.user();
-      CountDownLatch turn = join(user);
-      try {
-        if (!turn.await(WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
-          throw Problem.notNow("This node, or this user, has too many such requests under way.");
-        }
-        return handler.answer(request);
-      } finally {
-        leave(user, turn);
+    return request -> serve(request, () -> handler.answer(request));
+  }
+
+  public <T> T serve(Request request, Work<T> work) throws InterruptedException, CoreBusyException {
+    String user = request.user();
+    CountDownLatch turn = join(user);
+    try {
+      if (!turn.await(WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
+        throw Problem.notNow("This node, or this user, has too many such requests under way.");
       }
-    };
+      return work.run();
+    } finally {
+      leave(user, turn);
+    }
   }
 
   /// How many are being served, or wait to be.

@@ -1,7 +1,6 @@
 package org.quillhouse.node.signoff;
 
-import static org.quillhouse.node.signoff.LongVersions.shortened;
-
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +23,10 @@ record Approval(
     @Nullable Words words,
     @Nullable String reason) {
   private static final int MAX_REASON_LENGTH = 2_000;
+
+  /// How far the time in a new sign-off may be from this node's.
+  private static final Duration LEEWAY = Duration.ofMinutes(5);
+
   private static final ObjectReader READER =
       Json.MAPPER
           .readerFor(Approval.class)
@@ -46,8 +49,20 @@ record Approval(
     return words;
   }
 
-  /// Makes the statement, given the `proof` of [#wordsToProve].
-  Statement check(String story, String by, SignOffs signOffs, @Nullable Proof proof) {
+  /// Whether this same request, from `user`, made `statement`. All else in that follows from these.
+  boolean made(Statement statement, String user) {
+    return statement.signedAt().equals(signedAt)
+        && statement.by().equals(user)
+        && statement.kind() == kind
+        && Objects.equals(statement.follows(), follows)
+        && statement.reason().equals(Objects.requireNonNullElse(reason, ""))
+        && Objects.equals(statement.words(), words == null ? null : words.shortened());
+  }
+
+  /// Makes the statement, given the `proof` of [#wordsToProve]. This node's time, `now`, decides
+  /// only whether it is refused, and never what it says.
+  Statement check(
+      String story, String by, SignOffs signOffs, Proof.@Nullable Range proof, Instant now) {
     Kind kind = required(this.kind, "a kind");
     Instant signedAt = required(this.signedAt, "signedAt");
     String reason = Objects.requireNonNullElse(this.reason, "");
@@ -55,6 +70,7 @@ record Approval(
       throw Problem.badRequest("A reason is at most " + MAX_REASON_LENGTH + " characters.");
     }
     Statement earlier = kind == Kind.RELEASE && follows == null ? null : followed(kind, signOffs);
+    checkTime(signedAt, now, earlier, signOffs);
     var statement =
         new Statement(
             Statement.FORMAT,
@@ -65,9 +81,10 @@ record Approval(
             follows,
             earlier == null ? null : earlier.first(),
             earlier == null ? 1 : earlier.revision() + 1,
-            words == null || proof == null ? null : words.at(shortened(words.version())),
+            words == null || proof == null ? null : words.shortened(),
             proof == null ? labels(Objects.requireNonNull(earlier), signedAt) : proof.fields(),
-            reason);
+            reason,
+            proof == null ? null : proof.excerpt());
     if (statement.fields().containsKey("embargo") && statement.embargo().isEmpty()) {
       throw new Problem(422, "The story's embargo is not a time such as 2031-05-01T06:00:00Z.");
     }
@@ -77,6 +94,25 @@ record Approval(
     return statement;
   }
 
+  /// `signedAt` decides whether the `earlier` sign-off was followed under its embargo, and so never
+  /// goes out, and whether a hold or a kill may repeat its headline. So it may claim that the
+  /// embargo is over only if that is so, and that sign-off did go out.
+  private static void checkTime(
+      Instant signedAt, Instant now, @Nullable Statement earlier, SignOffs signOffs) {
+    if (Duration.between(signedAt, now).abs().compareTo(LEEWAY) > 0) {
+      throw new Problem(422, "signedAt is too far from the time here, which is " + now + ".");
+    }
+    if (earlier == null || earlier.isEmbargoedAt(signedAt)) {
+      return;
+    }
+    if (earlier.isEmbargoedAt(now)) {
+      throw new Problem(422, "signedAt is after the embargo, and the time here is " + now + ".");
+    }
+    if (signOffs.isWithdrawn(earlier)) {
+      throw new Problem(422, "That sign-off never went out. Follow the one that replaced it.");
+    }
+  }
+
   private Statement followed(Kind kind, SignOffs signOffs) {
     Statement earlier =
         signOffs
@@ -84,7 +120,7 @@ record Approval(
             .orElseThrow(() -> new Problem(422, "This story has no such sign-off to follow."));
     if (!kind.mayFollow(earlier.kind())) {
       throw new Problem(
-          422, "A %s cannot follow a %s.".formatted(kind.word(), earlier.kind().word()));
+          422, "No %s can follow this %s.".formatted(kind.word(), earlier.kind().word()));
     }
     return earlier;
   }

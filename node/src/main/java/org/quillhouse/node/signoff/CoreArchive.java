@@ -13,10 +13,8 @@ import org.quillhouse.text.Edit;
 record CoreArchive(CoreLoop core, Node node) implements Archive {
   @Override
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
-    Reading<List<Edit>> reading = core.await(answer -> node.readSignOffs(story, answer));
-    return Press.contentOf(reading).orElse(List.of()).stream()
-        .map(Edit.SignOff.class::cast)
-        .toList();
+    Reading<List<Edit.SignOff>> reading = core.await(answer -> node.readSignOffs(story, answer));
+    return Press.contentOf(reading).orElse(List.of());
   }
 
   @Override
@@ -24,5 +22,10 @@ record CoreArchive(CoreLoop core, Node node) implements Archive {
     if (!core.<Boolean>await(answer -> node.signOff(story, statement, answer))) {
       throw Problem.notNow("The sign-off may or may not be saved. Send the same request again.");
     }
+  }
+
+  @Override
+  public void announce(String story) {
+    core.execute(() -> node.announceSignOff(story));
   }
 }

@@ -1,9 +1,12 @@
 package org.quillhouse.node.signoff;
 
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.quillhouse.node.http.Problem;
+import org.quillhouse.sync.Names;
 import org.quillhouse.text.ByteReader;
 import org.quillhouse.text.ByteWriter;
 import org.quillhouse.text.MalformedException;
@@ -13,8 +16,30 @@ import org.quillhouse.text.MalformedException;
 /// @param volume of the [Spike]
 /// @param counts how many of that volume's entries have been read, by the nonce of their author
 /// @param diary how far the [Diary] has been read
-record Cursor(int volume, Map<Long, Integer> counts, Diary.Place diary) {
-  private static final int FORMAT = 1;
+/// @param delayed what it has passed and is still owed, because that story's sign-offs could not be
+///   read
+record Cursor(int volume, Map<Long, Integer> counts, Diary.Place diary, List<Entry> delayed) {
+  private static final int FORMAT = 2;
+
+  /// With the counts of a full volume, this keeps a request's line under 4 KB.
+  private static final int MAX_DELAYED_BYTES = 1_400;
+
+  /// A sign-off that a reader has come to.
+  ///
+  /// @param volume where it was found on the spike, or [#FROM_DIARY]
+  record Entry(String story, String id, int volume) {
+    static final int FROM_DIARY = -1;
+  }
+
+  Cursor(int volume, Diary.Place diary) {
+    this(volume, Map.of(), diary, List.of());
+  }
+
+  static boolean canCarry(List<Entry> delayed) {
+    var out = new ByteWriter();
+    delayed.forEach(entry -> write(entry, out));
+    return out.toBytes().length <= MAX_DELAYED_BYTES;
+  }
 
   static Cursor parse(String text) {
     try {
@@ -28,8 +53,15 @@ record Cursor(int volume, Map<Long, Integer> counts, Diary.Place diary) {
         counts.put(in.readLong(), in.readInt());
       }
       var diary = new Diary.Place(in.readVarint(), in.readString());
+      var delayed = new ArrayList<Entry>();
+      for (int left = in.readCount(); left > 0; left--) {
+        delayed.add(new Entry(in.readString(), in.readString(), in.readInt() - 1));
+      }
       in.expectEnd();
-      return new Cursor(volume, counts, diary);
+      if (!canCarry(delayed) || !delayed.stream().map(Entry::story).allMatch(Names::isValid)) {
+        throw new MalformedException("no node delayed these");
+      }
+      return new Cursor(volume, counts, diary, delayed);
     } catch (IllegalArgumentException | MalformedException _) {
       throw Problem.badRequest("That is not a cursor.");
     }
@@ -46,6 +78,14 @@ record Cursor(int volume, Map<Long, Integer> counts, Diary.Place diary) {
     });
     out.writeVarint(diary.epochMillis());
     out.writeString(diary.id());
+    out.writeVarint(delayed.size());
+    delayed.forEach(entry -> write(entry, out));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+  }
+
+  private static void write(Entry entry, ByteWriter out) {
+    out.writeString(entry.story());
+    out.writeString(entry.id());
+    out.writeVarint(entry.volume() + 1);
   }
 }

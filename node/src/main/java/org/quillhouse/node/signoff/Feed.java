@@ -1,10 +1,6 @@
 package org.quillhouse.node.signoff;
 
-import static java.util.Comparator.comparingInt;
-
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +12,11 @@ import org.quillhouse.text.Edit;
 /// Publishes sign-offs, and lists them for wire systems so that none is missed.
 ///
 /// A sign-off is written to the [Diary] if it has an embargo, then to the [Spike], and last to its
-/// story. So whatever a story shows is in the feed. A node may die between the writes; whoever
-/// reads the spike then publishes the sign-off again, so whatever the feed shows is in its story.
+/// story's [SignOffs]. So whatever a story shows is in the feed. A node may die between the writes;
+/// whoever reads the spike then publishes the sign-off again, so whatever the feed shows is in its
+/// story.
+///
+/// None of this reads or writes the draft.
 ///
 /// A clock decides when an embargo ends, and never whether a sign-off is listed. For any thread.
 final class Feed {
@@ -25,32 +24,8 @@ final class Feed {
   static final int PAGE_ITEMS = 50;
 
   /// @param more whether to ask again at once
-  record Page(List<SignOffs.Summary> items, String cursor, boolean more) {}
-
-  /// The stories that one page has read, each once.
-  private final class Shelf {
-    private final Map<String, SignOffs> stories = new HashMap<>();
-
-    Optional<SignOffs.Summary> find(String story, String id)
-        throws InterruptedException, CoreBusyException {
-      SignOffs signOffs = stories.get(story);
-      if (signOffs == null) {
-        signOffs = signOffsOf(story);
-        stories.put(story, signOffs);
-      }
-      return signOffs.find(id).map(signOffs::summaryOf);
-    }
-
-    SignOffs.Summary findOrFinish(Statement statement)
-        throws InterruptedException, CoreBusyException {
-      if (find(statement.story(), statement.id()).isEmpty()) {
-        // All three writes, since this entry may have come too late for its volume.
-        publish(statement);
-        stories.remove(statement.story());
-      }
-      return find(statement.story(), statement.id()).orElseThrow();
-    }
-  }
+  /// @param delayed how many sign-offs the cursor is still owed, since they could not be read
+  record Page(List<SignOffs.Summary> items, String cursor, boolean more, int delayed) {}
 
   private final Archive archive;
   private final Spike spike;
@@ -68,20 +43,21 @@ final class Feed {
       diary.note(statement, embargo.get());
     }
     spike.file(statement);
-    archive.enter(statement.story(), statement.encode());
+    archive.enter(SignOffs.storedAs(statement.story()), statement.encode());
+    archive.announce(statement.story());
   }
 
   SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
-    return new SignOffs(archive.read(story));
+    return new SignOffs(archive.read(SignOffs.storedAs(story)));
   }
 
   static Cursor beginning(Instant now) {
-    return new Cursor(0, Map.of(), Diary.Place.at(now));
+    return new Cursor(0, Diary.Place.at(now));
   }
 
   /// Before all that is filed, or comes out of embargo, from now on, and a few earlier ones.
   Cursor recent(Instant now) throws InterruptedException, CoreBusyException {
-    return new Cursor(spike.open(), Map.of(), Diary.Place.at(now));
+    return new Cursor(spike.open(), Diary.Place.at(now));
   }
 
   Page after(Cursor cursor, Instant now) throws InterruptedException, CoreBusyException {
@@ -89,41 +65,57 @@ final class Feed {
     checkBelongs(cursor, volume);
     List<Edit.SignOff> unread =
         volume.entries().stream().filter(entry -> !hasRead(cursor, entry)).toList();
-    var shelf = new Shelf();
-    var items = new ArrayList<SignOffs.Summary>();
-    var counts = new TreeMap<>(cursor.counts());
-    for (Edit.SignOff entry : unread.subList(0, Math.min(unread.size(), PAGE_ITEMS))) {
-      Statement statement = Statement.decode(entry.statement());
-      SignOffs.Summary summary = shelf.findOrFinish(statement);
-      if (!statement.isEmbargoedAt(now)) {
-        items.add(summary);
-      }
-      counts.put(entry.author().nonce(), entry.end());
-    }
+    List<Cursor.Entry> filed =
+        unread.stream()
+            .limit(PAGE_ITEMS)
+            .map(edit -> Statement.decode(edit.statement()))
+            .map(statement -> new Cursor.Entry(statement.story(), statement.id(), cursor.volume()))
+            .toList();
 
     // If the last node's clock was ahead of this one's, the diary is read again from here.
     var present = Diary.Place.at(now);
     Diary.Place from = cursor.diary().compareTo(present) < 0 ? cursor.diary() : present;
     Diary.Due due = diary.between(from, present, PAGE_ITEMS);
-    for (Diary.Note note : due.notes()) {
-      // One that is not in its story is still ahead of this cursor on the spike, or never filed.
-      shelf.find(note.story(), note.due().id()).ifPresent(items::add);
-    }
+    List<Cursor.Entry> noted =
+        due.notes().stream()
+            .map(note -> new Cursor.Entry(note.story(), note.due().id(), Cursor.Entry.FROM_DIARY))
+            .toList();
 
-    boolean isRead = unread.size() <= PAGE_ITEMS;
+    var page = new FeedPage(this, now);
+    List.of(cursor.delayed(), filed, noted).forEach(page::prefetch);
+    page.add(cursor.delayed());
+    int filedRead = page.add(filed);
+    int notedRead = page.add(noted);
+
+    var counts = new TreeMap<>(cursor.counts());
+    unread.subList(0, filedRead).forEach(edit -> counts.put(edit.author().nonce(), edit.end()));
+    Diary.Place reached =
+        notedRead == noted.size()
+            ? due.reached()
+            : notedRead == 0 ? from : due.notes().get(notedRead - 1).due();
+    boolean isRead = filedRead == unread.size();
     Cursor next =
         isRead && volume.isFinal()
-            ? new Cursor(cursor.volume() + 1, Map.of(), due.reached())
-            : new Cursor(cursor.volume(), counts, due.reached());
+            ? new Cursor(cursor.volume() + 1, Map.of(), reached, page.delayed())
+            : new Cursor(cursor.volume(), counts, reached, page.delayed());
+    boolean isStuck = filedRead < filed.size() || notedRead < noted.size();
     return new Page(
-        items.stream()
-            .filter(item -> !item.withdrawn())
-            .distinct()
-            .sorted(
-                comparingInt(SignOffs.Summary::revision).thenComparing(SignOffs.Summary::signedAt))
-            .toList(),
+        page.items(),
         next.encode(),
-        !isRead || volume.isFinal() || !due.reached().equals(present));
+        !isStuck && (!isRead || volume.isFinal() || !reached.equals(present)),
+        next.delayed().size());
+  }
+
+  /// Publishes an entry of the spike that its story lacks. That takes all three writes, since it
+  /// may have come too late for its volume.
+  void finish(Cursor.Entry entry) throws InterruptedException, CoreBusyException {
+    for (Edit.SignOff edit : spike.read(entry.volume()).entries()) {
+      Statement statement = Statement.decode(edit.statement());
+      if (statement.id().equals(entry.id()) && statement.story().equals(entry.story())) {
+        publish(statement);
+        return;
+      }
+    }
   }
 
   /// A cursor from another cluster, or from after the backup that this one was restored from, would

@@ -6,17 +6,24 @@ import java.util.Locale;
 /// What a sign-off tells the wire to do.
 enum Kind {
   RELEASE,
+
+  /// A writethru: newer words for the same item, which does not say that the earlier were wrong.
+  UPDATE,
   CORRECTION,
   HOLD,
   KILL;
 
   boolean hasWords() {
-    return this == RELEASE || this == CORRECTION;
+    return this != HOLD && this != KILL;
   }
 
   /// A release that follows anything lifts a hold, and a kill is final.
   boolean mayFollow(Kind earlier) {
-    return this == RELEASE ? earlier == HOLD : earlier != KILL;
+    return switch (this) {
+      case RELEASE -> earlier == HOLD;
+      case UPDATE -> earlier.hasWords();
+      case CORRECTION, HOLD, KILL -> earlier != KILL;
+    };
   }
 
   @JsonValue

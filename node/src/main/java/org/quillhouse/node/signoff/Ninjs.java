@@ -8,6 +8,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// A sign-off in IPTC's ninjs 3.1. It follows from the statement alone, so it never changes.
 final class Ninjs {
+  private static final String UPDATE_GENRE = "http://cv.iptc.org/newscodes/genre/Update";
+
   private Ninjs() {}
 
   /// The same for a release and for all that follows it.
@@ -53,7 +55,12 @@ final class Ninjs {
           .put("role", "main")
           .put("value", fields.get("headline"));
     }
-    if (statement.kind().hasWords()) {
+    switch (statement.kind()) {
+      case UPDATE -> genre(item, statement.kind()).put("name", "Update").put("uri", UPDATE_GENRE);
+      case CORRECTION -> genre(item, statement.kind()).put("name", "Correction");
+      case RELEASE, HOLD, KILL -> {}
+    }
+    if (!text.isEmpty()) {
       item.putArray("bodies")
           .addObject()
           .put("contentType", "text/plain")
@@ -63,9 +70,13 @@ final class Ninjs {
     return item;
   }
 
+  private static ObjectNode genre(ObjectNode item, Kind kind) {
+    return item.putArray("genres").addObject().put("literal", kind.word());
+  }
+
   private static String statusOf(Kind kind) {
     return switch (kind) {
-      case RELEASE, CORRECTION -> "usable";
+      case RELEASE, UPDATE, CORRECTION -> "usable";
       case HOLD -> "withheld";
       case KILL -> "canceled";
     };

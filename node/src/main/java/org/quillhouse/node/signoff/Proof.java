@@ -4,6 +4,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.text.ByteReader;
 import org.quillhouse.text.ByteWriter;
@@ -20,6 +21,9 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
   private static final List<String> FIELDS =
       List.of("slug", "headline", "byline", "dateline", "urgency", "embargo", "note");
 
+  /// The words of a sign-off, with the fields as they stood.
+  record Range(SortedMap<String, String> fields, String text, @Nullable Excerpt excerpt) {}
+
   static Proof whole(Manuscript story) {
     var out = new ByteWriter();
     story.version().write(out);
@@ -28,7 +32,7 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
   }
 
   /// Throws a [Problem] unless these very words are saved, and a laptop could have shown them.
-  static Proof of(Words words, Manuscript saved) {
+  static Range of(Words words, Manuscript saved) {
     Version version = parse(words.version());
     if (!saved.version().covers(version)) {
       throw notSaved();
@@ -39,15 +43,19 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
             .orElseThrow(() ->
                 new Problem(422, "That version has an edit without what the edit refers to."));
     String text = story.text(words.from(), words.to());
-    if (text.isEmpty()
-        || words.from() < 0
-        || text.codePointCount(0, text.length()) != words.to() - words.from()) {
-      throw new Problem(422, "The range is empty, or outside the text of that version.");
+    if (words.from() < 0
+        || text.codePointCount(0, text.length()) != words.length()
+        || (text.isEmpty() && words.from() != 0)) {
+      throw new Problem(422, "The range is outside the text of that version.");
+    }
+    SortedMap<String, String> fields = fieldsOf(story);
+    if (text.isEmpty() && fields.getOrDefault("headline", "").isBlank()) {
+      throw new Problem(422, "There are no words to send, and no headline.");
     }
     if (!Words.sha256Of(text).equals(words.sha256())) {
       throw new Problem(422, "The saved text of that version and range has another SHA-256.");
     }
-    return new Proof(words.version(), fieldsOf(story), text);
+    return new Range(fields, text, Excerpt.of(story, words.from(), words.to()));
   }
 
   static Problem notSaved() {

@@ -1,10 +1,12 @@
 package org.quillhouse.node.signoff;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.quillhouse.node.http.Clocks;
 import org.quillhouse.node.http.Hatch;
 import org.quillhouse.node.http.Press;
@@ -15,86 +17,104 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Role;
+import org.quillhouse.sync.node.Memory;
 import org.quillhouse.sync.node.Node;
 
-/// The requests of editors and wire systems. Signing, the feed and other reads each have their own
-/// [Hatch], so that a kill never waits behind a crowd fetching a long story.
+/// The requests of editors and wire systems. Only a proof, and a first attempt to sign words off,
+/// read the story's text. Each kind of request has its own [Hatch], so that a kill never waits
+/// behind a long release, nor a flash behind a crowd that is reading drafts.
 public final class SignOffRoutes {
   private static final String SIGN_OFFS = "/api/stories/{story}/sign-offs";
 
-  /// How far the time in a new sign-off may be from this node's.
-  private static final Duration LEEWAY = Duration.ofMinutes(5);
+  /// Words up to this many characters are short: several times what a wire sends in one take.
+  private static final int SHORT_CHARACTERS = 64 << 10;
 
-  private record Listing(Instant now, List<SignOffs.Summary> signOffs) {}
+  /// For the words joined, as a string, and as the bytes of the answer.
+  private static final int BYTES_A_CHARACTER = 8;
 
-  private record Copy(Statement statement, String text) {}
+  private record Listing(Instant now, List<SignOffs.Summary> signOffs, List<WireItem> items) {}
 
+  private final Archive archive;
   private final Feed feed;
-  private final LongVersions versions;
+  private final WordStore wordStore;
   private final InstantSource clock;
   private final Press press;
-  private final Hatch signing = new Hatch(4);
-  private final Hatch polling = new Hatch(4);
-  private final Hatch reading = new Hatch(4);
+  private final Memory memory;
+  private final Hatch signingWords = new Hatch(4);
+  private final Hatch holdsAndKills = new Hatch(16);
+  private final Hatch polls = new Hatch(32);
+  private final Hatch lookUps = new Hatch(32);
+  private final Hatch shortWords = new Hatch(32);
+  private final Hatch longWords = new Hatch(2);
+  private final Hatch lists = new Hatch(16);
+  private final Hatch proofs = new Hatch(4);
 
   public SignOffRoutes(CoreLoop core, Node node, Press press, InstantSource clock) {
-    var archive = new CoreArchive(core, node);
+    this.archive = new CoreArchive(core, node);
     this.feed = new Feed(archive);
-    this.versions = new LongVersions(archive);
+    this.wordStore = new WordStore(archive);
     this.press = press;
+    this.memory = node.memory();
     this.clock = clock;
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.post(SIGN_OFFS, Role.EDITOR, signing.serving(this::sign)),
-        Route.get(SIGN_OFFS, Role.READER, polling.serving(this::list)),
-        Route.get(SIGN_OFFS + "/{id}/text", Role.READER, reading.serving(this::text)),
-        Route.get(SIGN_OFFS + "/{id}/ninjs", Role.READER, reading.serving(this::ninjs)),
-        Route.get("/api/stories/{story}/proof", Role.READER, reading.serving(this::proof)),
-        Route.get("/api/wire", Role.READER, polling.serving(this::poll)));
+        Route.post(SIGN_OFFS, Role.EDITOR, this::sign),
+        Route.get(SIGN_OFFS, Role.READER, lists.serving(this::list)),
+        Route.get("/api/stories/{story}/proof", Role.READER, proofs.serving(this::proof)),
+        Route.get(SIGN_OFFS + "/{id}/text", Role.WIRE, item((_, text) -> Response.text(text))),
+        Route.get(
+            SIGN_OFFS + "/{id}/ninjs",
+            Role.WIRE,
+            item((statement, text) -> Response.json(Ninjs.of(statement, text)))),
+        Route.get("/api/wire", Role.WIRE, polls.serving(this::poll)));
   }
 
   /// Under way or waiting. Any thread may ask.
   public int requests() {
-    return signing.crowd() + polling.crowd() + reading.crowd();
+    return Stream.of(
+            signingWords, holdsAndKills, polls, lookUps, shortWords, longWords, lists, proofs)
+        .mapToInt(Hatch::crowd)
+        .sum();
   }
 
   private Response sign(Request request) throws InterruptedException, CoreBusyException {
     Approval approval = Approval.parse(request.body());
+    Hatch hatch = approval.wordsToProve() == null ? holdsAndKills : signingWords;
+    return hatch.serve(request, () -> sign(approval, request));
+  }
+
+  private Response sign(Approval approval, Request request)
+      throws InterruptedException, CoreBusyException {
     String story = request.name("story");
-    Words words = approval.wordsToProve();
-    Proof proof = words == null ? null : proofOf(story, words);
+    String user = request.user();
     SignOffs signOffs = feed.signOffsOf(story);
     request.checkTokenAgain().run();
-    String user = Objects.requireNonNull(request.pass()).user();
-    Statement statement = approval.check(story, user, signOffs, proof);
-    if (signOffs.find(statement.id()).isEmpty()) {
-      Instant now = clock.instant();
-      if (Duration.between(statement.signedAt(), now).abs().compareTo(LEEWAY) > 0) {
-        throw new Problem(422, "signedAt is too far from the time here, which is " + now + ".");
-      }
-      if (words != null) {
-        versions.keep(words.version());
-      }
-      feed.publish(statement);
-      signOffs = feed.signOffsOf(story);
+    Optional<Statement> earlierAttempt = signOffs.findFirst(it -> approval.made(it, user));
+    if (earlierAttempt.isPresent()) {
+      // Its node may have died before it could tell anybody.
+      archive.announce(story);
+      return Response.json(signOffs.summaryOf(earlierAttempt.get()));
     }
-    return Response.json(signOffs.summaryOf(statement));
+    Words words = approval.wordsToProve();
+    Proof.Range proof =
+        words == null
+            ? null
+            : press.saved(story, saved -> Proof.of(words, saved)).orElseThrow(Proof::notSaved);
+    Statement statement = approval.check(story, user, signOffs, proof, clock.instant());
+    if (words != null && proof != null) {
+      wordStore.put(story, words, proof.text());
+      request.checkTokenAgain().run();
+    }
+    feed.publish(statement);
+    return Response.json(feed.signOffsOf(story).summaryOf(statement));
   }
 
   private Response list(Request request) throws InterruptedException, CoreBusyException {
-    List<SignOffs.Summary> summaries = feed.signOffsOf(request.name("story")).summaries();
-    return Response.json(new Listing(clock.instant(), summaries));
-  }
-
-  private Response text(Request request) throws InterruptedException, CoreBusyException {
-    return Response.text(copyFor(request).text());
-  }
-
-  private Response ninjs(Request request) throws InterruptedException, CoreBusyException {
-    Copy copy = copyFor(request);
-    return Response.json(Ninjs.of(copy.statement(), copy.text()));
+    SignOffs signOffs = feed.signOffsOf(request.name("story"));
+    Instant now = clock.instant();
+    return Response.json(new Listing(now, signOffs.summaries(), signOffs.items(now)));
   }
 
   private Response proof(Request request) throws InterruptedException, CoreBusyException {
@@ -116,35 +136,56 @@ public final class SignOffRoutes {
     return Response.json(feed.after(cursor, now));
   }
 
-  private Copy copyFor(Request request) throws InterruptedException, CoreBusyException {
+  /// Answers with one sign-off and its words, in the given `form`.
+  private Route.Handler item(BiFunction<Statement, String, Response> form) {
+    return request -> {
+      Statement statement = lookUps.serve(request, () -> statementFor(request));
+      Words words = statement.words();
+      if (words == null || words.length() == 0) {
+        return form.apply(statement, "");
+      }
+      Hatch.Work<Response> answer =
+          () -> form.apply(statement, wordStore.get(statement.story(), words));
+      return words.length() <= SHORT_CHARACTERS
+          ? shortWords.serve(request, answer)
+          : longWords.serve(
+              request, () -> borrowing((long) BYTES_A_CHARACTER * words.length(), answer));
+    };
+  }
+
+  private Response borrowing(long bytes, Hatch.Work<Response> work)
+      throws InterruptedException, CoreBusyException {
+    if (!memory.tryBorrow(bytes)) {
+      throw Problem.notNow("This node is short of memory.");
+    }
+    try {
+      return work.run();
+    } finally {
+      memory.giveBack(bytes);
+    }
+  }
+
+  /// Anybody below an editor gets only what the feed lists.
+  private Statement statementFor(Request request) throws InterruptedException, CoreBusyException {
     SignOffs signOffs = feed.signOffsOf(request.name("story"));
     Statement statement =
         signOffs
             .find(request.name("id"))
             .orElseThrow(() -> Problem.notFound("There is no such sign-off."));
-    if (!Objects.requireNonNull(request.pass()).role().includes(Role.EDITOR)) {
-      if (signOffs.summaryOf(statement).withdrawn()) {
-        throw new Problem(410, "This sign-off was withdrawn while under embargo.");
-      }
-      Instant now = clock.instant();
-      if (statement.isEmbargoedAt(now.plus(Clocks.DIFFER_BY_AT_MOST))) {
-        throw new Problem(
-            403, "This is embargoed until " + statement.embargo().orElseThrow() + ".");
-      } else if (statement.isEmbargoedAt(now)) {
-        // A node whose clock is ahead may have listed it in the feed already.
-        Thread.sleep(Clocks.DIFFER_BY_AT_MOST);
-        return copyFor(request);
-      }
+    if (Objects.requireNonNull(request.pass()).role().includes(Role.EDITOR)) {
+      return statement;
     }
-    Words words = statement.words();
-    if (words == null) {
-      return new Copy(statement, "");
+    if (signOffs.isWithdrawn(statement)) {
+      throw new Problem(410, "This sign-off was withdrawn while under embargo.");
     }
-    Words spelledOut = words.at(versions.whole(words.version()));
-    return new Copy(statement, proofOf(statement.story(), spelledOut).text());
-  }
-
-  private Proof proofOf(String story, Words words) throws InterruptedException, CoreBusyException {
-    return press.saved(story, saved -> Proof.of(words, saved)).orElseThrow(Proof::notSaved);
+    Instant now = clock.instant();
+    if (statement.isEmbargoedAt(now.plus(Clocks.DIFFER_BY_AT_MOST))) {
+      throw new Problem(403, "This is under embargo.");
+    } else if (statement.isEmbargoedAt(now)) {
+      // A node whose clock is ahead may have listed it in the feed already.
+      Thread.sleep(Clocks.DIFFER_BY_AT_MOST);
+      return statementFor(request);
+    }
+    return statement;
   }
 }

@@ -5,16 +5,24 @@ import static java.util.Comparator.comparing;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.Node;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.History;
 
 /// One story's sign-offs at one moment, each once, and how they bear on each other. Immutable.
-final class SignOffs {
+///
+/// They are kept in an internal story of their own, in the shard of the story that they are about.
+public final class SignOffs {
   /// A sign-off as callers see it. The last three grow as later sign-offs are made.
   ///
   /// @param conflictsWith the others that follow the same sign-off as this one
@@ -29,6 +37,7 @@ final class SignOffs {
       String by,
       Instant signedAt,
       @Nullable Words words,
+      @Nullable Excerpt excerpt,
       SortedMap<String, String> fields,
       String reason,
       List<String> followedBy,
@@ -48,6 +57,44 @@ final class SignOffs {
         followers.computeIfAbsent(statement.follows(), _ -> new ArrayList<>()).add(id);
       }
     });
+  }
+
+  /// The id of the internal story that holds the sign-offs of `story`.
+  public static String storedAs(String story) {
+    return Names.attachedTo(story, "signoffs");
+  }
+
+  /// Reads the history of such an internal story.
+  public static SignOffs in(History stored) {
+    return new SignOffs(Node.signOffsIn(stored));
+  }
+
+  /// The state of each item, in the order of their first releases. A kill is never followed, so it
+  /// wins over whatever was done unaware of it.
+  public List<WireItem> items(Instant now) {
+    var byUri = new LinkedHashMap<String, WireItem>();
+    BinaryOperator<WireItem> winner =
+        (earlier, later) -> later.state().compareTo(earlier.state()) >= 0 ? later : earlier;
+    byId.entrySet().stream()
+        .filter(entry -> followersOf(entry.getKey()).isEmpty())
+        .map(Map.Entry::getValue)
+        .sorted(
+            comparing((Statement it) -> it.first().signedAt())
+                .thenComparingInt(Statement::revision))
+        .map(latest -> WireItem.of(latest, now))
+        .forEach(item -> byUri.merge(item.uri(), item, winner));
+    return List.copyOf(byUri.values());
+  }
+
+  Optional<Statement> findFirst(Predicate<Statement> test) {
+    return byId.values().stream().filter(test).findFirst();
+  }
+
+  /// Whether it was followed while under embargo, and so never goes out.
+  boolean isWithdrawn(Statement statement) {
+    return followersOf(statement.id()).stream()
+        .flatMap(later -> find(later).stream())
+        .anyMatch(later -> statement.isEmbargoedAt(later.signedAt()));
   }
 
   Optional<Statement> find(String id) {
@@ -75,13 +122,12 @@ final class SignOffs {
         statement.by(),
         statement.signedAt(),
         statement.words(),
+        statement.excerpt(),
         statement.fields(),
         statement.reason(),
         followedBy,
         followersOf(statement.follows()).stream().filter(other -> !other.equals(id)).toList(),
-        followedBy.stream()
-            .flatMap(later -> find(later).stream())
-            .anyMatch(later -> statement.isEmbargoedAt(later.signedAt())));
+        isWithdrawn(statement));
   }
 
   private List<String> followersOf(@Nullable String id) {

@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
@@ -7,15 +8,18 @@ import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 
-/// A sign-off, as it is kept in its story and in the feed.
+/// A sign-off, as it is kept among its story's [SignOffs] and in the feed.
 ///
 /// It depends on the request, on its user and on saved edits, and never on the node that took it.
 /// So each retry makes the same bytes, and they have one [#id] however many copies are saved.
 ///
-/// @param follows the id of the sign-off that this one corrects, holds, kills or releases
+/// @param follows the id of the sign-off that this one updates, corrects, holds, kills or releases
 /// @param origin of the chain of sign-offs that this one belongs to, unless it is the first
 /// @param revision its place in that chain, from 1
+/// @param excerpt where its words stood in the story, unless they were all of it
 record Statement(
     int format,
     String story,
@@ -27,15 +31,20 @@ record Statement(
     int revision,
     @Nullable Words words,
     SortedMap<String, String> fields,
-    String reason) {
+    String reason,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Excerpt excerpt) {
   static final int FORMAT = 1;
   private static final int ID_DIGITS = 32;
+  private static final ObjectReader READER =
+      Json.MAPPER
+          .readerFor(Statement.class)
+          .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
   private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
 
   record Origin(String id, Instant signedAt) {}
 
   static Statement decode(String json) {
-    Statement statement = Json.MAPPER.readValue(json, Statement.class);
+    Statement statement = READER.readValue(json);
     if (statement.format != FORMAT) {
       throw new IllegalStateException("a sign-off has the unknown format " + statement.format);
     }
@@ -58,8 +67,9 @@ record Statement(
   Optional<Instant> embargo() {
     try {
       return Optional.ofNullable(fields.get("embargo"))
-          .map(text -> Instant.parse(text).truncatedTo(ChronoUnit.MILLIS))
-          .filter(time -> !time.isBefore(Instant.EPOCH) && time.isBefore(YEAR_10000));
+          .map(Instant::parse)
+          .filter(time -> !time.isBefore(Instant.EPOCH) && time.isBefore(YEAR_10000))
+          .map(time -> time.truncatedTo(ChronoUnit.MILLIS));
     } catch (DateTimeParseException _) {
       return Optional.empty();
     }

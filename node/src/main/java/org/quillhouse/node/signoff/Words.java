@@ -7,17 +7,26 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
-/// Names some words of a story for ever, without holding them: saved edits never change.
+/// Says which words of a story were approved. The [WordStore] holds them.
 ///
-/// @param version as a [Proof] spells it, or as [LongVersions] shortens that
+/// @param version as a [Proof] spells it, or [#shortened]
 /// @param from in code points of the text at that version
 record Words(
     @JsonProperty(required = true) String version,
     @JsonProperty(required = true) int from,
     @JsonProperty(required = true) int to,
     @JsonProperty(required = true) String sha256) {
-  Words at(String version) {
-    return new Words(version, from, to, sha256);
+  private static final int LONG_VERSION_LENGTH = 2_048;
+
+  /// A version of many authors is replaced by its hash, since every wire system gets a copy.
+  Words shortened() {
+    return version.length() <= LONG_VERSION_LENGTH
+        ? this
+        : new Words("sha256:" + sha256Of(version), from, to, sha256);
+  }
+
+  int length() {
+    return to - from;
   }
 
   static String sha256Of(String text) {

@@ -7,9 +7,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +41,9 @@ class FeedTest {
 
     @Override
     public List<Edit.SignOff> read(String story) {
+      if (unreadable.contains(story)) {
+        throw Problem.notNow("two homes are down");
+      }
       return List.copyOf(stories.getOrDefault(story, List.of()));
     }
 
@@ -44,13 +51,17 @@ class FeedTest {
     public void enter(String story, String statement)
         throws InterruptedException, CoreBusyException {
       beforeWrite.getOrDefault(writes++, () -> {}).happen();
-      List<Edit.SignOff> edits = stories.computeIfAbsent(story, _ -> new ArrayList<>());
+      List<Edit.SignOff> edits = stories.computeIfAbsent(story, _ -> new CopyOnWriteArrayList<>());
       int number = (int) edits.stream().filter(edit -> edit.author().equals(author)).count();
       edits.add(new Edit.SignOff(author, number, null, statement));
     }
+
+    @Override
+    public void announce(String story) {}
   }
 
-  private final Map<String, List<Edit.SignOff>> stories = new HashMap<>();
+  private final Map<String, List<Edit.SignOff>> stories = new ConcurrentHashMap<>();
+  private final Set<String> unreadable = new HashSet<>();
   private int servers;
   private Cursor cursor = Feed.beginning(NOON);
 
@@ -132,6 +143,82 @@ class FeedTest {
     assertThatThrownBy(() -> poll(NOON)).hasMessageContaining("not from this feed");
   }
 
+  @Test
+  void aStoryWhoseSignOffsCannotBeReadDelaysOnlyItsOwnItems() throws Exception {
+    var server = new Server();
+    server.feed.publish(release("verdict", null));
+    server.feed.publish(release("verdict", NOON.plusSeconds(60)));
+    fillAVolume();
+    server.feed.publish(release("weather", NOON.plusSeconds(90)));
+    unreadable.add(SignOffs.storedAs("verdict"));
+
+    assertThat(Set.copyOf(poll(NOON))).hasSize(Spike.FULL_ENTRIES).doesNotContain("verdict");
+    assertThat(poll(NOON.plusSeconds(90))).containsExactly("weather");
+    assertThat(server.feed.after(cursor, NOON.plusSeconds(90)).delayed()).isEqualTo(3);
+
+    unreadable.clear();
+    assertThat(poll(NOON.plusSeconds(90))).containsExactly("verdict", "verdict");
+    assertThat(cursor.delayed()).isEmpty();
+  }
+
+  @Test
+  void aCursorThatCanCarryNoMoreDelayedItemsWaitsAndMissesNone() throws Exception {
+    var server = new Server();
+    var all = new ArrayList<String>();
+    for (int i = 0; i < 3 * Feed.PAGE_ITEMS; i++) {
+      all.add("x".repeat(i % 100) + i);
+      server.feed.publish(release(all.getLast(), i % 2 == 0 ? null : NOON.plusSeconds(i)));
+    }
+    all.forEach(story -> unreadable.add(SignOffs.storedAs(story)));
+
+    assertThat(poll(NOON.plusSeconds(600))).isEmpty();
+    assertThat(cursor.encode()).hasSizeLessThan(2_000);
+
+    unreadable.clear();
+    assertThat(poll(NOON.plusSeconds(600))).hasSameElementsAs(all);
+  }
+
+  @Test
+  void aDelayedSignOffWhoseNodeDiedIsStillFinished() throws Exception {
+    var dying = new Server();
+    dying.beforeWrite.put(1, FeedTest::die);
+    assertThatThrownBy(() -> dying.feed.publish(release("late", null))).isInstanceOf(Problem.class);
+    unreadable.add(SignOffs.storedAs("late"));
+    fillAndReadAVolume();
+
+    unreadable.clear();
+    assertThat(poll(NOON)).contains("late");
+    assertThat(new Server().feed.signOffsOf("late").summaries()).hasSize(1);
+  }
+
+  @Test
+  void aCursorThatClaimsToBeOwedAnEmbargoedItemDoesNotGetItEarly() throws Exception {
+    Statement rates = release("rates", NOON.plusSeconds(60));
+    new Server().feed.publish(rates);
+    var claim = new Cursor.Entry("rates", rates.id(), Cursor.Entry.FROM_DIARY);
+    cursor = new Cursor(0, Map.of(), Diary.Place.at(NOON.plusSeconds(600)), List.of(claim));
+
+    assertThat(poll(NOON)).isEmpty();
+    assertThat(poll(NOON.plusSeconds(60))).containsExactly("rates");
+  }
+
+  @Test
+  void wordsOfAnyLengthComeBackWholeThoughTheirFirstWriterDied() throws Exception {
+    String text = "x" + "😀".repeat(2 * WordStore.PART_LENGTH);
+    var words = new Words("AA", 0, text.codePointCount(0, text.length()), Words.sha256Of(text));
+    var dying = new Server();
+    dying.beforeWrite.put(2, FeedTest::die);
+    assertThatThrownBy(() -> new WordStore(dying).put("long", words, text))
+        .isInstanceOf(Problem.class);
+    var store = new WordStore(new Server());
+    assertThatThrownBy(() -> store.get("long", words)).isInstanceOf(Problem.class);
+
+    store.put("long", words, text);
+
+    assertThat(store.get("long", words).equals(text)).isTrue();
+    assertThat(stories.values().iterator().next()).hasSize(5);
+  }
+
   /// Ids are hashes of these bytes, and later sign-offs name those ids.
   @Test
   void aStatementKeepsItsBytes() {
@@ -145,11 +232,15 @@ class FeedTest {
             """);
   }
 
-  private void fillAndReadAVolume() throws InterruptedException, CoreBusyException {
+  private void fillAVolume() throws InterruptedException, CoreBusyException {
     var busy = new Server();
     for (int i = 0; i < Spike.FULL_ENTRIES; i++) {
       busy.feed.publish(release("result-" + i, null));
     }
+  }
+
+  private void fillAndReadAVolume() throws InterruptedException, CoreBusyException {
+    fillAVolume();
     poll(NOON);
     assertThat(cursor.volume()).isEqualTo(1);
   }
@@ -176,6 +267,7 @@ class FeedTest {
       fields.put("embargo", embargo.toString());
     }
     var words = new Words("AA", 0, 1, "00");
-    return new Statement(1, story, "ana", NOON, Kind.RELEASE, null, null, 1, words, fields, "");
+    return new Statement(
+        1, story, "ana", NOON, Kind.RELEASE, null, null, 1, words, fields, "", null);
   }
 }

@@ -36,7 +36,7 @@ class ProofTest {
     assertThatThrownBy(() -> proof(7, 3, "Found")).hasMessageContaining("refers to");
   }
 
-  private Proof proof(int anasSteps, int bensSteps, String text) {
+  private Proof.Range proof(int anasSteps, int bensSteps, String text) {
     var out = new ByteWriter();
     Version.of(Map.of(ANA, anasSteps, BEN, bensSteps)).write(out);
     String version = Base64.getUrlEncoder().encodeToString(out.toBytes());

@@ -9,14 +9,13 @@ import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Id;
 
-/// Enters sign-offs into stories, as edits that this node makes itself and that are saved like any
-/// other (R5). Each caller is answered exactly once and in bounded time, and bounds how many it has
-/// under way.
+/// Enters sign-offs into internal stories, as edits that this node makes itself and that are saved
+/// like any other (R5). Each caller is answered exactly once and in bounded time, and bounds how
+/// many it has under way.
 ///
-/// The edits are by [#USER] and not by the editor, whose laptops would take them for their own to
-/// send again (R8), and be refused (R9).
+/// The edits are by [#USER], and the statement says which editor approved.
 final class Clerk {
-  private static final String USER = "(sign-off)";
+  static final String USER = "(sign-off)";
   private static final int PATIENCE_MILLIS = 2_500;
   private static final int LOOK_AGAIN_MILLIS = 10;
   private static final int MAX_PENS = 1_024;

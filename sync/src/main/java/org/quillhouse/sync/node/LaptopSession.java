@@ -217,6 +217,8 @@ final class LaptopSession extends Session {
     }
     switch (node.doorman.check(hello.token())) {
       case Doorman.TurnedDown(String reason) -> reject(false, reason);
+      case Doorman.Pass customer when !customer.role().includes(Role.READER) ->
+          reject(false, "a wire token is only for the feed");
       case Doorman.Pass other when pass != null && !other.user().equals(pass.user()) ->
           reject(false, "a connection is for one user");
       case Doorman.Pass granted -> {

@@ -59,6 +59,7 @@ class GoldenMessagesTest {
             new Reply.Refused(1, true, "busy"),
             new Reply.Reopen(1),
             new Reply.Elsewhere(1),
+            new Reply.SignedOff(1),
             new Reply.Company(1, company),
             new Reply.Nearer(1, "n2"),
             new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))));

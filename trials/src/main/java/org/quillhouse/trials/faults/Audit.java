@@ -100,10 +100,13 @@ final class Audit {
     askEach(caller, Purpose.PROOF, checker.storiesWithFields());
     askEach(caller, Purpose.PUT_TEXT, checker.storiesPut());
     var systems = new ArrayList<WireSystem>();
-    checker.cursors().forEach((name, cursor) -> systems.add(new WireSystem(caller, name, cursor)));
+    Caller customer = caller.as(cluster.token("wire", "wire"));
+    checker
+        .cursors()
+        .forEach((name, cursor) -> systems.add(new WireSystem(customer, name, cursor)));
     systems.forEach(this::poll);
     askEach(caller, Purpose.SIGN_OFFS, checker.storiesSignedOff());
-    systems.add(new WireSystem(caller, "newcomer-" + recorder.nowMicros(), ""));
+    systems.add(new WireSystem(customer, "newcomer-" + recorder.nowMicros(), ""));
     systems.forEach(this::poll);
   }
 

@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// @param turns decides when a request may start
 record Caller(
     ClusterDirectory cluster, Recorder recorder, String token, Supplier<Node> nodes, Turns turns) {
-  private static final int PATIENCE_SECONDS = 120;
+  static final int PATIENCE_SECONDS = 120;
 
   /// What lets a request start.
   interface Turns {

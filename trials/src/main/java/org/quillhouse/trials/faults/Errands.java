@@ -44,10 +44,10 @@ final class Errands {
     for (int i = 0; i < editors; i++) {
       repeat(0.4, new Subeditor(editor, stories, random)::signOff);
     }
-    Caller reader = admin.as(admin.cluster().token("wire", "reader"));
+    Caller customer = admin.as(admin.cluster().token("wire", "wire"));
     for (int i = 0; i < WIRE_SYSTEMS; i++) {
       // The second is often away for a whole fault.
-      repeat(i == 0 ? 0.5 : 10, new WireSystem(reader, stories.newId("wire"), "")::poll);
+      repeat(i == 0 ? 0.5 : 10, new WireSystem(customer, stories.newId("wire"), "")::poll);
     }
     repeat(4, new PutScript(admin, stories.newId("put"), dir, random)::putNext);
     var doorman = new Doorman(admin, stories, random);

@@ -15,14 +15,14 @@ import tools.jackson.databind.node.ObjectNode;
 /// another node, or walk away; now and then they send one again that has succeeded.
 final class Subeditor {
   private static final List<String> FOLLOW_UPS =
-      List.of("correction", "correction", "hold", "kill");
+      List.of("update", "update", "correction", "hold", "kill");
 
   private final Caller caller;
   private final Stories stories;
   private final Random random;
 
   /// For each story, a sign-off that may be followed. One under embargo would be withdrawn by that.
-  private final Map<String, String> toFollow = new HashMap<>();
+  private final Map<String, JsonNode> toFollow = new HashMap<>();
 
   Subeditor(Caller caller, Stories stories, Random random) {
     this.caller = caller;
@@ -50,22 +50,26 @@ final class Subeditor {
     if (call.status() == 200
         && !call.json().path("fields").has("embargo")
         && !request.path("kind").asString().equals("kill")) {
-      toFollow.put(story, call.json().path("id").asString());
+      toFollow.put(story, call.json());
     }
   }
 
   private ObjectNode request(String story, JsonNode proof) {
-    String follows = random.nextBoolean() ? toFollow.get(story) : null;
+    JsonNode follows = random.nextBoolean() ? toFollow.get(story) : null;
     String kind = follows == null ? "release" : FOLLOW_UPS.get(random.nextInt(FOLLOW_UPS.size()));
+    if (follows != null && kind.equals("update") && follows.path("words").isNull()) {
+      // What brings newer words after a hold is the release that lifts it.
+      kind = "release";
+    }
     ObjectNode request =
         Caller.object()
             .put("kind", kind)
             .put("signedAt", Instant.now().toString())
             .put("reason", stories.newId("take"));
     if (follows != null) {
-      request.put("follows", follows);
+      request.put("follows", follows.path("id").asString());
     }
-    if (follows == null || kind.equals("correction")) {
+    if (!kind.equals("hold") && !kind.equals("kill")) {
       int[] text = proof.path("text").asString().codePoints().toArray();
       int from = random.nextBoolean() ? 0 : random.nextInt(text.length);
       int to = random.nextBoolean() ? text.length : random.nextInt(from, text.length) + 1;

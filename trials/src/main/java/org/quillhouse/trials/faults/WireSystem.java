@@ -17,8 +17,9 @@ final class WireSystem {
     this.cursor = cursor;
   }
 
-  /// Reads to the end of the feed, and says whether it got there.
+  /// Reads to the end of the feed, and says whether it got there with no item delayed.
   boolean poll() {
+    long deadlineMicros = caller.recorder().after(Caller.PATIENCE_SECONDS);
     while (true) {
       Call call = caller.insist(Purpose.FEED, name, Caller.object().put("cursor", cursor));
       if (call.status() != 200) {
@@ -28,7 +29,11 @@ final class WireSystem {
       page.path("items").valueStream().reduce((_, last) -> last).ifPresent(this::fetch);
       cursor = page.path("cursor").asString();
       if (!page.path("more").asBoolean()) {
-        return true;
+        boolean isWhole = page.path("delayed").asInt(0) == 0;
+        if (isWhole || caller.recorder().nowMicros() > deadlineMicros) {
+          return isWhole;
+        }
+        caller.recorder().sleep(0.2);
       }
     }
   }

@@ -23,6 +23,7 @@ import org.quillhouse.trials.cluster.LocalCluster;
 @Timeout(400)
 class BackupTest {
   private static final String LONG = "The court rose at four. 判決 😀\n".repeat(20_000);
+  private static final String DRAFT = " Notes.".repeat(400_000);
   private static final List<String> BRIEFS =
       IntStream.range(0, 40).mapToObj(i -> "brief-" + i).toList();
 
@@ -39,7 +40,7 @@ class BackupTest {
         var desk = new Desk(old, scratch.resolve("laptops"))) {
       try (var wire = new WireDesk(old, scratch.resolve("editor"))) {
         wire.typeFromManyTabs("flash", 200);
-        Story flash = wire.write("flash", "Guilty.", Map.of("headline", "Verdict"));
+        Story flash = wire.write("flash", "Guilty." + DRAFT, Map.of("headline", "Verdict"));
         signOff = wire.sign(old.node("n1"), "flash", WireDesk.approval("release", flash, 200, 207));
       }
       writeStories(old, desk);
@@ -63,6 +64,7 @@ class BackupTest {
       fresh.nodes().forEach(fresh::start);
       fresh.awaitReady();
       Node node = fresh.node("n4");
+      readAndKillWithoutLoadingTheDraft(fresh, node, signOff);
 
       assertThat(Desk.savedText(fresh, node, "long").equals(LONG)).isTrue();
       BRIEFS.forEach(id -> assertThat(Desk.savedText(fresh, node, id)).isEqualTo(id));
@@ -74,15 +76,23 @@ class BackupTest {
           .forEach(
               it -> assertThat(fresh.metric(it, "quillhouse_stories_repaired_total")).isZero());
 
-      try (var wire = new WireDesk(fresh, scratch.resolve("wire"))) {
-        assertThat(WireDesk.ids(wire.poll(node))).containsExactly(signOff);
-        assertThat(wire.fetch(node, "flash", signOff, "text").body()).isEqualTo("Guilty.");
-      }
-
       desk.seat("ana", node, "verdict");
       desk.seat("ben", node, "live");
       assertThat(desk.agreedText("verdict", List.of("ana"))).isEqualTo("Found not guilty.");
       assertThat(desk.agreedText("live", List.of("ben"))).isEqualTo(typed);
+    }
+  }
+
+  private void readAndKillWithoutLoadingTheDraft(LocalCluster cluster, Node node, String signOff) {
+    try (var wire = new WireDesk(cluster, scratch.resolve("wire"))) {
+      assertThat(WireDesk.ids(wire.poll(node))).containsExactly(signOff);
+      assertThat(wire.fetch(node, "flash", signOff, "text").body()).isEqualTo("Guilty.");
+      String kill = wire.sign(node, "flash", WireDesk.request("kill").put("follows", signOff));
+      assertThat(WireDesk.ids(wire.poll(node))).containsExactly(kill);
+      assertThat(WireDesk.ids(wire.signOffs(node, "flash"))).containsExactly(signOff, kill);
+    }
+    for (Node each : cluster.nodes()) {
+      assertThat(cluster.metric(each, "quillhouse_stories_bytes")).isLessThan(DRAFT.length() / 2.0);
     }
   }
 

@@ -91,21 +91,33 @@ class OpenApiTest {
 
   @Test
   void everyOperationNeedsTheRoleThatItSays() {
-    Map<String, String> below =
-        Map.of(
-            "reader",
-            "",
-            "editor",
-            cluster.token("ana", "reporter"),
-            "admin",
-            cluster.token("eve", "editor"));
+    List<String> roles = List.of("wire", "reader", "reporter", "editor", "admin");
     for (String operation : operationsOf(api)) {
-      String role = describe(operation).at("/security/0/token/0").asString("");
-      if (!role.isEmpty()) {
-        token = below.getOrDefault(role, "");
-        send(operation, "", token.isEmpty() ? 401 : 403);
+      int least = roles.indexOf(roleFor(operation));
+      assertThat(least >= 0).as(operation).isEqualTo(operation.contains(" /api/"));
+      if (least >= 0) {
+        token = "";
+        send(operation, "", 401);
+        for (String role : roles) {
+          token = cluster.token("a-" + role, role);
+          int status = send(operation, "").statusCode();
+          assertThat(status).as("%s as %s", operation, role).isNotEqualTo(401);
+          assertThat(status == 403)
+              .as("%s is forbidden to %s", operation, role)
+              .isEqualTo(roles.indexOf(role) < least);
+        }
       }
     }
+  }
+
+  /// A new route has to be named here before a customer can reach it.
+  @Test
+  void aCustomerIsGivenTheFeedAndItsItemsAndNothingElse() {
+    assertThat(operationsOf(api).stream().filter(it -> roleFor(it).equals("wire")))
+        .containsExactlyInAnyOrder(
+            "get /api/wire",
+            "get /api/stories/{story}/sign-offs/{id}/text",
+            "get /api/stories/{story}/sign-offs/{id}/ninjs");
   }
 
   @Test
@@ -131,8 +143,14 @@ class OpenApiTest {
     return send(operation, body, status);
   }
 
-  /// Asks until the answer is not "not now", and checks every answer against the description.
   private JsonNode send(String operation, Object body, int status) {
+    HttpResponse<String> answer = send(operation, body);
+    assertThat(answer.statusCode()).as("%s: %s", operation, answer.body()).isEqualTo(status);
+    return checkAnswer(operation, answer);
+  }
+
+  /// Asks until the answer is not "not now", and checks every answer against the description.
+  private HttpResponse<String> send(String operation, Object body) {
     String[] parts = operation.split(" ", 2);
     String path =
         parts[1].replace("{story}", "verdict").replace("{id}", signOff).replaceAll("\\{.*}", "7");
@@ -147,13 +165,15 @@ class OpenApiTest {
                     : BodyPublishers.ofString(JSON.writeValueAsString(body)))
             .build();
     HttpResponse<String> answer;
-    JsonNode json;
     do {
       answer = cluster.http().sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-      json = checkAnswer(operation, answer);
+      checkAnswer(operation, answer);
     } while (answer.statusCode() == 503 && !Thread.currentThread().isInterrupted());
-    assertThat(answer.statusCode()).as("%s: %s", operation, answer.body()).isEqualTo(status);
-    return json;
+    return answer;
+  }
+
+  private static String roleFor(String operation) {
+    return describe(operation).at("/security/0/token/0").asString("");
   }
 
   private static JsonNode checkAnswer(String operation, HttpResponse<String> answer) {

@@ -1,6 +1,7 @@
 package org.quillhouse.trials.newsroom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quillhouse.trials.newsroom.Eventually.eventually;
 import static org.quillhouse.trials.newsroom.WireDesk.approval;
@@ -23,12 +24,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import org.quillhouse.trials.faults.check.Sha256;
@@ -237,6 +240,114 @@ final class SignOffTest {
     assertThat(desk.fetch(other, "obit", obituary, "ninjs").status()).isEqualTo(410);
   }
 
+  @Test
+  void noTimeInARequestCanBreakAnEmbargo() {
+    Instant embargo = Instant.now().plusSeconds(120);
+    var fields = Map.of("embargo", embargo.toString(), "headline", "BANK RAISES");
+    String id = desk.sign(one, "bank", release(desk.write("bank", "Rates rise.", fields)));
+    String late = embargo.plusSeconds(1).toString();
+
+    for (String kind : List.of("hold", "kill")) {
+      assertThat(status("bank", request(kind).put("follows", id).put("signedAt", late)))
+          .isEqualTo(422);
+    }
+    String kill = desk.sign(one, "bank", request("kill").put("follows", id));
+
+    assertThat(desk.poll(other).toString()).contains(kill).doesNotContain("BANK RAISES");
+    assertThat(desk.fetch(other, "bank", id, "text").status()).isEqualTo(410);
+    assertThat(desk.fetch(other, "bank", kill, "ninjs").body()).doesNotContain("BANK RAISES");
+  }
+
+  @Test
+  void anEmbargoThatIsNoTimeIsRefusedAndNeverDropped() {
+    for (String embargo :
+        List.of("+275760-09-13T00:00:00Z", "+1000000000-01-01T00:00:00Z", "9am")) {
+      Story story = desk.write("odd", "Words", Map.of("embargo", embargo));
+      assertThat(status("odd", release(story))).as(embargo).isEqualTo(422);
+    }
+  }
+
+  @Test
+  void aCustomerFindsEmbargoedWordsNowhere() {
+    var fields = Map.of("embargo", "2999-01-01T00:00:00Z", "headline", "Merger agreed");
+    String id = desk.sign(one, "merger", release(desk.write("merger", "Merger agreed", fields)));
+
+    assertThat(desk.poll(other)).isEmpty();
+    for (String path :
+        List.of(
+            "",
+            "?q=merger",
+            "/merger/text",
+            "/merger/proof",
+            "/merger/sign-offs",
+            "/merger/sign-offs/" + id + "/text",
+            "/merger/sign-offs/" + id + "/ninjs")) {
+      Answer answer = desk.get(other, "/api/stories" + path, desk.wireToken);
+      assertThat(answer.status()).as(path).isEqualTo(403);
+      assertThat(answer.body()).doesNotContain("Merger", "2999");
+    }
+    assertThatThrownBy(() -> desk.laptopOf("customer", "wire").open("merger").join())
+        .hasMessageContaining("only for the feed");
+  }
+
+  @Test
+  void aFlashMayBeAHeadlineAloneAndItsWritethruIsTheSameItem() {
+    Story story = desk.laptop.open("quake").join();
+    story.setField("slug", "QUAKE");
+    WireDesk.awaitSaved(story);
+    assertThat(status("quake", release(story))).isEqualTo(422);
+    story.setField("headline", "Strong quake hits Lisbon");
+    WireDesk.awaitSaved(story);
+
+    String flash = desk.sign(one, "quake", release(story));
+    desk.write("quake", "It struck at dawn.", Map.of());
+    ObjectNode writethru = approval("update", story, 0, story.length()).put("follows", flash);
+    String update = desk.sign(other, "quake", writethru);
+
+    JsonNode first = json(desk.fetch(other, "quake", flash, "ninjs"));
+    JsonNode second = json(desk.fetch(one, "quake", update, "ninjs"));
+    assertThat(first.at("/headlines/0/value").asString()).isEqualTo("Strong quake hits Lisbon");
+    assertThat(first.has("bodies")).isFalse();
+    assertThat(second.get("uri")).isEqualTo(first.get("uri"));
+    assertThat(second.at("/genres/0/name").asString()).isEqualTo("Update");
+    assertThat(second.has("edNote")).isFalse();
+    assertThat(second.at("/bodies/0/value").asString()).isEqualTo("It struck at dawn.");
+  }
+
+  @Test
+  void theDeskShowsWhatHasBecomeOfEachItemOfAStory() {
+    Story story = desk.write("states", "Words", Map.of());
+    String first = desk.sign(one, "states", release(story));
+    awaitOnDesk("states", "[\"released\"]");
+
+    desk.write("states", ".", Map.of("embargo", "2999-01-01T00:00:00Z"));
+    desk.sign(one, "states", release(story));
+    String hold = desk.sign(one, "states", request("hold").put("follows", first));
+    awaitOnDesk("states", "[\"embargoed\",\"held\"]");
+
+    desk.sign(one, "states", request("kill").put("follows", first));
+    desk.sign(one, "states", approval("correction", story, 0, 5).put("follows", hold));
+    awaitOnDesk("states", "[\"embargoed\",\"killed\"]");
+  }
+
+  @Test
+  void signedWordsDoNotWaitInLineBehindReadersOfDrafts() {
+    desk.write("minutes", "The sitting goes on. ".repeat(150_000), Map.of());
+    String id = desk.sign(one, "cut", release(desk.write("cut", "Rates cut.", Map.of())));
+    assertThat(desk.fetch(one, "cut", id, "text").status()).isEqualTo(200);
+    var proof = cluster.request(one, "/api/stories/minutes/proof").HEAD();
+    var crowd =
+        IntStream.range(0, 150)
+            .mapToObj(i -> cluster.send(proof.copy(), cluster.token("rival-" + i, "reader")))
+            .toList();
+    CompletableFuture.anyOf(crowd.toArray(CompletableFuture[]::new)).join();
+
+    assertThat(desk.fetch(one, "cut", id, "text").body()).isEqualTo("Rates cut.");
+
+    assertThat(crowd.stream().filter(it -> !it.isDone()).count()).isGreaterThan(10);
+    crowd.forEach(CompletableFuture::join);
+  }
+
   /// A node whose clock is a little ahead has listed it by then.
   @Test
   void wordsAskedForJustBeforeTheirEmbargoEndsAreGivenWhenItHas() throws InterruptedException {
@@ -274,6 +385,7 @@ final class SignOffTest {
             request("hold"),
             release(story),
             approval("correction", story, 0, 5).put("reason", "Drops the stop"),
+            approval("update", story, 0, 0),
             request("kill"))) {
       last = desk.sign(one, "ninjs", request.put("follows", last));
       items.add(json(desk.fetch(other, "ninjs", last, "ninjs")));
@@ -281,12 +393,23 @@ final class SignOffTest {
 
     assertThat(items).allSatisfy(item -> assertThat(schema.validate(item)).isEmpty());
     assertThat(items.stream().map(item -> item.get("pubStatus").asString()))
-        .containsExactly("usable", "withheld", "usable", "usable", "canceled");
+        .containsExactly("usable", "withheld", "usable", "usable", "usable", "canceled");
     assertThat(items.stream().map(item -> item.get("version").asString()))
-        .containsExactly("1", "2", "3", "4", "5");
+        .containsExactly("1", "2", "3", "4", "5", "6");
     assertThat(items.get(3).get("edNote").asString()).isEqualTo("Drops the stop\nMore to come");
     assertThat(schema.validate(((ObjectNode) items.getFirst()).put("embargoedUntil", "noon")))
         .isNotEmpty();
+  }
+
+  private static void awaitOnDesk(String story, String states) {
+    eventually(() ->
+        assertThat(
+                json(desk.get(other, "/api/stories"))
+                    .get("stories")
+                    .valueStream()
+                    .filter(row -> row.get("id").asString().equals(story))
+                    .map(row -> row.get("wire").toString()))
+            .containsExactly(states));
   }
 
   private static int status(String story, Object request) {

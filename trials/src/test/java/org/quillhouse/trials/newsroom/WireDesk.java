@@ -31,13 +31,14 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/// An editor with a laptop, and a wire system with a reader's token, in front of a real cluster.
+/// An editor with a laptop, and a wire system with a wire token, in front of a real cluster.
 final class WireDesk implements AutoCloseable {
   private static final int TABS_A_USER = 1_000;
 
   final Laptop laptop;
   final String editorToken;
   final String readerToken;
+  final String wireToken;
   private final LocalCluster cluster;
   private final Path dir;
   private final Fleet fleet = new Fleet();
@@ -47,9 +48,15 @@ final class WireDesk implements AutoCloseable {
     this.cluster = cluster;
     this.dir = dir;
     editorToken = cluster.token("eve", "editor");
-    readerToken = cluster.token("wire", "reader");
+    readerToken = cluster.token("rui", "reader");
+    wireToken = cluster.token("customer", "wire");
     var options = LaptopOptions.of(editorToken, cluster.urls());
     laptop = fleet.start(dir.resolve("eve"), options, new LaptopListener() {}).join();
+  }
+
+  Laptop laptopOf(String user, String role) {
+    var options = LaptopOptions.of(cluster.token(user, role), cluster.urls());
+    return fleet.start(dir.resolve(user), options, new LaptopListener() {}).join();
   }
 
   Story write(String id, String text, Map<String, String> fields) {
@@ -65,8 +72,7 @@ final class WireDesk implements AutoCloseable {
     var replica = new Replica();
     for (int done = 0; done < tabs; done += TABS_A_USER) {
       String user = "stringer-" + done;
-      var options = LaptopOptions.of(cluster.token(user, "reporter"), cluster.urls());
-      Laptop theirs = fleet.start(dir.resolve(user), options, new LaptopListener() {}).join();
+      Laptop theirs = laptopOf(user, "reporter");
       Story story = theirs.open(id).join();
       for (int tab = done; tab < Math.min(tabs, done + TABS_A_USER); tab++) {
         story.take(List.of(replica.insert(new Author(user, tab), tab, "x", 0)));
@@ -116,11 +122,15 @@ final class WireDesk implements AutoCloseable {
   }
 
   Answer get(Node node, String path) {
-    return firstAnswer(() -> send(cluster.request(node, path), readerToken));
+    return get(node, path, readerToken);
+  }
+
+  Answer get(Node node, String path, String token) {
+    return firstAnswer(() -> send(cluster.request(node, path), token));
   }
 
   Answer fetch(Node node, String story, String id, String form) {
-    return get(node, "/api/stories/" + story + "/sign-offs/" + id + "/" + form);
+    return get(node, "/api/stories/" + story + "/sign-offs/" + id + "/" + form, wireToken);
   }
 
   List<JsonNode> signOffs(Node node, String story) {
@@ -135,10 +145,10 @@ final class WireDesk implements AutoCloseable {
     var items = new ArrayList<JsonNode>();
     JsonNode page;
     do {
-      page = json(get(node, "/api/wire?cursor=" + cursor));
+      page = json(get(node, "/api/wire?cursor=" + cursor, wireToken));
       page.get("items").forEach(items::add);
       cursor = page.get("cursor").asString();
-    } while (page.get("more").asBoolean());
+    } while (page.get("more").asBoolean() || page.get("delayed").asInt() > 0);
     return items;
   }
 

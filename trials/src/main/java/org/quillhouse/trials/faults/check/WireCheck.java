@@ -175,7 +175,8 @@ final class WireCheck {
       }
     }
     system.pollBeganMicros = Math.min(system.pollBeganMicros, call.sentMicros());
-    if (!page.path("more").asBoolean()) {
+    // A page that says that items are delayed is, for those, the same as "not now".
+    if (!page.path("more").asBoolean() && page.path("delayed").asInt(0) == 0) {
       system.polls.put(system.pollBeganMicros, call.answeredMicros());
       system.pollBeganMicros = Edit.NEVER;
     }
