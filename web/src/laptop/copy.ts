@@ -7,6 +7,7 @@ import { Listeners } from "./listeners";
 import type { Premises } from "./premises";
 import type { Session } from "./session";
 import { StoredStory } from "./stored-story";
+import type { Archived } from "./wire/reply";
 
 /** Changes further apart than this are never a clash, so stamps need say nothing of them. */
 const REVIEW_REACH = 32;
@@ -38,6 +39,7 @@ export class Copy {
   readonly loading: Promise<void>;
   isLoaded = false;
   link: Link | undefined;
+  archived: Archived | undefined;
 
   readonly #premises: Premises;
   readonly #owner: CopyOwner;
@@ -104,6 +106,7 @@ export class Copy {
       ledger.unsaved,
       ledger.unstored,
       this.stored.isSetAside,
+      this.archived,
       link?.offers.refusal,
       link?.isLive,
       link?.progress,

@@ -60,6 +60,7 @@ export class Offers {
   #progressAtMillis = -Infinity;
   #refusals = 0;
   #isHalted = false;
+  #isHaltedForGood = false;
   #isLive = false;
 
   constructor(
@@ -103,6 +104,7 @@ export class Offers {
 
   /** Starts again from what the node has acknowledged. */
   offerAgain(): void {
+    if (this.#isHaltedForGood) return;
     this.#isHalted = false;
     this.#forgetOffers();
     this.offerSoon();
@@ -140,6 +142,13 @@ export class Offers {
     });
     for (const author of lacked) this.#starts.set(author, 0);
     if (lacked.length > 0) this.offerAgain();
+  }
+
+  /** A refusal that no new token will lift. */
+  haltForGood(reason: string): void {
+    this.#isHalted = false;
+    this.onRefused({ retryable: false, reason });
+    this.#isHaltedForGood = true;
   }
 
   onRefused({ retryable, reason }: Refusal): void {

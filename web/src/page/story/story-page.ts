@@ -12,6 +12,7 @@ import { Notices } from "../notices";
 import { sentence } from "../phrases";
 import { Review } from "../review/review";
 import { WirePane } from "../wire/wire-pane";
+import { followIfArchived } from "./archived-story";
 import { download } from "./download";
 import { PeoplePane } from "./people-pane";
 import { SaveIndicator } from "./save-indicator";
@@ -46,6 +47,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   );
   keepNamed(story, title);
   guardUnsavedWork(laptop, story, notices);
+  followIfArchived(story, notices);
 
   await firstCopy(story);
   warnUntilFetched(story, notices);
@@ -113,7 +115,7 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
     if (story.isSetAside && story.unstored === 0) location.reload();
     notices.set(
       "refusal",
-      refusal?.retryable === false
+      refusal?.retryable === false && story.unsaved > 0
         ? {
             alarm: true,
             title: "The desk refused your edits.",

@@ -7,11 +7,18 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.quillhouse.node.archive.ArchiveRoutes;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.NodeView;
 import org.quillhouse.node.signin.Tokens;
@@ -24,11 +31,13 @@ public final class AdminClient implements AutoCloseable {
 
   private final HttpClient http;
   private final Tokens tokens;
+  private final List<String> urls;
 
   public AdminClient(ClusterFolder folder) {
     String ca = folder.clusterFile().ca();
     http = NodeClient.builder(ca == null ? null : Path.of(ca)).connectTimeout(TIMEOUT).build();
     tokens = new Tokens(folder.secret(), InstantSource.system());
+    urls = folder.clusterFile().nodes().stream().map(ClusterFile.Entry::url).toList();
   }
 
   /// A request with a token, for [#send].
@@ -48,6 +57,29 @@ public final class AdminClient implements AutoCloseable {
   /// What the node at `url` sees, or nothing if it does not say.
   public CompletableFuture<Optional<NodeView>> view(String url) {
     return ask(request(url + "/api/status").build(), NodeView.class);
+  }
+
+  /// Posts an order to one node after another, until one has it on disks in two racks.
+  public <T> T order(String path, Object order, Class<T> outcome) {
+    var body = HttpRequest.BodyPublishers.ofString(Json.MAPPER.writeValueAsString(order));
+    return urls.stream()
+        .flatMap(url -> ask(request(url + path).POST(body).build(), outcome).join().stream())
+        .findFirst()
+        .orElseThrow(
+            () -> new SetupException("nodes in two racks did not confirm it; run it again"));
+  }
+
+  /// What any node that answers knows to be archived, latest first.
+  public List<Succession> archivedStories() {
+    var answers =
+        urls.stream()
+            .map(url -> ask(request(url + ArchiveRoutes.PATH).build(), Succession[].class))
+            .toList();
+    return answers.stream()
+        .flatMap(answer -> answer.join().stream().flatMap(Arrays::stream))
+        .distinct()
+        .sorted(Comparator.comparingLong(Succession::epochSeconds).reversed())
+        .toList();
   }
 
   /// The answer as JSON, or nothing if it is anything but 200, or does not come.

@@ -1,5 +1,7 @@
 package org.quillhouse.cli;
 
+import org.quillhouse.cli.archive.ArchiveCommand;
+import org.quillhouse.cli.archive.HistoryCommand;
 import org.quillhouse.cli.backup.Backup;
 import org.quillhouse.cli.backup.Restore;
 import org.quillhouse.cli.cluster.ClusterCommand;
@@ -35,6 +37,8 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       TokenCommand.class,
       RevokeCommand.class,
+      HistoryCommand.class,
+      ArchiveCommand.class,
       StatusCommand.class,
       ClusterCommand.class,
       Backup.class,

@@ -1,11 +1,6 @@
 package org.quillhouse.cli;
 
-import java.net.http.HttpRequest.BodyPublishers;
-import java.util.Optional;
-import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.config.Json;
-import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.signin.RevocationRoutes;
 import org.quillhouse.node.signin.RevocationRoutes.Outcome;
 import org.quillhouse.node.signin.Tokens;
@@ -39,17 +34,8 @@ final class RevokeCommand implements Runnable {
   }
 
   private Outcome revoke(ClusterFolder folder) {
-    var order =
-        BodyPublishers.ofString(Json.MAPPER.writeValueAsString(new RevocationRoutes.Order(user)));
     try (var admin = new AdminClient(folder)) {
-      for (ClusterFile.Entry node : folder.clusterFile().nodes()) {
-        var request = admin.request(node.url() + RevocationRoutes.PATH).POST(order).build();
-        Optional<Outcome> outcome = admin.ask(request, Outcome.class).join();
-        if (outcome.isPresent()) {
-          return outcome.get();
-        }
-      }
+      return admin.order(RevocationRoutes.PATH, new RevocationRoutes.Order(user), Outcome.class);
     }
-    throw new SetupException("nodes in two racks did not confirm it; run it again");
   }
 }

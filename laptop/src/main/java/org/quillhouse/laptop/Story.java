@@ -2,6 +2,7 @@ package org.quillhouse.laptop;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -106,6 +107,11 @@ public final class Story implements AutoCloseable {
   /// Whether it has caught up with a node, and is getting each edit as it is saved.
   public boolean isLive() {
     return laptop.call(story::isLive);
+  }
+
+  /// Why this copy will never be live again, if the story has been archived.
+  public Optional<String> whyClosed() {
+    return laptop.call(story::whyClosed);
   }
 
   /// Since when this copy has had the same text and fields.

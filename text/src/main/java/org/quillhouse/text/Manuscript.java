@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.quillhouse.text.AuthorLog.Kind;
 
 /// A story's texts and fields as they stood at one moment. It never changes, and any thread may
@@ -141,8 +142,19 @@ public final class Manuscript {
     return whole.out.toBytes();
   }
 
+  /// A section as it would read had each author stopped after `keptSteps`. What others typed among
+  /// the words that are left out stays where it is.
+  public String textKeeping(Section section, ToIntFunction<Author> keptSteps) {
+    var whole = new Excerpt(0, Integer.MAX_VALUE);
+    walk(Map.of(section, whole), new Markers(logs, log -> keptSteps.applyAsInt(log.author)));
+    return whole.text();
+  }
+
   private void walk(Map<Section, Excerpt> wanted) {
-    var markers = new Markers(logs);
+    walk(wanted, new Markers(logs));
+  }
+
+  private void walk(Map<Section, Excerpt> wanted, Markers markers) {
     TreeWalk.visit(
         logs,
         markers,

@@ -1,11 +1,19 @@
 package org.quillhouse.text;
 
+import java.util.function.ToIntFunction;
+
 /// Which characters are deleted: a bit for each slot, worked out from the logs in O(slots + spans).
 final class Markers {
   private final long[][] bits;
   private int visibleCount;
 
   Markers(AuthorLogs logs) {
+    this(logs, AuthorLog::count);
+  }
+
+  /// As if each author had stopped after `keptSteps`: later deletes do not count, and later
+  /// characters are deleted.
+  Markers(AuthorLogs logs, ToIntFunction<AuthorLog> keptSteps) {
     bits = new long[logs.size()][];
     for (int index = 0; index < bits.length; index++) {
       bits[index] = new long[Math.ceilDiv(logs.get(index).slots.count(), Long.SIZE)];
@@ -14,14 +22,19 @@ final class Markers {
     DeletedRanges.Visitor marking = this::mark;
     for (int index = 0; index < bits.length; index++) {
       AuthorLog log = logs.get(index);
+      int kept = keptSteps.applyAsInt(log);
       for (int span = 0; span < log.spanCount(); span++) {
         int from = log.start(span);
         int to = log.end(span);
+        int keptTo = Math.clamp(kept, from, to);
         if (log.isInsert(span)) {
           visibleCount += to - from;
-        } else if (log.isDelete(span)) {
-          long lowest = logs.get(log.targetAuthor(span)).key(log.lowestDeleted(span, from, to));
-          deleted.add(lowest, lowest + to - from, marking);
+          if (keptTo < to) {
+            mark(log.key(keptTo), log.key(keptTo) + to - keptTo);
+          }
+        } else if (log.isDelete(span) && keptTo > from) {
+          long lowest = logs.get(log.targetAuthor(span)).key(log.lowestDeleted(span, from, keptTo));
+          deleted.add(lowest, lowest + keptTo - from, marking);
         }
       }
     }

@@ -57,7 +57,7 @@ public final class Backup implements Callable<Integer> {
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     ExecutorService workers = Executors.newFixedThreadPool(SHARDS_AT_ONCE);
     try (var admin = new AdminClient(folder);
-        var file = new BackupFile(path)) {
+        var file = new BackupFile(path, admin.archivedStories())) {
       var homes = new Homes(admin, folder.clusterFile());
       homes.locate();
       for (String prefix : PREFIXES) {

@@ -12,17 +12,19 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.Parcel;
 import org.quillhouse.node.config.DurableFiles;
 
 /// A backup, written and read as a stream. Inside gzip, whose checksum covers it all, are a line
-/// with the format, each [Parcel] after a byte 1, and a byte 0. It has its name only once it is
-/// complete and fsynced. Any thread may add to it.
+/// with the format, the archived stories, each [Parcel] after a byte 1, and a byte 0. It has its
+/// name only once it is complete and fsynced. Any thread may add to it.
 final class BackupFile implements AutoCloseable {
-  private static final byte[] FORMAT = "quillhouse backup 1\n".getBytes(US_ASCII);
+  private static final byte[] FORMAT = "quillhouse backup 2\n".getBytes(US_ASCII);
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final Path path;
@@ -32,7 +34,7 @@ final class BackupFile implements AutoCloseable {
   private final DataOutputStream out;
   private long stories;
 
-  BackupFile(Path path) throws IOException {
+  BackupFile(Path path, List<Succession> archived) throws IOException {
     this.path = path.toAbsolutePath();
     // A temporary file is for its owner's eyes only, as embargoed stories should be.
     draft = Files.createTempFile(this.path.getParent(), path.getFileName() + ".", ".part");
@@ -40,15 +42,26 @@ final class BackupFile implements AutoCloseable {
     zip = new GZIPOutputStream(file, BUFFER_BYTES);
     out = new DataOutputStream(new BufferedOutputStream(zip, BUFFER_BYTES));
     out.write(FORMAT);
+    out.writeInt(archived.size());
+    for (Succession succession : archived) {
+      out.writeUTF(succession.story());
+      out.writeUTF(succession.successor());
+      out.writeUTF(succession.origin());
+      out.writeLong(succession.epochSeconds());
+    }
   }
 
   /// Hands over each story, and returns how many there were. Damage may show only at the end.
-  static long read(Path path, Consumer<Parcel> each) throws IOException {
+  static long read(Path path, Consumer<Succession> archived, Consumer<Parcel> each)
+      throws IOException {
     try (InputStream file = Files.newInputStream(path);
         var in =
             new DataInputStream(new BufferedInputStream(new GZIPInputStream(file, BUFFER_BYTES)))) {
       if (!Arrays.equals(in.readNBytes(FORMAT.length), FORMAT)) {
         throw new IOException("it is not a backup in a format that this version knows");
+      }
+      for (int left = in.readInt(); left > 0; left--) {
+        archived.accept(new Succession(in.readUTF(), in.readUTF(), in.readUTF(), in.readLong()));
       }
       long stories = 0;
       for (; in.readBoolean(); stories++) {

@@ -14,6 +14,7 @@ import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.disk.Loader;
+import org.quillhouse.node.net.GossipMap;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Backups;
@@ -45,7 +46,8 @@ public final class Restore implements Runnable {
     List<ClusterFile.Entry> nodes = new ClusterFolder(dir).clusterFile().nodes();
     try {
       // Read through once, so that a damaged file changes nothing.
-      BackupFile.read(path, _ -> {});
+      var orders = new HashMap<String, GossipMap.Entry>();
+      BackupFile.read(path, archived -> archived.asOrder().forEach(orders::putIfAbsent), _ -> {});
       nodes.forEach(this::claim);
       for (ClusterFile.Entry node : nodes) {
         if (Files.exists(Path.of(node.config()))) {
@@ -54,6 +56,7 @@ public final class Restore implements Runnable {
       }
       long stories = load(configOf(nodes.getFirst()));
       for (ClusterFile.Entry node : nodes) {
+        GossipMap.write(configOf(node).data(), orders);
         DurableFiles.move(hidden(node), Path.of(node.config()));
       }
       System.out.printf("Restored %s onto %d nodes.%n", Plurals.stories(stories), nodes.size());
@@ -80,6 +83,7 @@ public final class Restore implements Runnable {
     long stories =
         BackupFile.read(
             path,
+            _ -> {},
             parcel -> {
               List<Disk.Change> entries =
                   Backups.entriesOf(parcel.story(), parcel.batches(), checksumKey);

@@ -10,6 +10,7 @@ import org.quillhouse.laptop.Fleet;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.laptop.LaptopListener;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +38,9 @@ public final class Tail implements Callable<Integer> {
                 .join());
     while (!System.out.checkError()) {
       Thread.sleep(1000);
-      if (!story.isLive()) {
+      if (story.whyClosed().isPresent()) {
+        throw new SetupException(story.whyClosed().get());
+      } else if (!story.isLive()) {
         target.failIfSignedOut();
       }
     }

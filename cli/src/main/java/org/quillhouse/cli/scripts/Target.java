@@ -35,11 +35,10 @@ record Target(String story, LaptopOptions options, @Nullable Path ca) {
     }
   }
 
-  static Target in(ClusterFolder folder, String story, String user) {
+  static Target in(ClusterFolder folder, String story, String user, Role role) {
     ClusterFile cluster = folder.clusterFile();
     String token =
-        new Tokens(folder.secret(), InstantSource.system())
-            .issue(user, Role.REPORTER, Duration.ofDays(30));
+        new Tokens(folder.secret(), InstantSource.system()).issue(user, role, Duration.ofDays(30));
     return new Target(
         story,
         LaptopOptions.of(token, cluster.nodes().stream().map(ClusterFile.Entry::url).toList()),

@@ -8,6 +8,7 @@ import org.quillhouse.cli.FolderOption;
 import org.quillhouse.cli.Lifetime;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Role;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -51,7 +52,7 @@ final class TargetOptions {
     require(Names.isValid(story), "a story's id is " + Names.RULE);
     if (servers.isEmpty()) {
       require(Tokens.isValidUser(user), "a user's name is " + Tokens.USER_RULE);
-      return Target.in(dir.folder(), story, user);
+      return Target.in(dir.folder(), story, user, Role.REPORTER);
     }
     String token = System.getenv().getOrDefault(TOKEN, "").strip();
     require(!token.isEmpty(), "--server needs a token in " + TOKEN);

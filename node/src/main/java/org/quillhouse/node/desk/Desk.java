@@ -2,6 +2,7 @@ package org.quillhouse.node.desk;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
@@ -18,12 +19,20 @@ public final class Desk {
   private final Catalogue catalogue;
   private final DeskRoutes routes;
 
-  public Desk(NodeConfig config, WatchedDisk watched, CoreLoop core, Node node, NodeClient others) {
+  public Desk(
+      NodeConfig config,
+      WatchedDisk watched,
+      CoreLoop core,
+      Node node,
+      NodeClient others,
+      ArchivedStories archived) {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes;
     indexer = new Indexer(folder, watched.disk, watched.changes, node.memory());
-    catalogue = new Catalogue(core, node, watched.changes, indexer, new WireStates(watched.disk));
-    routes = new DeskRoutes(config.self(), core, node, catalogue, others);
+    catalogue =
+        new Catalogue(
+            core, node, watched.changes, indexer, new WireStates(watched.disk, archived::originOf));
+    routes = new DeskRoutes(config.self(), core, node, catalogue, others, archived);
   }
 
   public List<Route> routes() {

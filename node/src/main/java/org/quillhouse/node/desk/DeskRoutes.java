@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.http.Request;
@@ -32,10 +33,18 @@ final class DeskRoutes {
   private final Node node;
   private final Catalogue catalogue;
   private final NodeClient others;
+  private final ArchivedStories archived;
   private final Quota canvasses = new Quota(MAX_CANVASSES);
   private final SharedAnswers<Question, Response> shared = new SharedAnswers<>();
 
-  DeskRoutes(Member self, CoreLoop core, Node node, Catalogue catalogue, NodeClient others) {
+  DeskRoutes(
+      Member self,
+      CoreLoop core,
+      Node node,
+      Catalogue catalogue,
+      NodeClient others,
+      ArchivedStories archived) {
+    this.archived = archived;
     this.self = self;
     this.core = core;
     this.node = node;
@@ -97,7 +106,10 @@ final class DeskRoutes {
         throw Problem.notNow("This node is starting.");
       }
       var placements = shards.stream().map(ShardStatus::placement).toList();
-      return new Canvass(question, self, outlook.inReach(), placements, this::ask).run();
+      Listing all = new Canvass(question, self, outlook.inReach(), placements, this::ask).run();
+      return new Listing(
+          all.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList(),
+          all.partial());
     } catch (CoreBusyException | InterruptedException _) {
       throw Problem.notNow("This node is too busy to answer.");
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.signoff.SignOffs;
@@ -24,16 +25,19 @@ final class WireStates {
   private record Remembered(long checksum, Instant validUntil, List<WireItem.State> states) {}
 
   private final RocksDisk disk;
+  private final UnaryOperator<String> origins;
   private final SequencedMap<String, Remembered> remembered = new LinkedHashMap<>(16, 0.75f, true);
 
-  WireStates(RocksDisk disk) {
+  /// @param origins gives the id under which a story's sign-offs are kept
+  WireStates(RocksDisk disk, UnaryOperator<String> origins) {
+    this.origins = origins;
     this.disk = disk;
   }
 
   /// Each state that one of the story's items is in.
   synchronized List<WireItem.State> of(String story, Instant now) {
     List<byte[]> batches =
-        disk.readNow(Layout.storyPrefix(SignOffs.storedAs(story)), Layout::batches);
+        disk.readNow(Layout.storyPrefix(SignOffs.storedAs(origins.apply(story))), Layout::batches);
     if (batches.isEmpty()) {
       return List.of();
     }

@@ -33,6 +33,10 @@ public record Request(
     return pass == null ? Quotas.NOBODY : pass.user();
   }
 
+  public boolean hasRole(Role role) {
+    return pass != null && pass.role().includes(role);
+  }
+
   public void require(Role role) {
     require(pass, role);
   }

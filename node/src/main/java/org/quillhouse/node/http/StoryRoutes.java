@@ -3,6 +3,7 @@ package org.quillhouse.node.http;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Role;
@@ -18,9 +19,12 @@ public final class StoryRoutes {
   private final CoreLoop core;
   private final Node node;
   private final Press press;
+  private final UnaryOperator<Route.Handler> guard;
   private final Hatch reads = new Hatch(MAX_READS);
 
-  public StoryRoutes(CoreLoop core, Node node, Press press) {
+  /// Makes the routes. `guard` keeps archived stories from all but admins.
+  public StoryRoutes(CoreLoop core, Node node, Press press, UnaryOperator<Route.Handler> guard) {
+    this.guard = guard;
     this.core = core;
     this.node = node;
     this.press = press;
@@ -28,7 +32,7 @@ public final class StoryRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/api/stories/{story}/text", Role.READER, reads.serving(this::text)),
+        Route.get("/api/stories/{story}/text", Role.READER, guard.apply(reads.serving(this::text))),
         Route.get("/api/stories/{story}/homes", Role.READER, this::homes));
   }
 

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.Clocks;
 import org.quillhouse.node.http.Hatch;
 import org.quillhouse.node.http.Press;
@@ -35,6 +36,7 @@ public final class SignOffRoutes {
   private record Listing(Instant now, List<SignOffs.Summary> signOffs, List<WireItem> items) {}
 
   private final Archive archive;
+  private final ArchivedStories archived;
   private final Feed feed;
   private final WordStore wordStore;
   private final InstantSource clock;
@@ -49,7 +51,9 @@ public final class SignOffRoutes {
   private final Hatch lists = new Hatch(16);
   private final Hatch proofs = new Hatch(4);
 
-  public SignOffRoutes(CoreLoop core, Node node, Press press, InstantSource clock) {
+  public SignOffRoutes(
+      CoreLoop core, Node node, Press press, ArchivedStories archived, InstantSource clock) {
+    this.archived = archived;
     this.archive = new CoreArchive(core, node);
     this.feed = new Feed(archive);
     this.wordStore = new WordStore(archive);
@@ -62,7 +66,10 @@ public final class SignOffRoutes {
     return List.of(
         Route.post(SIGN_OFFS, Role.EDITOR, this::sign),
         Route.get(SIGN_OFFS, Role.READER, lists.serving(this::list)),
-        Route.get("/api/stories/{story}/proof", Role.READER, proofs.serving(this::proof)),
+        Route.get(
+            "/api/stories/{story}/proof",
+            Role.READER,
+            archived.guarding(proofs.serving(this::proof))),
         Route.get(SIGN_OFFS + "/{id}/text", Role.WIRE, item((_, text) -> Response.text(text))),
         Route.get(
             SIGN_OFFS + "/{id}/ninjs",
@@ -87,32 +94,48 @@ public final class SignOffRoutes {
 
   private Response sign(Approval approval, Request request)
       throws InterruptedException, CoreBusyException {
-    String story = request.name("story");
+    String draft = request.name("story");
     String user = request.user();
-    SignOffs signOffs = feed.signOffsOf(story);
+    SignOffs signOffs = signOffsOf(draft);
+    String story = archived.originOf(draft);
     request.checkTokenAgain().run();
     Optional<Statement> earlierAttempt = signOffs.findFirst(it -> approval.made(it, user));
     if (earlierAttempt.isPresent()) {
       // Its node may have died before it could tell anybody.
-      archive.announce(story);
+      archive.announce(archived.latestOf(story));
       return Response.json(signOffs.summaryOf(earlierAttempt.get()));
     }
     Words words = approval.wordsToProve();
+    if (words != null) {
+      archived.refuseIfArchived(draft);
+    }
     Proof.Range proof =
         words == null
             ? null
-            : press.saved(story, saved -> Proof.of(words, saved)).orElseThrow(Proof::notSaved);
+            : press.saved(draft, saved -> Proof.of(words, saved)).orElseThrow(Proof::notSaved);
     Statement statement = approval.check(story, user, signOffs, proof, clock.instant());
     if (words != null && proof != null) {
       wordStore.put(story, words, proof.text());
       request.checkTokenAgain().run();
     }
     feed.publish(statement);
+    if (archived.find(story).isPresent()) {
+      archive.announce(archived.latestOf(story));
+    }
     return Response.json(feed.signOffsOf(story).summaryOf(statement));
   }
 
+  /// A story that carries an archived one on shares its sign-offs, so that it can update or kill
+  /// them.
+  private SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
+    String origin = archived.originOf(story);
+    SignOffs signOffs = feed.signOffsOf(origin);
+    // A node that was away may have heard of the archiving only in the course of that read.
+    return origin.equals(archived.originOf(story)) ? signOffs : signOffsOf(story);
+  }
+
   private Response list(Request request) throws InterruptedException, CoreBusyException {
-    SignOffs signOffs = feed.signOffsOf(request.name("story"));
+    SignOffs signOffs = signOffsOf(request.name("story"));
     Instant now = clock.instant();
     return Response.json(new Listing(now, signOffs.summaries(), signOffs.items(now)));
   }
@@ -167,7 +190,7 @@ public final class SignOffRoutes {
 
   /// Anybody below an editor gets only what the feed lists.
   private Statement statementFor(Request request) throws InterruptedException, CoreBusyException {
-    SignOffs signOffs = feed.signOffsOf(request.name("story"));
+    SignOffs signOffs = signOffsOf(request.name("story"));
     Statement statement =
         signOffs
             .find(request.name("id"))

@@ -71,6 +71,11 @@ final class Copy {
     return link != null && link.isLive();
   }
 
+  /// Why the cluster will send nothing of this story, or null if it may.
+  @Nullable String whyClosed() {
+    return link == null ? null : link.whyClosed();
+  }
+
   boolean hasEditsToSend() {
     return ledger.unsavedCount() > 0 || (link != null && link.unacknowledgedBytes() > 0);
   }

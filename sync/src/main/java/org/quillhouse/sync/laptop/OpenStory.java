@@ -1,6 +1,7 @@
 package org.quillhouse.sync.laptop;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.wire.Wire;
@@ -68,6 +69,11 @@ public final class OpenStory {
   /// Whether it has caught up with a node, and is getting each edit as it is saved.
   public boolean isLive() {
     return open().isLive();
+  }
+
+  /// Why this copy will never be live again, if the story has been archived.
+  public Optional<String> whyClosed() {
+    return Optional.ofNullable(open().whyClosed());
   }
 
   /// A time of day since which this copy has had the same text and fields.

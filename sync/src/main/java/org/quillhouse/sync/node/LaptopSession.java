@@ -67,6 +67,8 @@ final class LaptopSession extends Session {
     } else if (!pass().role().includes(Role.EDITOR)
         && edits.stream().anyMatch(LaptopSession::isPrivileged)) {
       link.refuse(false, "only an editor may make an editor's annotation");
+    } else if (node.sessions.successorOf(link.storyId) != null) {
+      link.refuse(false, "the story is archived");
     } else if (overdrawn != null) {
       link.refuse(overdrawn);
     } else if (node.rates.written.isOverdrawn(caller())) {
@@ -132,7 +134,11 @@ final class LaptopSession extends Session {
   @Override
   protected boolean admit(Link link) {
     Quota links = node.quotas.get(Limit.LINKS);
-    if (admitted.containsKey(link.storyId)) {
+    closeIfArchived(link);
+    if (!link.isOpen()) {
+      charge(DECLINED_OPEN_WEIGHT);
+      return false;
+    } else if (admitted.containsKey(link.storyId)) {
       link.decline("the story is open on this connection already");
     } else if (!links.hasRoom(caller(), 1)) {
       link.decline(Limit.LINKS);
@@ -176,6 +182,22 @@ final class LaptopSession extends Session {
   void recheckToken() {
     if (pass != null && node.doorman.check(token) instanceof Doorman.TurnedDown(String reason)) {
       reject(false, reason);
+    }
+  }
+
+  void recheckArchived() {
+    List.copyOf(links()).forEach(this::closeIfArchived);
+  }
+
+  /// Tells the laptop if the story is archived. Only an admin's link stays open.
+  private void closeIfArchived(Link link) {
+    String successor = node.sessions.successorOf(link.storyId);
+    if (successor != null) {
+      boolean readable = pass().role().includes(Role.ADMIN);
+      send(new Reply.Archived(link.id, successor, readable));
+      if (!readable) {
+        link.close();
+      }
     }
   }
 

@@ -2,7 +2,9 @@ package org.quillhouse.sync.node;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.wire.Reply;
@@ -17,6 +19,8 @@ final class Sessions {
   // Apart from the laptops', so that their flood cannot crowd out what homes hold for each other.
   private final Budget heldForNodes = new Budget(32L << 20);
   private final StoryQuota storyQuota;
+
+  private Map<String, String> successors = Map.of();
 
   Sessions(Node node) {
     this.node = node;
@@ -60,6 +64,18 @@ final class Sessions {
 
   void recheckTokens() {
     List.copyOf(laptops).forEach(LaptopSession::recheckToken);
+  }
+
+  void setArchived(Map<String, String> latest) {
+    if (!latest.equals(successors)) {
+      successors = latest;
+      List.copyOf(laptops).forEach(LaptopSession::recheckArchived);
+    }
+  }
+
+  /// The story that carries this one on, or null unless it is archived.
+  @Nullable String successorOf(String story) {
+    return successors.get(story);
   }
 
   void closeThoseOf(String peer) {

@@ -132,11 +132,15 @@ public final class LocalCluster extends ClusterDirectory {
 
   /// Starts a node that is not running, without waiting for it to be ready.
   public void start(Node node) {
+    start(node, options.jvmOptions);
+  }
+
+  public void start(Node node, List<String> jvmOptions) {
     if (isRunning(node)) {
       throw new IllegalStateException(node.name() + " is running already");
     }
     var builder =
-        Launcher.quillhouse(options.jvmOptions, List.of("node", node.config().toString()))
+        Launcher.quillhouse(jvmOptions, List.of("node", node.config().toString()))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log(node).toFile()));
     builder.command().addAll(0, options.wrapper.apply(node));

@@ -69,6 +69,7 @@ class OpenApiTest {
     signOff = call("post /api/stories/{story}/sign-offs", release, 200).get("id").asString();
     eventually(() -> assertThat(call("get /api/stories", "", 200).get("stories")).isNotEmpty());
     call("post /api/revocations", Map.of("user", "mallory"), 200);
+    call("post /api/archive", Map.of("story", "verdict", "successor", "verdict"), 400);
     call("post /api/cluster/roster", call("get /api/cluster/roster", "", 200), 200);
     call("post /api/cluster/recover", List.of(), 200);
     call("post /api/cluster/trust-copy", Map.of(), 200);

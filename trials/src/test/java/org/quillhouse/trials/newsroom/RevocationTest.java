@@ -61,7 +61,7 @@ class RevocationTest {
       assertThat(firstAnswer(cluster, away, story, old)).as("a node that was away").isEqualTo(401);
 
       // A node acts on the news before it has written it down.
-      eventually(() -> assertThat(away.data().resolve("revoked.json")).exists());
+      eventually(() -> assertThat(away.data().resolve("orders.json")).exists());
       cluster.kill(running);
       cluster.start(away);
       assertThat(firstAnswer(cluster, away, story, old)).as("a node on its own").isEqualTo(401);

@@ -1,0 +1,164 @@
+package org.quillhouse.cli.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.cli.AdminClient;
+import org.quillhouse.cli.FolderOption;
+import org.quillhouse.cli.scripts.ScriptLaptop;
+import org.quillhouse.node.archive.ArchiveRoutes;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.History;
+import org.quillhouse.text.Section;
+import org.quillhouse.text.Version;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/// Closes a story to all but admins, reads it once nothing more can be saved in it, and writes its
+/// text into a new one. Each step can be repeated, so a run that was cut off is run again.
+@Command(
+    name = "archive",
+    description = "Sets a story aside for admins only, and carries its text on in a new story.")
+public final class ArchiveCommand implements Callable<Integer> {
+  private static final int MAX_STEM_LENGTH = 116;
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  @Spec CommandSpec spec;
+  @Mixin FolderOption dir;
+
+  @Parameters(paramLabel = "STORY")
+  String story;
+
+  @Option(names = "--without", paramLabel = "USER", description = "Leaves this user's edits out.")
+  @Nullable String without;
+
+  @Option(
+      names = "--after",
+      paramLabel = "VERSION",
+      description = "Only those after this version, from `history --user`.")
+  @Nullable String after;
+
+  @Option(names = "--dry-run", description = "Prints the text that would go on. Changes nothing.")
+  boolean dryRun;
+
+  @Option(names = "--again", description = "Carries an archived story on anew, in another story.")
+  boolean again;
+
+  @Override
+  public Integer call() throws InterruptedException, IOException {
+    if (!Names.isValid(story)) {
+      throw new ParameterException(spec.commandLine(), "a story's id is " + Names.RULE);
+    }
+    if (after != null && without == null) {
+      throw new ParameterException(spec.commandLine(), "--after needs --without");
+    }
+    try (var admin = new AdminClient(dir.folder())) {
+      var reader = new HistoryReader(admin, dir.folder().clusterFile());
+      History draft = reader.read(story);
+      Version kept = keptOfUser(draft);
+      if (dryRun) {
+        System.out.writeBytes(
+            carry(draft, kept).texts().getOrDefault(Section.BODY, "").getBytes(UTF_8));
+        return 0;
+      }
+      ArchiveRoutes.Outcome outcome = archive(admin, reader);
+      Succession succession = outcome.succession();
+      write(carry(reader.read(story), kept), succession, reader.read(succession.successor()));
+      System.err.println(story + " is archived, for admins only. It carries on as:");
+      System.out.println(succession.successor());
+      if (!outcome.unconfirmed().isEmpty()) {
+        System.err.println(
+            "Will hear of it when they are back: " + String.join(", ", outcome.unconfirmed()));
+      }
+      return 0;
+    }
+  }
+
+  /// The steps of the user in `--without` that stay.
+  private Version keptOfUser(History history) {
+    if (history.version().isEmpty()) {
+      throw new SetupException("there is no story " + story);
+    }
+    if (without != null && history.authorsOf(without).isEmpty()) {
+      throw new SetupException(without + " has not edited " + story);
+    }
+    return without == null || after == null
+        ? Version.EMPTY
+        : new UserVersions(history, without)
+            .upTo(after)
+            .orElseThrow(() -> new SetupException("`history --user` has no version " + after));
+  }
+
+  private CarriedText carry(History history, Version kept) {
+    return CarriedText.of(
+        history.manuscript(),
+        author -> author.user().equals(without) ? kept.count(author) : history.count(author));
+  }
+
+  private ArchiveRoutes.Outcome archive(AdminClient admin, HistoryReader reader) {
+    List<Succession> known = admin.archivedStories();
+    Optional<String> earlier =
+        known.stream()
+            .filter(it -> it.story().equals(story))
+            .map(Succession::successor)
+            .findFirst();
+    String successor = earlier.filter(_ -> !again).orElseGet(() -> unusedId(reader, known));
+    return admin.order(
+        ArchiveRoutes.PATH, new ArchiveRoutes.Order(story, successor), ArchiveRoutes.Outcome.class);
+  }
+
+  /// Such as `budget.317`: the lowest number that puts it in the shard of the story's sign-offs.
+  private String unusedId(HistoryReader reader, List<Succession> known) {
+    String origin =
+        known.stream()
+            .filter(it -> it.successor().equals(story))
+            .map(Succession::origin)
+            .findAny()
+            .orElse(story);
+    String stem = origin.substring(0, Math.min(origin.length(), MAX_STEM_LENGTH));
+    return IntStream.iterate(2, number -> number + 1)
+        .mapToObj(number -> stem + "." + number)
+        .filter(id -> Shards.of(id) == Shards.of(story))
+        .filter(id -> known.stream().noneMatch(it -> it.successor().equals(id)))
+        .filter(id -> reader.read(id).version().isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void write(CarriedText text, Succession succession, History written)
+      throws InterruptedException, IOException {
+    Author author = text.author(succession.epochSeconds());
+    if (!written.authorsOf(CarriedText.USER).stream().allMatch(author::equals)) {
+      throw new SetupException(
+          story
+              + " already carries on as "
+              + succession.successor()
+              + ", with other text; see --again");
+    }
+    try (var laptop =
+        ScriptLaptop.asAdmin(dir.folder(), succession.successor(), CarriedText.USER, TIMEOUT)) {
+      for (Edit edit : text.edits(succession.epochSeconds())) {
+        if (edit.end() > written.count(author)) {
+          laptop.story().take(List.of(edit));
+          laptop.awaitSettled();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package org.quillhouse.cli.scripts;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.laptop.Fleet;
+import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Role;
+import org.quillhouse.sync.laptop.LaptopListener;
+
+/// A laptop that lives for one command and edits one story. Where a person's laptop would keep its
+/// edits and wait, this one fails with a line for the user.
+public final class ScriptLaptop implements AutoCloseable {
+  private final Target target;
+  private final Deadline deadline;
+  private final Fleet fleet;
+  private final Laptop laptop;
+  private final Story story;
+  private volatile @Nullable String refusal;
+
+  ScriptLaptop(Target target, Duration timeout) throws InterruptedException, IOException {
+    this.target = target;
+    deadline = new Deadline(timeout, "not known to be saved; run it again");
+    fleet = target.newFleet();
+    try {
+      laptop = deadline.await(fleet.start(Scratch.folder(), target.options(), new Refusals()));
+      story = deadline.await(laptop.open(target.story()));
+    } catch (RuntimeException e) {
+      fleet.close();
+      throw e;
+    }
+  }
+
+  public static ScriptLaptop asAdmin(
+      ClusterFolder folder, String story, String user, Duration timeout)
+      throws InterruptedException, IOException {
+    return new ScriptLaptop(Target.in(folder, story, user, Role.ADMIN), timeout);
+  }
+
+  public Story story() {
+    return story;
+  }
+
+  Laptop laptop() {
+    return laptop;
+  }
+
+  /// Waits until the story is up to date, and none of this laptop's edits is unsaved.
+  public void awaitSettled() throws InterruptedException {
+    for (int waits = 1; !story.isLive() || story.unsaved() > 0; waits++) {
+      String reason = story.whyClosed().orElse(refusal);
+      if (reason != null) {
+        throw new SetupException(reason);
+      }
+      if (waits % 500 == 0) {
+        target.failIfSignedOut();
+      }
+      deadline.pause(10);
+    }
+  }
+
+  @Override
+  public void close() {
+    fleet.close();
+  }
+
+  private final class Refusals implements LaptopListener {
+    @Override
+    public void onRefused(String story, boolean retryable, String reason) {
+      if (!retryable) {
+        refusal = reason;
+      }
+    }
+
+    @Override
+    public void onDiskFailure(String reason) {
+      refusal = "cannot write a temporary file: " + reason;
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.quillhouse.node.archive;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.quillhouse.node.http.Problem;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.GossipMap;
+import org.quillhouse.sync.Role;
+
+/// Which stories are archived, and which carry them on. This is kept outside the stories, so it
+/// works for one that no node can load. Any thread may call it; a check is one lookup.
+public record ArchivedStories(GossipMap orders) {
+  private static final String SUCCESSOR = "successor/";
+  private static final String ORIGIN = "origin/";
+
+  /// That `story` was archived, and is carried on by `successor`.
+  ///
+  /// @param origin the first story of their line, under whose id the sign-offs of all are kept
+  public record Succession(String story, String successor, String origin, long epochSeconds) {
+    public Map<String, GossipMap.Entry> asOrder() {
+      return Map.of(
+          SUCCESSOR + story, new GossipMap.Entry(epochSeconds, successor),
+          ORIGIN + successor, new GossipMap.Entry(epochSeconds, origin));
+    }
+  }
+
+  public Optional<Succession> find(String story) {
+    return Optional.ofNullable(orders.get(SUCCESSOR + story))
+        .map(it -> new Succession(story, it.value(), originOf(story), it.epochSeconds()));
+  }
+
+  /// The id that wire systems know this story by.
+  public String originOf(String story) {
+    GossipMap.Entry origin = orders.get(ORIGIN + story);
+    return origin == null ? story : origin.value();
+  }
+
+  /// The story that people now write in: this one, unless it is archived.
+  public String latestOf(String story) {
+    var passed = new HashSet<String>();
+    String latest = story;
+    // Two admins' orders could make a circle.
+    while (passed.add(latest) && orders.get(SUCCESSOR + latest) instanceof GossipMap.Entry next) {
+      latest = next.value();
+    }
+    return latest;
+  }
+
+  /// For each archived story, the one that people now write in.
+  public Map<String, String> latestOfEach() {
+    var latest = new HashMap<String, String>();
+    orders.under(SUCCESSOR).keySet().forEach(story -> latest.put(story, latestOf(story)));
+    return latest;
+  }
+
+  List<Succession> all() {
+    return orders.under(SUCCESSOR).keySet().stream().flatMap(it -> find(it).stream()).toList();
+  }
+
+  /// Keeps `handler`'s answers about an archived `{story}` from all but admins.
+  public Route.Handler guarding(Route.Handler handler) {
+    return request -> {
+      if (request.hasRole(Role.ADMIN)) {
+        return handler.answer(request);
+      }
+      refuseIfArchived(request.name("story"));
+      try {
+        return handler.answer(request);
+      } finally {
+        // A node that was away hears of it only as it reaches the homes that a read needs.
+        refuseIfArchived(request.name("story"));
+      }
+    };
+  }
+
+  public void refuseIfArchived(String story) {
+    if (find(story).isPresent()) {
+      throw new Problem(403, "This story is archived. It carries on as " + latestOf(story) + ".");
+    }
+  }
+}

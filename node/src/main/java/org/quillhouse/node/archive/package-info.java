@@ -1,0 +1,2 @@
+/// Stories that an operator has archived: kept for admins only, and carried on under a new id.
+package org.quillhouse.node.archive;

@@ -1,0 +1,47 @@
+import type { Story } from "../../laptop";
+import { storyAddress } from "../addresses";
+import type { Notices } from "../notices";
+
+const CARRIED_ON = "carried-on";
+
+/**
+ * When an operator archives the story, this laptop's copy is erased and the page goes on to the
+ * story that carries its text on. With unsent edits it stays, since they exist nowhere else.
+ */
+export function followIfArchived(story: Story, notices: Notices): void {
+  explainArrival(notices);
+  let isLeaving = false;
+  const check = async () => {
+    const { archived } = story;
+    if (!archived || isLeaving) return;
+    const address = storyAddress(archived.successor);
+    if (!archived.readable && story.unsaved === 0) {
+      isLeaving = true;
+      if (story.isBlank) return location.replace(`${address}?${CARRIED_ON}`);
+      // The page reloads when the copy is gone, and comes here again with a blank one.
+      isLeaving = await story.eraseIfSaved().catch(() => false);
+      if (isLeaving) return;
+    }
+    notices.set("archived", {
+      alarm: !archived.readable,
+      title: "An operator has archived this story.",
+      detail: archived.readable
+        ? "Only admins can read it, and nobody can change it."
+        : "Your latest edits did not reach it. Copy what you need into the story that carries it on.",
+      actions: { [`Open ${archived.successor}`]: () => open(address) },
+    });
+  };
+  story.onStatus(check);
+  void check();
+}
+
+function explainArrival(notices: Notices): void {
+  if (!new URLSearchParams(location.search).has(CARRIED_ON)) return;
+  history.replaceState(null, "", location.pathname);
+  notices.set("carried-on", {
+    alarm: false,
+    title: "The story carries on here.",
+    detail: "An operator has archived its history. Some edits may have been left out, so read it.",
+    actions: { Dismiss: () => notices.set("carried-on", undefined) },
+  });
+}
