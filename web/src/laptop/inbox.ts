@@ -1,4 +1,4 @@
-import { type Edit, MalformedError, type Replica, type SectionChange } from "../text";
+import { type Edit, MalformedError, Reassembler, type Replica, type SectionChange } from "../text";
 import { Alarm } from "./alarm";
 import type { Clock } from "./clock";
 
@@ -38,9 +38,11 @@ export interface InboxOwner {
 
 /**
  * Applies what comes from elsewhere to a replica, in slices of a few milliseconds, so that typing
- * goes on through a merge of any size. Its senders bound what waits here.
+ * goes on through a merge of any size. A transaction is applied in one slice, once all of it has
+ * come, however long that slice takes. Its senders bound what waits here.
  */
 export class Inbox {
+  readonly reassembler: Reassembler;
   readonly #replica: Replica;
   readonly #clock: Clock;
   readonly #owner: InboxOwner;
@@ -53,6 +55,7 @@ export class Inbox {
 
   constructor(replica: Replica, clock: Clock, owner: InboxOwner) {
     this.#replica = replica;
+    this.reassembler = new Reassembler(replica.history);
     this.#clock = clock;
     this.#owner = owner;
     this.#working = new Alarm(clock, () => this.#work());
@@ -111,14 +114,20 @@ export class Inbox {
     }
     const end = Math.min(this.#edits.length, this.#done + EDITS_BETWEEN_LOOKS_AT_CLOCK);
     while (this.#done < end) {
-      const admission = this.#replica.apply(this.#edits[this.#done++] as Edit, slice.changes);
-      if (admission.kind === "applied") {
-        if (this.#current?.isLive) slice.live.push(admission.edit);
-        const { kind } = admission.edit;
-        if (kind === "field" || kind === "sign-off") slice.changedFields = true;
-      } else if (admission.kind !== "duplicate") {
-        throw new MalformedError(`an edit does not apply: it is ${admission.kind}`);
+      for (const edit of this.reassembler.add(this.#edits[this.#done++] as Edit)) {
+        this.#apply(edit, slice);
       }
+    }
+  }
+
+  #apply(edit: Edit, slice: Slice): void {
+    const admission = this.#replica.apply(edit, slice.changes);
+    if (admission.kind === "applied") {
+      if (this.#current?.isLive) slice.live.push(admission.edit);
+      const { kind } = admission.edit;
+      if (kind === "field" || kind === "sign-off") slice.changedFields = true;
+    } else if (admission.kind !== "duplicate") {
+      throw new MalformedError(`an edit does not apply: it is ${admission.kind}`);
     }
   }
 }

@@ -8,6 +8,7 @@ import {
   packBatch,
   raise,
   totalWeight,
+  transactionEnd,
   type Version,
 } from "../text";
 import { Alarm } from "./alarm";
@@ -30,6 +31,10 @@ interface Offer {
   sentAtMillis: number;
   /** When it has surely arrived, behind all that went up before it. */
   dueAtMillis: number;
+  /** Whether it ends inside a transaction, and so is answered by a receipt. */
+  isPart: boolean;
+  /** Whether it is the first such part. The node may have many more, so its receipt is awaited. */
+  isOpening: boolean;
 }
 
 /**
@@ -55,6 +60,8 @@ export class Offers {
   readonly #starts = new Map<Author, number>();
   readonly #offered = new Map<Author, number>();
   readonly #acknowledged = new Map<Author, number>();
+  /** Where each author's latest transaction ends. */
+  readonly #transactionEnds = new Map<Author, number>();
   #inFlight: Offer[] = [];
   #inFlightWeight = 0;
   #progressAtMillis = -Infinity;
@@ -92,6 +99,7 @@ export class Offers {
 
   offerNow(): void {
     if (this.#isHalted || this.#inFlightWeight > Wire.WINDOW_WEIGHT - Wire.OFFER_WEIGHT) return;
+    if (this.#inFlight.at(-1)?.isOpening) return;
     for (const [author, from] of this.#ledger.unacknowledged()) {
       if (!this.#starts.has(author)) this.#starts.set(author, from);
     }
@@ -131,6 +139,37 @@ export class Offers {
     }
     if (done.length > 0) this.offerSoon();
     return done.length > 0;
+  }
+
+  /** A receipt opens the window as an acknowledgement does, but saves nothing. */
+  onReceipt(receipt: { nonce: string; count: number; graceMillis: number }): void {
+    const { nonce, count, graceMillis } = receipt;
+    const author = Author.of(this.#premises.user, nonce);
+    const end = this.#transactionEnds.get(author) ?? 0;
+    if (count > end || count <= (this.#acknowledged.get(author) ?? 0)) return;
+    const now = this.#premises.clock.nowMillis();
+    const received = new Map([[author, count]]);
+    this.#inFlight = this.#inFlight.filter(({ isPart, ends, weight, bytes }) => {
+      if (!isPart || !covers(received, ends)) return true;
+      this.#inFlightWeight -= weight;
+      this.unacknowledgedBytes -= bytes;
+      return false;
+    });
+    if (count > (this.#offered.get(author) ?? count)) {
+      this.#offered.set(author, count);
+      if (count === end) {
+        // The node had all the rest, and now owes an acknowledgement.
+        const nothing = { weight: 0, bytes: 0, isPart: false, isOpening: false };
+        this.#inFlight.push({ ...nothing, ends: received, sentAtMillis: now, dueAtMillis: now });
+      }
+    }
+    this.#progressAtMillis = Math.max(this.#progressAtMillis, now + graceMillis);
+    this.#session.holdsPartialUpload = count < end;
+    if (count < end) {
+      this.#refusals = 0;
+      this.refusal = undefined;
+    }
+    this.offerSoon();
   }
 
   /** R8: whatever of this user's the cluster lacks is sent, even if it was once acknowledged. */
@@ -192,7 +231,15 @@ export class Offers {
     this.unacknowledgedBytes += bytes;
     const sentAtMillis = this.#premises.clock.nowMillis();
     const dueAtMillis = sentAtMillis + session.uploadMillis;
+    for (const edit of edits) {
+      if (edit.stamp?.transactionSteps)
+        this.#transactionEnds.set(edit.author, transactionEnd(edit));
+    }
+    const [first, last] = [edits[0], edits.at(-1)] as [Edit, Edit];
+    const isPart = last.end < (this.#transactionEnds.get(last.author) ?? 0);
     this.#inFlight.push({
+      isPart,
+      isOpening: isPart && transactionEnd(first) > first.end,
       ends: raise(new Map(), edits),
       weight,
       bytes,
@@ -204,6 +251,7 @@ export class Offers {
 
   #forgetOffers(): void {
     this.#offered.clear();
+    this.#transactionEnds.clear();
     this.#inFlight = [];
     this.#inFlightWeight = 0;
     this.unacknowledgedBytes = 0;

@@ -23,6 +23,8 @@ export class Session implements Receiver {
   node: string | undefined;
   welcomedAtMillis = 0;
   isPickedUp = false;
+  /** Whether an upload would go on from where it is, on a new connection to this node. */
+  holdsPartialUpload = false;
 
   readonly #clock: WakefulClock;
   readonly #connection: Connection;

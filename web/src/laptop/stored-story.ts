@@ -3,6 +3,7 @@ import {
   decodeBatch,
   type Edit,
   encodeBatch,
+  endsInsideTransaction,
   type Replica,
   raise,
   totalWeight,
@@ -113,6 +114,7 @@ export class StoredStory {
 
   /** Edits that were stranded behind a damaged entry may apply, now that a node has filled the gap. */
   onCaughtUp(): void {
+    this.#writeWithin(SOON_MILLIS);
     if (!this.#damage) return;
     // A read that is under way will move the cursor, so the next one is left to rewind it.
     this.#isRewindDue = true;
@@ -121,6 +123,8 @@ export class StoredStory {
 
   /** Keeps a chunk as it came, which saves packing it again. It is about to be applied. */
   recordPage(batch: Uint8Array, edits: readonly Edit[], weight: number): void {
+    // The log gets a transaction only from the replica, and so only whole.
+    if (!this.#inbox.reassembler.isEmpty || endsInsideTransaction(edits)) return;
     this.#recordLooseEdits();
     this.#unwritten.push(batch.slice());
     this.#logWeight += weight;

@@ -49,6 +49,8 @@ export class Uplink {
   #dials: Session[] = [];
   /** A dial made on the current node's advice. It is tried once, and nothing waits for it. */
   #advised: Session | undefined;
+  /** The session whose node had part of an upload when the line to it broke. */
+  #partialUploadAt: Session | undefined;
   #token: string;
   #wanted = false;
   #homes: readonly string[] = [];
@@ -115,7 +117,10 @@ export class Uplink {
   /** Moves to `node` if that can be reached, unless there is trouble to see to. */
   steerTo(node: string): void {
     const url = this.routes.ifTrusted(node, this.#now);
-    if (url === undefined || this.#troubled) return;
+    if (url !== undefined && !this.#troubled) this.#dialAdvised(url);
+  }
+
+  #dialAdvised(url: string): void {
     this.#hangUpAdvised();
     const session = new Session(url, this.#premises, this);
     this.#advised = session;
@@ -179,6 +184,9 @@ export class Uplink {
     this.routes.trust(session.url);
     this.#replaceCurrent(session);
     this.reviewBy(now);
+    const holder = this.#partialUploadAt;
+    this.#partialUploadAt = undefined;
+    if (holder && holder.node !== session.node) this.#dialAdvised(holder.url);
   }
 
   onMembers(members: readonly Member[]): void {
@@ -340,7 +348,12 @@ export class Uplink {
     this.#troubled = false;
     this.#excusedUntilMillis = undefined;
     if (this.current === next) return;
-    this.current?.close();
+    if (this.current) {
+      const lineBroke = !next || this.#now >= this.current.brokenAtMillis;
+      this.#partialUploadAt =
+        lineBroke && this.current.holdsPartialUpload ? this.current : undefined;
+      this.current.close();
+    }
     this.current = next;
     this.#owner.onSession(next);
   }

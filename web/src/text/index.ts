@@ -5,7 +5,7 @@ export { decodeBatch, encodeBatch, packBatch } from "./batch";
 export { ByteReader } from "./byte-reader";
 export { ByteWriter } from "./byte-writer";
 export { MalformedError } from "./checks";
-export { type Edit, totalWeight, transactionEnd } from "./edit";
+export { type Edit, endsInsideTransaction, totalWeight, transactionEnd } from "./edit";
 export type { History } from "./history";
 export type { Id } from "./id";
 export { Reassembler } from "./reassembler";

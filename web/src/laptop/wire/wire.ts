@@ -8,6 +8,9 @@ export const Wire = {
   WINDOW_WEIGHT: 256 << 10,
   /** A node that takes an offer in slices is not late with the next until this much has passed. */
   SLICE_MILLIS: 300,
+  /** One transaction may insert this many UTF-16 units, and change this many separate ranges. */
+  MAX_TRANSACTION_LENGTH: 4_000_000,
+  MAX_TRANSACTION_RANGES: 300_000,
   /** No batch may decode to more than this. */
   MAX_BATCH_WEIGHT: 1 << 20,
   MAX_LINKS_PER_LAPTOP: 1024,

@@ -2,8 +2,6 @@ import { ChangeSet, EditorSelection, type Text, Transaction } from "@codemirror/
 import type { EditorView } from "@codemirror/view";
 import type { Caret, Change, Story } from "../../laptop";
 
-const MAX_EDIT_LENGTH = 4_000_000;
-
 /**
  * Keeps an editor and a story equal. A change reaches the story first and the editor in the same
  * task, so whatever draws the editor may ask the story about any position on screen.
@@ -22,12 +20,12 @@ export class Binding {
   /** Takes every transaction on its way to the editor. */
   dispatch(transactions: readonly Transaction[], view: EditorView): void {
     const mine = transactions.filter((each) => !each.annotation(Transaction.remote));
-    const problem = mine.map(problemWith).find((each) => each !== undefined);
+    const problem = mine.map((each) => this.#problemWith(each)).find((each) => each !== undefined);
     if (problem !== undefined) {
       this.#onRefused(problem);
       return;
     }
-    for (const transaction of mine) this.#edit(transaction.changes);
+    this.#edit(mine);
     view.update(transactions);
     if (mine.some((each) => each.docChanged || each.selection)) this.#moved(view);
   }
@@ -48,11 +46,32 @@ export class Binding {
     });
   }
 
-  #edit(changes: ChangeSet): void {
-    changes.iterChanges((oldFrom, oldTo, at, _, inserted) => {
-      if (oldTo > oldFrom) this.#story.delete(at, at + oldTo - oldFrom);
-      if (inserted.length > 0) this.#story.insert(at, inserted.toString());
+  /** Makes one edit of them all, so that no other copy shows a delete without its insert. */
+  #edit(transactions: readonly Transaction[]): void {
+    const story = this.#story;
+    const calls: (() => void)[] = [];
+    for (const { changes } of transactions) {
+      changes.iterChanges((oldFrom, oldTo, at, _, inserted) => {
+        if (oldTo > oldFrom) calls.push(() => story.delete(at, at + oldTo - oldFrom));
+        if (inserted.length > 0) calls.push(() => story.insert(at, inserted.toString()));
+      });
+    }
+    const callAll = () => {
+      for (const call of calls) call();
+    };
+    if (calls.length > 1) story.transact(callAll);
+    else callAll();
+  }
+
+  /** Why the story would not take this, found out before any part of it is applied. */
+  #problemWith({ changes, startState: { doc } }: Transaction): string | undefined {
+    const replacements: { from: number; to: number; inserted: number }[] = [];
+    let cutsPair = false;
+    changes.iterChanges((from, to, _from, _to, inserted) => {
+      replacements.push({ from, to, inserted: inserted.length });
+      cutsPair ||= !inserted.toString().isWellFormed() || inPair(doc, from) || inPair(doc, to);
     });
+    return cutsPair ? "It would leave half of a character." : this.#story.excessOf(replacements);
   }
 
   #moved(view: EditorView): void {
@@ -100,19 +119,6 @@ function applyByParagraph(changes: ChangeSet, doc: Text): Text {
     }
   });
   return groups.reduceRight((result, { from, to, text }) => result.replace(from, to, text), doc);
-}
-
-/** Why the story would not take this, found out before any part of it is applied. */
-function problemWith({ changes, startState: { doc } }: Transaction): string | undefined {
-  let problem: string | undefined;
-  changes.iterChanges((from, to, _from, _to, inserted) => {
-    if (inserted.length > MAX_EDIT_LENGTH) {
-      problem = "It is longer than 4,000,000 characters. Paste it in parts.";
-    } else if (!inserted.toString().isWellFormed() || inPair(doc, from) || inPair(doc, to)) {
-      problem = "It would leave half of a character.";
-    }
-  });
-  return problem;
 }
 
 function inPair(doc: Text, position: number): boolean {

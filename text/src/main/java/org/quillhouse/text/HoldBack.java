@@ -52,6 +52,17 @@ public final class HoldBack {
     return Outcome.HELD;
   }
 
+  /// Holds all of a transaction's edits or none. They wake together, and in this order.
+  public Outcome holdAll(List<Edit> parts, Id missing) {
+    long bytes = parts.stream().mapToLong(HoldBack::cost).sum();
+    if (!budget.tryTake(bytes)) {
+      return Outcome.FULL;
+    }
+    heldBytes += bytes;
+    parts.forEach(part -> file(part, missing));
+    return Outcome.HELD;
+  }
+
   /// Removes and returns the edits that waited for a step of `author` below `count`. Some may turn
   /// out to wait for something else as well.
   public List<Edit> wake(Author author, int count) {

@@ -56,7 +56,9 @@ public final class Reassembler {
   /// How far the edits that are kept back take their authors.
   public Version reach() {
     var counts = new HashMap<Author, Integer>();
-    waiting.forEach((author, partial) -> counts.put(author, partial.reached()));
+    if (!isEmpty()) {
+      waiting.forEach((author, partial) -> counts.put(author, partial.reached()));
+    }
     return Version.of(counts);
   }
 }

@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.History;
@@ -78,6 +80,10 @@ final class Attempt {
     var author = new Author(user, random.nextLong());
     long now = clock.instant().getEpochSecond();
     var edits = new ArrayList<Edit>();
+    draft.beginTransaction(
+        splices.stream()
+            .mapToInt(it -> it.deleted() + it.inserted().codePointCount(0, it.inserted().length()))
+            .sum());
     for (Splice splice : splices) {
       if (splice.deleted() > 0) {
         edits.addAll(draft.delete(author, splice.at(), splice.at() + splice.deleted(), now));
@@ -85,6 +91,9 @@ final class Attempt {
       if (!splice.inserted().isEmpty()) {
         edits.add(draft.insert(author, splice.at(), splice.inserted(), now));
       }
+    }
+    if (edits.size() > Wire.MAX_TRANSACTION_RANGES) {
+      throw new SetupException("one put changes at most 300,000 separately typed pieces");
     }
     return edits;
   }

@@ -10,12 +10,12 @@ import org.quillhouse.text.Replica;
 
 /// A story that a laptop has open. Called only on the laptop's thread.
 ///
-/// An edit changes the text at once and returns its number, which [LaptopListener#onSaved] later
-/// repeats. A bad argument gets an `IllegalArgumentException`, and a closed story or a failed disk
-/// a [LaptopException]; then nothing has changed.
+/// An edit is one transaction. It changes the text at once and returns its number, which
+/// [LaptopListener#onSaved] later repeats. A bad argument gets an `IllegalArgumentException`, and a
+/// closed story or a failed disk a [LaptopException]; then nothing has changed.
 public final class OpenStory {
   /// The most characters that one edit may insert or delete.
-  public static final int MAX_EDIT_CHARACTERS = 4_000_000;
+  public static final int MAX_EDIT_CHARACTERS = Wire.MAX_TRANSACTION_CHARACTERS;
 
   private final Copy copy;
   private final Clock clock;
@@ -46,6 +46,9 @@ public final class OpenStory {
   public long delete(int from, int to) {
     Replica replica = replica();
     checkSize((long) to - from);
+    if (to - from > Wire.MAX_TRANSACTION_RANGES) {
+      checkRanges(replica.idsBetween(from, to).size());
+    }
     return copy.edit(author -> replica.delete(author, from, to, epochSeconds()));
   }
 
@@ -112,6 +115,13 @@ public final class OpenStory {
 
   private long epochSeconds() {
     return Math.max(0, clock.epochMillis() / 1000);
+  }
+
+  private static void checkRanges(int ranges) {
+    if (ranges > Wire.MAX_TRANSACTION_RANGES) {
+      throw new IllegalArgumentException(
+          "one edit changes at most 300,000 separately typed pieces");
+    }
   }
 
   private static void checkSize(long characters) {

@@ -2,7 +2,9 @@ package org.quillhouse.sync.node;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.Transactions;
 
 /// Weighs lists of edits, and cuts them to fit messages.
 final class Batches {
@@ -18,13 +20,24 @@ final class Batches {
     return weight;
   }
 
-  /// Cuts only between edits, since each came here in a message and so fits in one.
+  /// Cuts between transactions. One that is too heavy by itself gets messages of its own.
   static List<List<Edit>> cut(List<Edit> edits) {
+    var messages = new ArrayList<List<Edit>>(1);
+    for (List<Edit> group : cut(edits, index -> Transactions.endIndex(edits, index))) {
+      // Never inside an edit, since each came here in a message and so fits in one.
+      messages.addAll(cut(group, index -> index + 1));
+    }
+    return messages;
+  }
+
+  /// @param nextCut the first index after the one given at which the list may be cut
+  private static List<List<Edit>> cut(List<Edit> edits, IntUnaryOperator nextCut) {
     var parts = new ArrayList<List<Edit>>(1);
     int from = 0;
     int weight = 0;
-    for (int i = 0; i < edits.size(); i++) {
-      int next = edits.get(i).weight();
+    for (int i = 0, end; i < edits.size(); i = end) {
+      end = nextCut.applyAsInt(i);
+      int next = end == i + 1 ? edits.get(i).weight() : weight(edits.subList(i, end));
       if (i > from && weight + next > MESSAGE_WEIGHT) {
         parts.add(edits.subList(from, i));
         from = i;

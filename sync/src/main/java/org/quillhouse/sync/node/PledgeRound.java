@@ -11,6 +11,7 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.wire.Reply.Vote;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.Transactions;
 
 /// The second round of a save (R5), for steps that have two votes and whose third is late. It asks
 /// the homes to pledge them, and on a home it pledges what it is asked to.
@@ -57,10 +58,10 @@ final class PledgeRound {
   void onSeconded(Track track, int from, int to) {
     if (from < track.awaited()) {
       Track.Unsaved first = track.at(from);
-      if (first.fromLaptop()) {
+      if (first.isTimed()) {
         delay.onTwoVotes(clock.nowMillis(), clock.nowMillis() - first.arrivedMillis());
       }
-      awaitThirdVote(track, to, first.fromLaptop());
+      awaitThirdVote(track, to, first.isTimed());
     }
   }
 
@@ -73,7 +74,9 @@ final class PledgeRound {
       int count = Math.max(story.tally.seconded(track.author), track.pledged());
       if (count > track.saved()) {
         any = true;
-        if (now >= Math.max(repeatAtMillis, track.next().arrivedMillis() + OVERDUE_MILLIS)) {
+        Track.Unsaved next = track.next();
+        long dueMillis = Math.max(repeatAtMillis, next.arrivedMillis() + OVERDUE_MILLIS);
+        if (now >= dueMillis + next.graceMillis()) {
           overdue.add(track.voteAt(count));
         }
       }
@@ -89,7 +92,9 @@ final class PledgeRound {
   /// Pledges those of `votes` for which this home has the very steps.
   void pledge(List<Vote> votes) {
     for (Vote vote : votes) {
-      if (copy.has(vote) && !copy.hasSaved(vote)) {
+      if (copy.has(vote)
+          && !copy.hasSaved(vote)
+          && copy.get(vote.author()).isBoundary(vote.count())) {
         story.pledge(copy.get(vote.author()), vote.count());
       }
     }
@@ -98,20 +103,23 @@ final class PledgeRound {
   /// Takes steps that another home has pledged, in place of any that are neither pledged nor saved
   /// here. Each is pledged as it is taken, so that it cannot get a plain vote.
   ///
-  /// @param edits consecutive, and ending where `vote` does
+  /// @param edits whole transactions, consecutive and ending where `vote` does
   void adopt(Vote vote, List<Edit> edits) {
-    if (!copy.leadsTo(vote, edits)) {
+    if (edits.isEmpty() || !copy.leadsTo(vote, edits)) {
       return;
     }
-    for (Edit edit : edits) {
-      int different = copy.firstDifference(edit);
+    for (int from = 0, to; from < edits.size(); from = to) {
+      to = Transactions.endIndex(edits, from);
+      List<Edit> parts = edits.subList(from, to);
+      Edit edit = parts.getLast();
+      int different = copy.firstDifference(parts);
       if (different >= 0) {
         if (different < copy.get(edit.author()).bound()) {
           return;
         }
         copy.setAside(edit.author(), different);
       }
-      copy.addUnsaved(edit, clock.nowMillis(), false);
+      copy.addUnsaved(parts, clock.nowMillis(), false);
       if (copy.count(edit.author()) < edit.end()) {
         return;
       }

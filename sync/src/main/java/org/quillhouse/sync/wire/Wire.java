@@ -23,6 +23,11 @@ public final class Wire {
   /// A node that takes an offer in slices is not late with the next until this much has passed.
   public static final int SLICE_MILLIS = 300;
 
+  /// One transaction may insert this many characters, and delete this many separate ranges.
+  public static final int MAX_TRANSACTION_CHARACTERS = 4_000_000;
+
+  public static final int MAX_TRANSACTION_RANGES = 300_000;
+
   /// No batch may decode to more than this.
   public static final int MAX_BATCH_WEIGHT = 1 << 20;
 

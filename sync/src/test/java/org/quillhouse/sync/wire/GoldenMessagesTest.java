@@ -62,6 +62,7 @@ class GoldenMessagesTest {
             new Reply.SignedOff(1),
             new Reply.Company(1, company),
             new Reply.Nearer(1, "n2"),
+            new Reply.Receipt(1, 7, 300, 2),
             new Reply.Archived(1, "a.2", false),
             new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))));
     List<byte[]> golden = read("replies.hex");
