@@ -1,6 +1,7 @@
 package org.quillhouse.sync.laptop;
 
 import java.util.List;
+import org.quillhouse.sync.wire.Wire;
 
 /// Who a laptop works for, and where it looks for the cluster.
 ///
@@ -10,18 +11,20 @@ import java.util.List;
 /// @param only whether to keep to `servers`, and not go on to the nodes that they tell of
 /// @param offline whether to stay unconnected until [LaptopMachine#online]
 /// @param looseBytes a story's file is not compacted before it holds this much that would shrink
+/// @param offerWeight the most for one offer
 public record Settings(
     String user,
     String token,
     List<String> servers,
     boolean only,
     boolean offline,
-    int looseBytes) {
+    int looseBytes,
+    int offerWeight) {
   public Settings {
     servers = List.copyOf(servers);
   }
 
   public Settings(String user, String token, List<String> servers, boolean only, boolean offline) {
-    this(user, token, servers, only, offline, 2 << 20);
+    this(user, token, servers, only, offline, 2 << 20, Wire.OFFER_WEIGHT);
   }
 }

@@ -22,6 +22,7 @@ import org.quillhouse.sync.wire.Replies;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
 import org.quillhouse.sync.wire.Requests;
+import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.AuthorTable;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
@@ -120,7 +121,8 @@ final class Stage implements Clock, Storage, LaptopListener {
   }
 
   LaptopMachine start(boolean offline) {
-    return start(new Settings("ana", "token", List.of("a1"), false, offline, 500));
+    return start(
+        new Settings("ana", "token", List.of("a1"), false, offline, 500, Wire.OFFER_WEIGHT));
   }
 
   LaptopMachine start(Settings settings) {

@@ -7,12 +7,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quillhouse.text.Author;
+import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Version;
 
 /// The edits of one story that are on one disk, worked out from the bytes that are there.
 final class Holding {
   private final Map<Author, List<Edit>> edits = new LinkedHashMap<>();
+
+  /// Where each author's last transaction ends, by its stamp.
+  private final Map<Author, Integer> transactionEnds = new LinkedHashMap<>();
+
+  static Holding of(List<byte[]> batches) {
+    var holding = new Holding();
+    batches.forEach(batch -> holding.add(Batch.decode(batch, Integer.MAX_VALUE)));
+    return holding;
+  }
+
+  /// It has no part of an action in `script`, nor of anything that an intruder's stamp calls one.
+  void checkWhole(Script script, String whose) {
+    transactionEnds.forEach((author, end) ->
+        Violation.unless(
+            count(author) >= end,
+            () -> whose + " has part of a transaction of " + author + " in " + script.story));
+    edits.keySet().forEach(author -> script.checkWhole(author, count(author), whose));
+  }
 
   /// A disk has each author's steps in order and without a gap (R4). A page may repeat some.
   void add(List<Edit> batch) {
@@ -22,6 +41,7 @@ final class Holding {
           () ->
               "a disk has " + Transcript.of(List.of(edit)) + " after step " + count(edit.author()));
       int had = count(edit.author());
+      transactionEnds.merge(edit.author(), edit.number() + edit.transactionSteps(), Math::max);
       if (edit.end() > had) {
         edits
             .computeIfAbsent(edit.author(), _ -> new ArrayList<>())

@@ -65,6 +65,26 @@ final class Intruder {
     offer(open(newLife(), server, author.user(), story), List.of(edit));
   }
 
+  /// Sends each of `servers` a transaction in two offers. They begin alike, and then one differs
+  /// from another, or stops short, or begins a second transaction inside the first.
+  void forgeTransaction(String story, List<Server> servers) {
+    var author = new Author(FORGER + dice.nextInt(2), dice.nextLong());
+    var first = new Edit.Insert(author, 0, new Stamp(0, List.of(), 5), null, Side.RIGHT, "==");
+    int spreadMicros = dice.scaled(10, 300_000);
+    for (Server server : servers) {
+      String text = String.valueOf((char) ('A' + dice.nextInt(3))).repeat(dice.nextInt(2, 6));
+      Stamp nested = dice.oneIn(6) ? new Stamp(0, List.of(), dice.nextInt(2, 9)) : null;
+      var rest = new Edit.Insert(author, 2, nested, new Id(author, 1), Side.RIGHT, text);
+      Life life = newLife();
+      forgers.add(life);
+      Connection connection = open(life, server, author.user(), story);
+      long atMicros = 100 * Timeline.MILLI + dice.nextInt(spreadMicros);
+      world.time.after(atMicros, () -> offer(connection, List.of(first)));
+      world.time.after(
+          atMicros + dice.nextInt(spreadMicros), () -> offer(connection, List.of(rest)));
+    }
+  }
+
   /// Sends far more than may be held of edits whose references never come.
   void flood(String story, Server server) {
     var nobody = new Id(new Author("nobody", 0), 0);

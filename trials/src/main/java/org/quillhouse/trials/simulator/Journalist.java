@@ -22,6 +22,7 @@ import org.quillhouse.sync.laptop.Settings;
 import org.quillhouse.sync.laptop.Storage;
 import org.quillhouse.sync.laptop.Watcher;
 import org.quillhouse.sync.wire.Presence;
+import org.quillhouse.sync.wire.Wire;
 
 /// A person with a laptop, who opens stories, types, pastes, deletes and closes them again.
 final class Journalist {
@@ -62,7 +63,13 @@ final class Journalist {
     // One that keeps to a single node would be stranded if that node went for good.
     boolean only = !world.mix.allows(Trouble.DEAD_NODE) && dice.oneIn(4);
     List<String> servers = only ? urls.subList(0, 1) : urls;
-    settings = new Settings(user, user, servers, only, false, dice.scaled(100, 100_000));
+    // With small offers, an ordinary paste or delete goes up in parts.
+    int offerWeight =
+        world.mix.pasteCharacters() < 1_000 && dice.nextBoolean()
+            ? dice.scaled(40, 400)
+            : Wire.OFFER_WEIGHT;
+    settings =
+        new Settings(user, user, servers, only, false, dice.scaled(100, 100_000), offerWeight);
     stories = Stream.generate(() -> dice.pick(world.mix.stories())).limit(2).distinct().toList();
     stories.forEach(story -> notebooks.put(story, new Notebook(world.oracle.script(story), name)));
   }
@@ -154,7 +161,9 @@ final class Journalist {
     List<String> living = world.cluster.servers().stream().map(it -> it.member.url()).toList();
     if (!gone && Collections.disjoint(living, settings.servers()) && !acquaintance.hasAny(living)) {
       world.sightings.count("excused: a laptop was away while all its nodes were replaced");
-      settings = new Settings(user, user, living, false, false, settings.looseBytes());
+      settings =
+          new Settings(
+              user, user, living, false, false, settings.looseBytes(), settings.offerWeight());
       crash(false);
       start();
     }
@@ -230,6 +239,7 @@ final class Journalist {
   private void work(OpenStory story, Notebook notebook) {
     int longest = world.mix.pasteCharacters();
     int choice = dice.nextInt(100);
+    world.oracle.script(story.id()).checkWhole(story.replica().history().version(), host.name);
     if (choice < 3) {
       world.time.note(() -> host + " closes " + story.id());
       check(story);

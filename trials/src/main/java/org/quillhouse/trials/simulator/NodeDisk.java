@@ -88,6 +88,7 @@ final class NodeDisk implements Disk {
       underWay = null;
       server.neverFit.removeIf(shard -> platter.has(Layout.fitMark(shard)));
       world.time.note(() -> server + " has on disk " + world.oracle.describe(platter));
+      world.oracle.checkWhole(platter, server + "'s disk");
       if (destructive) {
         world.oracle.checkDisks();
       }

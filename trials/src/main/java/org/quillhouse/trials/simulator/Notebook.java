@@ -146,6 +146,7 @@ final class Notebook {
           () -> owner + " uses an id of " + edit.author() + " twice");
       script.add(edit, seen, typedAfter);
     }
+    script.addAction(edits.getFirst().author(), edits.getFirst().number(), edits.getLast().end());
     ends.subList((int) number - 1, ends.size()).clear();
     ends.add(new Id(edits.getLast().author(), edits.getLast().end() - 1));
     lastOfThisLife = number;

@@ -74,13 +74,7 @@ final class Platter {
   /// @param prefix the story's [Layout#storyPrefix]
   Holding holding(byte[] prefix) {
     return holdings.computeIfAbsent(
-        prefix,
-        _ -> {
-          var holding = new Holding();
-          Layout.batches(read(prefix).iterator())
-              .forEach(batch -> holding.add(Batch.decode(batch, Integer.MAX_VALUE)));
-          return holding;
-        });
+        prefix, _ -> Holding.of(Layout.batches(read(prefix).iterator())));
   }
 
   private boolean forget(byte[] key) {

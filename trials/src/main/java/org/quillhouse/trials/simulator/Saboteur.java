@@ -206,7 +206,13 @@ final class Saboteur {
         });
       }
       case TOKEN_REVOKED -> revoke(person.user);
-      case FORGERY -> intruder.forge(story, forgeryTargets(story));
+      case FORGERY -> {
+        if (dice.oneIn(4)) {
+          intruder.forgeTransaction(story, forgeryTargets(story));
+        } else {
+          intruder.forge(story, forgeryTargets(story));
+        }
+      }
       case SPLIT_VOTE -> splitVote(story);
       case FLOOD -> intruder.flood(story, server);
       case DEAF_READER -> intruder.neverRead(story, server);
@@ -310,6 +316,7 @@ final class Saboteur {
         () -> {
           if (!over) {
             aimAt(story).read(story, _ -> {});
+            aimAt(story).readLocal(story);
           }
         });
   }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.Layout;
 import org.quillhouse.text.Author;
@@ -53,6 +54,10 @@ final class Script {
   final Map<Author, Integer> published = new LinkedHashMap<>();
 
   private final Map<Author, List<Step>> steps = new HashMap<>();
+
+  /// Where each action of several steps starts and ends, as its maker saw it and not as stamps say.
+  private final Map<Author, TreeMap<Integer, Integer>> actions = new HashMap<>();
+
   private final List<Step> deletes = new ArrayList<>();
 
   /// Most edits are given out many times, cut in the same way.
@@ -92,6 +97,27 @@ final class Script {
     }
   }
 
+  void addAction(Author author, int from, int to) {
+    if (to - from > 1) {
+      actions.computeIfAbsent(author, _ -> new TreeMap<>()).put(from, to);
+    }
+  }
+
+  /// `version` has all or none of each action.
+  void checkWhole(Version version, String whose) {
+    version.stream().forEach(steps -> checkWhole(steps.getKey(), steps.getValue(), whose));
+  }
+
+  void checkWhole(Author author, int count, String whose) {
+    var starts = actions.get(author);
+    var last = starts == null ? null : starts.lowerEntry(count);
+    Violation.unless(
+        last == null || last.getValue() <= count,
+        () ->
+            "%s has part of an edit of %s: %d steps of %s, inside %s"
+                .formatted(whose, story, count, author, last));
+  }
+
   /// Whether the steps of `edit` below `end` are the ones that were typed.
   boolean agrees(Edit edit, int end) {
     if (agreed.contains(edit)) {
@@ -113,6 +139,7 @@ final class Script {
   /// order.
   void check(Replica replica, String whose) {
     Version version = replica.history().version();
+    checkWhole(version, whose);
     version
         .counts()
         .forEach((author, count) ->
