@@ -124,12 +124,17 @@ class LaptopKeepsEditsTest {
     stage.open(stage.start(false), "budget").insert(0, "x".repeat(1_000_000));
     Call node = stage.calls.getFirst();
     stage.pass(1);
-    assertThat(node.offered.stream().mapToInt(Edit::weight).sum())
-        .isLessThanOrEqualTo(Wire.WINDOW_WEIGHT);
 
-    for (int windows = 0; windows < 4; windows++) {
-      node.acknowledge();
+    for (int windows = 0, received = 0; windows < 5; windows++) {
+      assertThat(node.offered.stream().skip(received).mapToInt(Edit::weight).sum())
+          .isLessThanOrEqualTo(Wire.WINDOW_WEIGHT);
+      received = node.offered.size();
+      node.giveReceipt(node.offered.getLast().end());
     }
+    assertThat(node.offered.getLast().end()).isEqualTo(1_000_000);
+    node.giveReceipt(1_000_000);
+    assertThat(stage.events).containsExactly("link a1");
+    node.acknowledge();
 
     assertThat(stage.events).containsExactly("link a1", "saved 1");
   }

@@ -82,6 +82,10 @@ final class Stage implements Clock, Storage, LaptopListener {
       say(new Reply.Saved(1, List.of(new Reply.Ack(last.author().nonce(), last.end()))));
     }
 
+    void giveReceipt(int count) {
+      say(new Reply.Receipt(1, offered.getLast().author().nonce(), count, 0));
+    }
+
     @Override
     public void send(byte[] message) {
       bytes += message.length;

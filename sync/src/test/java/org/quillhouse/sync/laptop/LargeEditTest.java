@@ -1,0 +1,104 @@
+package org.quillhouse.sync.laptop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.laptop.Stage.Call;
+import org.quillhouse.sync.wire.Reply;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Replica;
+
+/// A transaction that takes many messages, on its way up from a laptop and down to one.
+class LargeEditTest {
+  private static final Author BEN = new Author("ben", 1);
+  private static final String PASTE = "x".repeat(1_000_000);
+
+  private final Stage stage = new Stage(1);
+
+  @Test
+  void aLaptopStaysWithANodeThatGivesReceiptsThoughNothingIsSavedForLong() {
+    stage.open(stage.start(false), "budget").insert(0, PASTE);
+    Call node = stage.calls.getFirst();
+    stage.pass(1);
+
+    for (int part = 0; part < node.offered.size(); part++) {
+      stage.pass(50);
+      node.say(new Reply.Pong(0));
+      node.giveReceipt(node.offered.get(part).end());
+    }
+    assertThat(stage.nowMillis()).isGreaterThan(3_000);
+    assertThat(stage.calls).containsExactly(node);
+
+    for (int beats = 0; beats < 10; beats++) {
+      stage.pass(100);
+      node.say(new Reply.Pong(0));
+    }
+    assertThat(stage.calls).as("the acknowledgement is overdue").hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void afterABreakALaptopGoesBackToTheNodeThatHasItsPartsAndSendsOnlyTheRest() {
+    stage.open(stage.start(false), "budget").insert(0, PASTE);
+    Call first = stage.calls.getFirst();
+    stage.pass(1);
+    first.giveReceipt(first.offered.getLast().end());
+
+    first.laptop.onClosed();
+    stage.pass(10);
+    assertThat(stage.calls.getLast().node).isNotEqualTo(first.node);
+    stage.calls.getLast().welcome();
+    Call again = stage.calls.getLast();
+    again.welcome();
+    assertThat(again.node).isEqualTo(first.node);
+    assertThat(again.offered).containsExactly(first.offered.getFirst());
+    again.giveReceipt(900_000);
+
+    assertThat(again.offered.get(1).number()).isEqualTo(900_000);
+    again.acknowledge();
+    assertThat(stage.events).endsWith("saved 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDownloadThatBreaksOffShowsNoneOfAPasteAndGoesOnAfterARestart(boolean watched) {
+    Edit paste = new Replica().insert(BEN, 0, "Verdict: not guilty".repeat(100), 0);
+    LaptopMachine laptop = stage.start(true);
+    OpenStory story = stage.open(laptop, "budget");
+    story.watch(watched ? (_, _, _) -> {} : null);
+    laptop.online();
+    Call node = stage.calls.getLast();
+    node.welcome();
+
+    // Enough that the file is compacted with the parts in it.
+    for (int from = 0; from < 1_800; from += 100) {
+      node.say(chunk(paste.slice(from, from + 100)));
+    }
+    story.insert(0, "!");
+    stage.pass(500);
+    assertThat(stage.renames).isPositive();
+    assertThat(story.replica().text()).isEqualTo("!");
+
+    stage.cutPower();
+    laptop = stage.start(true);
+    story = stage.open(laptop, "budget");
+    assertThat(story.replica().text()).isEqualTo("!");
+
+    laptop.online();
+    node = stage.calls.getLast();
+    node.welcome();
+    assertThat(node.heard)
+        .anyMatch(it -> it instanceof Request.Open open && open.version().count(BEN) == 1_800);
+    node.say(chunk(paste.slice(1_800, 1_900)));
+    assertThat(story.replica().length()).isEqualTo(1_901);
+  }
+
+  private static Reply.Chunk chunk(Edit part) {
+    return new Reply.Chunk(1, 1, true, Batch.encode(List.of(part)));
+  }
+}
