@@ -128,7 +128,8 @@ export class Copy {
 
   #onSlice({ changes, live, changedFields }: Slice): void {
     if (changes && changes.length > 0) this.changeListeners.tell(changes);
-    if (changedFields) this.fieldListeners.tell();
+    if (changedFields || changes?.some(({ section }) => section !== "body"))
+      this.fieldListeners.tell();
     if (live.length > 0) this.stored.onReceived();
     this.company.onTyping(live);
     this.review();

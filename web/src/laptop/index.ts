@@ -7,10 +7,11 @@ export type {
   Section,
   Stretch,
 } from "../text";
+export { SECTIONS } from "../text";
 export type { Clock } from "./clock";
 export type { Person } from "./company";
 export { IndexedDbStorage } from "./indexed-db-storage";
 export { Laptop, type LaptopOptions } from "./laptop";
 export { type Network, webSockets } from "./network";
 export type { Storage, StorySummary } from "./storage";
-export type { FieldName, Story, StoryVersion } from "./story";
+export { type FieldName, isSection, type Story, type StoryVersion } from "./story";

@@ -21,6 +21,7 @@ const LAZY_MILLIS = 2_000;
 const SOON_MILLIS = 250;
 const RETRY_MILLIS = 1_000;
 const BATCH_WEIGHT = 32 << 10;
+const HEADLINE_LENGTH = 300;
 const OPENING_LENGTH = 200;
 /** A log is compacted once it has this many entries, or this much more than twice its story. */
 const MAX_LOOSE_ENTRIES = 2_000;
@@ -299,8 +300,12 @@ export class StoredStory {
       cover: {
         id: this.#story,
         slug: history.field("slug")?.value ?? "",
-        headline: history.field("headline")?.value ?? "",
-        opening: this.#isArriving ? (cover?.opening ?? "") : openingOf(this.#replica),
+        headline: this.#isArriving
+          ? (cover?.headline ?? "")
+          : this.#replica.opening("headline", HEADLINE_LENGTH),
+        opening: this.#isArriving
+          ? (cover?.opening ?? "")
+          : this.#replica.opening("body", OPENING_LENGTH),
         changedAtMillis: cover && next === number ? cover.changedAtMillis : clock.epochMillis(),
         unsaved: unsavedIn(tallies),
         edition: cover?.edition ?? random(),
@@ -373,9 +378,4 @@ export class StoredStory {
 export function describeFailure(cause: unknown): string {
   if (!(cause instanceof Error)) return String(cause);
   return cause.name === "QuotaExceededError" ? "its storage is full" : cause.message || cause.name;
-}
-
-function openingOf(replica: Replica): string {
-  const end = replica.caretAt(Math.min(OPENING_LENGTH, replica.length));
-  return replica.text(0, replica.positionOf(end));
 }

@@ -1,4 +1,4 @@
-import type { FieldName } from "../laptop";
+import { type FieldName, isSection } from "../laptop";
 
 export const FIELD_LABELS: Record<FieldName, string> = {
   slug: "Slug",
@@ -11,6 +11,9 @@ export const FIELD_LABELS: Record<FieldName, string> = {
 };
 
 export const FIELD_NAMES = Object.keys(FIELD_LABELS) as FieldName[];
+
+/** Those that are replaced whole. The headline and the note are shared text. */
+export const REPLACED_FIELDS = FIELD_NAMES.filter((name) => !isSection(name));
 
 /** IPTC's scale, on which 1 is the most urgent. */
 export const URGENCIES = new Map([

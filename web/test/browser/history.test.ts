@@ -14,7 +14,7 @@ test("a reporter steps back, sees who changed a verdict, and restores it, all of
   await ben.type("June");
   await ben.page.getByLabel("Headline").fill("Minister blamed");
   await ana.shows("She was found to blame on Monday.\nSentencing is in June.");
-  await expect.poll(() => ana.page.getByLabel("Headline").inputValue()).toBe("Minister blamed");
+  await ana.shows("Minister blamed", ana.headline);
   ana.line.cut();
 
   await ana.button("History").click();

@@ -28,23 +28,25 @@ test("every field can be set offline, outlives a reload, and reaches a colleague
   await ana.readyForOffline();
   const typed = {
     Slug: "TRIAL",
-    Headline: "Jury returns",
     Byline: "Ana Ruiz",
     Dateline: "LISBON",
     Embargo: "2031-05-01T06:00",
-    "Note to editors": "More to come",
   };
 
   ana.line.cut();
   for (const [label, value] of Object.entries(typed)) await ana.page.getByLabel(label).fill(value);
   await ana.page.getByLabel("Urgency").selectOption("1");
-  await ana.says("Offline, 7 edits on this laptop");
+  await ana.headline.fill("Jury returns");
+  await ana.note.fill("More to come");
+  await ana.says("Offline, 29 edits on this laptop");
   await ana.page.reload();
   ana.line.mend();
 
   for (const [label, value] of Object.entries({ ...typed, Urgency: "1" })) {
     await expect.poll(() => ben.page.getByLabel(label).inputValue()).toBe(value);
   }
+  await ben.shows("Jury returns", ben.headline);
+  await ben.shows("More to come", ben.note);
 });
 
 test("a story begun with no network is sent later, without being opened again", async () => {

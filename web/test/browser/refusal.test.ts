@@ -14,7 +14,7 @@ async function demoted() {
   await ana.select("still out");
   await ana.type("back");
   await ana.page.getByLabel("Headline").fill("Verdict in");
-  await ana.says("Offline, 14 edits on this laptop");
+  await ana.says("Offline, 23 edits on this laptop");
   const other = await ana.machine.open(cluster.tokens(["ana"], "--role", "reader")[0]);
   await ana.page.getByText("Read only").waitFor();
   ana.line.mend();
@@ -44,7 +44,7 @@ test("refused edits can be set aside as a file, and then no tab ever sends them"
 
   expect(file.split("\n\n")).toEqual([
     `EDITS SET ASIDE from the story ${story}\nThe desk refused them: a reader may not edit.`,
-    "Headline set to:\nVerdict in",
+    "Typed in the headline, at the start:\nVerdict in",
     "Typed after “The jury is ”:\nback",
     "Deleted after “The jury is back”:\nstill out",
     "THE STORY, WITH THOSE EDITS",

@@ -57,37 +57,37 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   expect(await ben.editor.locator(".clash").count()).toBe(2);
 });
 
-test("of two headlines written at once, the one that lost is shown, and can be chosen", async () => {
+test("of two bylines written at once, the one that lost is shown, and can be chosen", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
-  const headline = (tab: typeof ana) => tab.page.getByRole("textbox", { name: "Headline" });
+  const byline = (tab: typeof ana) => tab.page.getByRole("textbox", { name: "Byline" });
   await ana.readyForOffline();
   ana.line.cut();
-  await headline(ana).fill("Minister resigns");
-  await headline(ben).pressSequentially("Minister sacked");
+  await byline(ana).fill("Ana Silva");
+  await byline(ben).pressSequentially("Ben Okri");
   await ben.says("Saved");
   await ana.says("Offline, 1 edit on this laptop");
   await ana.page.reload();
   await ana.says(/^Offline/);
   ana.line.mend();
-  await ana.page.getByText("ben changed the headline.").waitFor();
-  for (const tab of [ana, ben]) await tab.page.locator("textarea.clash").waitFor();
+  await ana.page.getByText("ben changed the byline.").waitFor();
+  for (const tab of [ana, ben]) await tab.page.locator("input.clash").waitFor();
 
-  // Typing on in the headline that won does not make the other one seen.
-  await headline(ben).pressSequentially(" by PM");
+  // Typing on in the byline that won does not make the other one seen.
+  await byline(ben).pressSequentially(" in Lagos");
   await ben.button("Wire").click();
   await ben.button("Sign off…").click();
   await ben.page.getByText("1 merge mark not checked").waitFor();
   await ben.button("Review first").click();
-  const clash = ben.page.getByRole("group", { name: "Clash in the headline" });
+  const clash = ben.page.getByRole("group", { name: "Clash in the byline" });
   expect(await clash.getByRole("listitem").allTextContents()).toEqual([
-    expect.stringMatching(/^benKept.*Minister sacked by PM/),
-    expect.stringMatching(/^anaLost.*Minister resigns/),
+    expect.stringMatching(/^benKept.*Ben Okri in Lagos/),
+    expect.stringMatching(/^anaLost.*Ana Silva/),
   ]);
   await expectNothingFromAxe(ben);
   await ben.button("Use this instead").click();
 
   for (const tab of [ana, ben]) {
-    await expect.poll(() => headline(tab).inputValue()).toBe("Minister resigns");
-    await tab.page.locator("textarea.clash").waitFor({ state: "detached" });
+    await expect.poll(() => byline(tab).inputValue()).toBe("Ana Silva");
+    await tab.page.locator("input.clash").waitFor({ state: "detached" });
   }
 });

@@ -198,7 +198,7 @@ test("a story's fields replicate, and a reader can change nothing", async () => 
   await ana.page.getByLabel("Embargo").fill("2027-01-05T12:00");
 
   await expect.poll(() => rui.page.getByLabel("Embargo").inputValue()).toBe("2027-01-05T21:00");
-  expect(await rui.page.getByLabel("Headline").inputValue()).toBe("Bank holds rates");
+  await rui.shows("Bank holds rates", rui.headline);
   expect(await rui.page.getByLabel("Urgency").inputValue()).toBe("2");
   expect(await rui.page.getByLabel("Headline").isEditable()).toBe(false);
   await rui.type("Mine");

@@ -17,18 +17,18 @@ test("what is typed offline survives a crash, and is still counted as unsaved", 
   const editor = await tab.open("budget");
   editor.type("\ufeffTaxes 📈 rise\r\n");
   editor.delete(0, 2);
-  editor.story.setField("headline", "Budget day");
-  expect([editor.story.unsaved, editor.story.unstored]).toEqual([18, 18]);
+  editor.story.section("headline").insert(0, "Budget day");
+  expect([editor.story.unsaved, editor.story.unstored]).toEqual([27, 27]);
   await stored(editor);
   await tab.crash();
 
   const { laptop } = await machine.offlineTab();
 
   expect(await laptop.stories()).toMatchObject([
-    { id: "budget", headline: "Budget day", opening: "axes 📈 rise\r\n", unsaved: 18 },
+    { id: "budget", headline: "Budget day", opening: "axes 📈 rise\r\n", unsaved: 27 },
   ]);
   const story = await laptop.open("budget");
-  expect([story.text(), story.unsaved, story.unstored]).toEqual([editor.shown, 18, 0]);
+  expect([story.text(), story.unsaved, story.unstored]).toEqual([editor.shown, 27, 0]);
 });
 
 test("a story that is only looked at leaves nothing behind", async () => {

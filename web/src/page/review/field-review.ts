@@ -1,14 +1,14 @@
-import type { FieldChange, FieldName, Story } from "../../laptop";
+import type { FieldChange, FieldName, Section, Story } from "../../laptop";
 import { avatar } from "../avatar";
 import { button, element, fill } from "../element";
-import { FIELD_LABELS, FIELD_NAMES, inWords } from "../fields";
+import { FIELD_LABELS, inWords, REPLACED_FIELDS } from "../fields";
 import { moment } from "../phrases";
 import type { Absences } from "./absences";
 import type { Reviewed } from "./reviewed";
 
 /** A field whose values were lost to a change by somebody who had not seen them. */
 interface FieldClash {
-  name: FieldName;
+  name: Exclude<FieldName, Section>;
   lost: FieldChange[];
 }
 
@@ -52,7 +52,7 @@ export class FieldReview {
     const unchecked = this.#story
       .lostFieldValues()
       .filter(({ set }) => !this.#options.reviewed.hasOne({ deeds: [set] }));
-    return FIELD_NAMES.map((name) => ({
+    return REPLACED_FIELDS.map((name) => ({
       name,
       lost: unchecked.filter((change) => change.name === name),
     })).filter(({ lost }) => lost.length > 0);
@@ -60,7 +60,7 @@ export class FieldReview {
 
   /** The fields that got their values from somebody else while the user was away. */
   missed(): (FieldChange & { name: FieldName })[] {
-    return FIELD_NAMES.flatMap((name) => {
+    return REPLACED_FIELDS.flatMap((name) => {
       const change = this.#story.fieldChange(name);
       return change && this.#options.absences.missed(change.set) ? { ...change, name } : [];
     });

@@ -1,4 +1,4 @@
-import type { Story } from "../../laptop";
+import { type FieldName, isSection, type Story } from "../../laptop";
 import { FIELD_NAMES } from "../fields";
 
 /** Saves the story as it is on screen to a file. It needs no network or storage. */
@@ -8,8 +8,10 @@ export function download(story: Story): void {
 
 /** The fields, and then the text. */
 export function asPlainText(story: Story): string {
+  const whole = (name: FieldName) =>
+    isSection(name) ? story.section(name).text() : story.field(name);
   const header = FIELD_NAMES.filter((name) => story.field(name) !== "")
-    .map((name) => `${name.toUpperCase()}: ${story.field(name)}\n`)
+    .map((name) => `${name.toUpperCase()}: ${whole(name)}\n`)
     .join("");
   return header + (header && "\n") + story.text();
 }

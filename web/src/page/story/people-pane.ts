@@ -1,6 +1,7 @@
 import { EditorView } from "@codemirror/view";
-import type { Story } from "../../laptop";
+import { SECTIONS, type Story } from "../../laptop";
 import { avatar } from "../avatar";
+import type { SectionViews } from "../editor/editor";
 import { button, element, fill, say } from "../element";
 import { count, figure } from "../phrases";
 import { throttle } from "../throttle";
@@ -26,14 +27,14 @@ export class PeoplePane implements Pane {
   readonly element = element("div", {}, this.#search, this.#list, this.#remark);
   readonly #me: string;
   readonly #story: Story;
-  readonly #view: EditorView;
+  readonly #views: SectionViews;
   #faces = "";
   #rows = "";
 
-  constructor(me: string, story: Story, view: EditorView) {
+  constructor(me: string, story: Story, views: SectionViews) {
     this.#me = me;
     this.#story = story;
-    this.#view = view;
+    this.#views = views;
     this.#search.addEventListener("input", () => this.refresh());
     story.onCompany(throttle(500, () => this.refresh()));
     this.refresh();
@@ -81,12 +82,16 @@ export class PeoplePane implements Pane {
 
   #scrollTo(user: string): void {
     const person = this.#story.company().find((each) => each.user === user);
-    const position =
-      user === this.#me
-        ? this.#view.state.selection.main.head
-        : person && this.#story.positionOf(person.head);
-    if (position === undefined) return;
-    this.#view.dispatch({ effects: EditorView.scrollIntoView(position, { y: "center" }) });
+    for (const section of SECTIONS) {
+      const view = this.#views[section];
+      const position =
+        user === this.#me
+          ? view.state.selection.main.head
+          : person && this.#story.section(section).positionOf(person.head);
+      if (position === undefined) continue;
+      view.dispatch({ effects: EditorView.scrollIntoView(position, { y: "center" }) });
+      return;
+    }
   }
 }
 

@@ -1,12 +1,15 @@
-import type { FieldName, Story } from "../../laptop";
+import type { FieldName, Section, Story } from "../../laptop";
 import { element } from "../element";
 import { FIELD_LABELS, URGENCIES } from "../fields";
 
-type Control = HTMLInputElement | HTMLTextAreaElement | HTMLSelectElement;
+type Control = HTMLInputElement | HTMLSelectElement;
+
+/** Where the editors of the headline and of the note go. */
+export type SectionHosts = Record<"headline" | "note", HTMLElement>;
 
 /** The story's fields. Each key is an edit at once, so the save state covers them as well. */
-export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
-  const field = (name: FieldName, control: Control, form = AS_TYPED) => {
+export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts): HTMLElement {
+  const field = (name: Exclude<FieldName, Section>, control: Control, form = AS_TYPED) => {
     // A date need not come back from its stored form as it was typed.
     let typed: string | undefined;
     // Half of a date reads as none, or as the year 2. Either would lift the embargo for everybody.
@@ -50,13 +53,6 @@ export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
   };
   const line = (placeholder: string) =>
     element("input", { placeholder, maxlength: "200", dir: "auto", autocomplete: "off" });
-  const lines = (placeholder: string, maxlength: string) =>
-    element("textarea", { placeholder, maxlength, rows: "1", dir: "auto" });
-
-  const headline = lines("Headline", "300");
-  headline.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && !event.isComposing) event.preventDefault();
-  });
   const urgencies = [["", "Not set"] as const, ...URGENCIES].map(([value, label]) =>
     element("option", { value }, label),
   );
@@ -70,12 +66,17 @@ export function storyHeader(story: Story, readOnly: boolean): HTMLElement {
     "section",
     { class: "story-header", "aria-label": "Story details" },
     field("slug", line("Slug")),
-    field("headline", headline),
+    element("div", { class: "field headline" }, hosts.headline),
     field("byline", line("Add a byline")),
     field("dateline", line("Add a place")),
     field("urgency", element("select", {}, ...urgencies)),
     field("embargo", embargo, AS_INSTANT),
-    field("note", lines("Add a note", "1000")),
+    element(
+      "div",
+      { class: "field note" },
+      element("span", {}, FIELD_LABELS.note, element("em", {}, " · goes to clients")),
+      hosts.note,
+    ),
   );
 }
 
@@ -91,12 +92,17 @@ const AS_INSTANT = {
   stored: (value: string) => value && new Date(value).toISOString().replace(".000", ""),
 };
 
+/** A caret that is after what changed keeps its distance from the end. */
 function showKeepingCaret(control: Control, value: string): void {
   control.dataset.value = value;
-  if (control.value === value) return;
+  const old = control.value;
+  if (old === value) return;
   const caret = "selectionStart" in control ? control.selectionStart : null;
   control.value = value;
   if (caret !== null && "setSelectionRange" in control && control === document.activeElement) {
-    control.setSelectionRange(caret, caret);
+    const moved = value.startsWith(old.slice(0, caret))
+      ? caret
+      : Math.max(0, caret + value.length - old.length);
+    control.setSelectionRange(moved, moved);
   }
 }

@@ -1,8 +1,10 @@
+import type { Extension } from "@codemirror/state";
 import type { Laptop, Story } from "../../laptop";
 import { wasBegunHere } from "../addresses";
 import { authorship } from "../editor/authorship";
 import { carets } from "../editor/carets";
-import { mountEditor } from "../editor/editor";
+import { type EditorOptions, mountEditor, type SectionViews } from "../editor/editor";
+import { mountHeadline, mountNote } from "../editor/short-texts";
 import { button, element, fill, say } from "../element";
 import { showHistory } from "../history/history-dialog";
 import { iconButton } from "../icons";
@@ -26,13 +28,19 @@ import { toolbar } from "./toolbar";
 const FIRST_WORD_MILLIS = 1_000;
 const FIRST_COPY_MILLIS = 4_000;
 
+const TITLE_LENGTH = 300;
+
 /** Lays out one story's page, and introduces its parts to each other. */
 export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   const readOnly = laptop.role === "reader";
   const notices = new Notices();
   const panel = new SidePanel();
   const status = new StatusLine(laptop, story);
-  const header = storyHeader(story, readOnly);
+  const hosts = {
+    headline: element("div", { class: "section" }),
+    note: element("div", { class: "section" }),
+  };
+  const header = storyHeader(story, readOnly, hosts);
   const review = new Review(laptop, story, header, notices, panel);
   const title = element("h1", { class: "unseen" });
   const tools = element("div", { class: "tools" });
@@ -45,16 +53,16 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
     element("div", { class: "workspace" }, main, panel.element),
     status.element,
   );
-  keepNamed(story, title);
   guardUnsavedWork(laptop, story, notices);
   followIfArchived(story, notices);
 
   await firstCopy(story);
+  keepNamed(story, title);
   warnUntilFetched(story, notices);
   fill(sheet, header);
-  const view = mountEditor(sheet, story, {
+  const optionsFor = (text: Story, ...extensions: Extension[]): EditorOptions => ({
     readOnly,
-    extensions: [carets(story), authorship(story), review.extension, status.extension],
+    extensions: [carets(text), authorship(text), extensions],
     onRefused: (detail) =>
       notices.set("edit", {
         alarm: true,
@@ -63,12 +71,19 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
         actions: { Dismiss: () => notices.set("edit", undefined) },
       }),
   });
-  const people = new PeoplePane(laptop.user, story, view);
+  const [headline, note] = [story.section("headline"), story.section("note")];
+  const view = mountEditor(sheet, story, optionsFor(story, review.extension, status.extension));
+  const views: SectionViews = {
+    body: view,
+    headline: mountHeadline(hosts.headline, headline, optionsFor(headline), () => view.focus()),
+    note: mountNote(hosts.note, note, optionsFor(note)),
+  };
+  const people = new PeoplePane(laptop.user, story, views);
   panel.add(people);
   const wire = new WirePane(laptop, story, view, review);
   panel.add(wire);
   const history = iconButton("history", "History", () => showHistory(story, view));
-  fill(tools, ...toolbar(story, view), history, review.opener, wire.opener, people.opener);
+  fill(tools, ...toolbar(story, views), history, review.opener, wire.opener, people.opener);
   bar.prepend(skip);
   view.focus();
 }
@@ -100,7 +115,12 @@ function warnUntilFetched(story: Story, notices: Notices): void {
 
 function keepNamed(story: Story, heading: HTMLElement): void {
   const name = () => {
-    say(heading, story.field("headline") || story.field("slug") || story.id);
+    say(
+      heading,
+      story.field("headline").slice(0, TITLE_LENGTH).toWellFormed() ||
+        story.field("slug") ||
+        story.id,
+    );
     document.title = `${heading.textContent} · Quillhouse`;
   };
   story.onFields(name);

@@ -1,21 +1,29 @@
 import { openSearchPanel } from "@codemirror/search";
-import type { Command, EditorView } from "@codemirror/view";
+import type { Command } from "@codemirror/view";
 import type { Story } from "../../laptop";
 import { colourByAuthor, colouredByAuthor } from "../editor/authorship";
+import type { SectionViews } from "../editor/editor";
 import { redoMine, undoMine } from "../editor/undo";
 import { iconButton } from "../icons";
 import { themeButton } from "../theme";
 import { download } from "./download";
 
-/** The masthead's buttons that act on the text. */
-export function toolbar(story: Story, view: EditorView): HTMLElement[] {
+/** The masthead's buttons that act on the text. Undo and redo act where the caret last was. */
+export function toolbar(story: Story, views: SectionViews): HTMLElement[] {
+  const view = views.body;
+  let inUse = view;
+  for (const each of Object.values(views)) {
+    each.contentDOM.addEventListener("focus", () => {
+      inUse = each;
+    });
+  }
   const inText = (command: Command) => () => {
-    command(view);
-    view.focus();
+    command(inUse);
+    inUse.focus();
   };
   const authors = iconButton("authors", "Colour by author", () => {
     const on = !view.state.field(colouredByAuthor);
-    view.dispatch({ effects: colourByAuthor.of(on) });
+    for (const each of Object.values(views)) each.dispatch({ effects: colourByAuthor.of(on) });
     authors.setAttribute("aria-pressed", String(on));
   });
   authors.setAttribute("aria-pressed", "false");

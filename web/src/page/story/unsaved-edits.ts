@@ -1,9 +1,7 @@
-import type { Story, Stretch } from "../../laptop";
+import { isSection, type Story, type Stretch } from "../../laptop";
 import { FIELD_LABELS, FIELD_NAMES } from "../fields";
 
 const CONTEXT_LENGTH = 40;
-
-type Source = Pick<Story, "length" | "text" | "stretches" | "fieldChange" | "firstUnsaved">;
 
 interface Passage {
   verb: "Typed" | "Deleted";
@@ -13,12 +11,17 @@ interface Passage {
 }
 
 /** The unsaved edits in words, a paragraph each, by which a person could make them again. */
-export function describeUnsavedEdits(story: Source): string[] {
+export function describeUnsavedEdits(story: Story): string[] {
   const fields = FIELD_NAMES.flatMap((name) => {
+    if (isSection(name)) return describeText(story.section(name), ` in the ${name},`);
     const change = story.fieldChange(name);
     const isUnsaved = change && change.set.step >= story.firstUnsaved(change.set.author);
     return isUnsaved ? `${FIELD_LABELS[name]} set to:\n${change.value}` : [];
   });
+  return fields.concat(describeText(story, ""));
+}
+
+function describeText(story: Story, where: string): string[] {
   const passages: Passage[] = [];
   for (const stretch of story.stretches(0, story.length)) {
     const next = unsavedPartOf(story, stretch);
@@ -31,12 +34,12 @@ export function describeUnsavedEdits(story: Source): string[] {
     }
   }
   const text = story.text();
-  return fields.concat(
-    passages.map((passage) => `${passage.verb} ${placeOf(text, passage.at)}:\n${passage.text}`),
+  return passages.map(
+    (passage) => `${passage.verb}${where} ${placeOf(text, passage.at)}:\n${passage.text}`,
   );
 }
 
-function unsavedPartOf(story: Source, stretch: Stretch): Passage | undefined {
+function unsavedPartOf(story: Story, stretch: Stretch): Passage | undefined {
   const saved = Math.max(0, story.firstUnsaved(stretch.typed.author) - stretch.typed.step);
   const end = stretch.at + stretch.length;
   if (stretch.length > 0) {

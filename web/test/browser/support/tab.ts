@@ -5,9 +5,13 @@ import { expect } from "vitest";
 /** One open page, used as a journalist would: by its labels and the keyboard. */
 export class Tab {
   readonly editor: Locator;
+  readonly headline: Locator;
+  readonly note: Locator;
 
   constructor(readonly page: Page) {
     this.editor = page.getByRole("textbox", { name: "Story text" });
+    this.headline = page.getByRole("textbox", { name: "Headline" });
+    this.note = page.getByRole("textbox", { name: "Note to editors" });
   }
 
   button(name: string | RegExp): Locator {
@@ -15,16 +19,16 @@ export class Tab {
   }
 
   /** The text on screen: all of it, if the story is short. */
-  text(): Promise<string> {
-    return this.editor.evaluate((editor) =>
+  text(of = this.editor): Promise<string> {
+    return of.evaluate((editor) =>
       editor.querySelector(".cm-placeholder")
         ? ""
         : [...editor.querySelectorAll(".cm-line")].map((line) => line.textContent).join("\n"),
     );
   }
 
-  async shows(text: string): Promise<void> {
-    await expect.poll(() => this.text()).toBe(text);
+  async shows(text: string, of = this.editor): Promise<void> {
+    await expect.poll(() => this.text(of)).toBe(text);
   }
 
   async says(state: string | RegExp): Promise<void> {
@@ -36,8 +40,8 @@ export class Tab {
     await this.page.keyboard.type(text, { delay });
   }
 
-  async paste(text: string): Promise<void> {
-    await this.editor.evaluate((editor, text) => {
+  async paste(text: string, into = this.editor): Promise<void> {
+    await into.evaluate((editor, text) => {
       const clipboardData = new DataTransfer();
       clipboardData.setData("text/plain", text);
       editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));

@@ -10,10 +10,11 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.text.Caret;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.Section;
 import org.quillhouse.text.Version;
 
-/// A laptop's open copy of a story, with a caret. Positions count code points, and ranges are
-/// half-open.
+/// A laptop's open copy of a story, with a caret. Positions count code points of the body, and
+/// ranges are half-open.
 ///
 /// An edit changes the text at once and returns its number, which counts from 1, goes on after a
 /// restart, and comes back in [LaptopListener#onSaved]. A bad argument gets an
@@ -82,9 +83,20 @@ public final class Story implements AutoCloseable {
 
   /// The headline, the slug and the like.
   public SortedMap<String, String> fields() {
-    return laptop.call(() -> new TreeMap<>(story.replica().history().fields()));
+    return laptop.call(() -> {
+      var fields = new TreeMap<>(story.replica().history().fields());
+      for (Section section : List.of(Section.HEADLINE, Section.NOTE)) {
+        String text = story.replica().text(section);
+        fields.compute(section.fieldName(), (_, _) -> text.isEmpty() ? null : text);
+      }
+      return fields;
+    });
   }
 
+  /// The `headline` and the `note` are shared text, of at most 4,000 characters. Setting one
+  /// replaces the words that this copy has, so those that a colleague has written meanwhile stay. A
+  /// headline has no line breaks. Emptying what is empty makes no edit, and returns the last one's
+  /// number.
   public long setField(String name, String value) {
     return laptop.call(() -> story.setField(name, value));
   }

@@ -7,9 +7,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.AuthorLog.Kind;
 
 /// A story's texts and fields as they stood at one moment. It never changes, and any thread may
@@ -27,6 +30,10 @@ public final class Manuscript {
   private final Version version;
   private final Supplier<List<Edit.Field>> fieldChanges;
   private final IntUnaryOperator transactionSteps;
+
+  /// The headline and the note by their names. Every read of the body passes them, and gives the
+  /// same.
+  private volatile @Nullable Map<String, String> shortTexts;
 
   /// @param transactionSteps the size of the transaction that a burst begins
   Manuscript(
@@ -72,16 +79,12 @@ public final class Manuscript {
 
   /// The body.
   public String text() {
-    return text(Section.BODY);
+    return text(0, Integer.MAX_VALUE);
   }
 
   /// As much of the body as lies from `from` up to `to`. O(story).
   public String text(int from, int to) {
-    return read(from, to, 0).body();
-  }
-
-  public String text(Section section) {
-    return new String(utf8(section), UTF_8);
+    return read(from, to).body().text();
   }
 
   /// The identity of the character at each position of the body, or nothing for a position outside
@@ -120,26 +123,19 @@ public final class Manuscript {
 
   /// The body.
   public byte[] utf8() {
-    return utf8(Section.BODY);
+    return read(0, Integer.MAX_VALUE).body().out.toBytes();
   }
 
-  /// Parts of a story's three sections.
-  public record Texts(String body, String headline, String note) {}
-
-  /// The body from `from` up to `to`, and at most `othersLength` characters from the start of each
-  /// other section, in one walk.
-  public Texts read(int from, int to, int othersLength) {
-    var body = new Excerpt(from, to);
-    var headline = new Excerpt(0, othersLength);
-    var note = new Excerpt(0, othersLength);
-    walk(Map.of(Section.BODY, body, Section.HEADLINE, headline, Section.NOTE, note));
-    return new Texts(body.text(), headline.text(), note.text());
-  }
-
-  private byte[] utf8(Section section) {
-    var whole = new Excerpt(0, Integer.MAX_VALUE);
-    walk(Map.of(section, whole));
-    return whole.out.toBytes();
+  /// The value of each field that is not empty, with the headline and the note among them. Those
+  /// two are cut after 16,384 characters, which is far more than can be sent. It costs a walk,
+  /// unless the body has been read.
+  public SortedMap<String, String> fields() {
+    var fields = new TreeMap<String, String>();
+    fieldChanges().forEach(change -> fields.put(change.name(), change.value()));
+    Map<String, String> known = shortTexts;
+    fields.putAll(known != null ? known : read(0, 0).shortTexts());
+    fields.values().removeIf(String::isEmpty);
+    return fields;
   }
 
   /// A section as it would read had each author stopped after `keptSteps`. What others typed among
@@ -150,8 +146,20 @@ public final class Manuscript {
     return whole.text();
   }
 
-  private void walk(Map<Section, Excerpt> wanted) {
-    walk(wanted, new Markers(logs));
+  private record Reading(Excerpt body, Map<String, String> shortTexts) {}
+
+  private Reading read(int from, int to) {
+    var body = new Excerpt(from, to);
+    var headline = new Excerpt(0, Edit.Field.MAX_VALUE_BYTES);
+    var note = new Excerpt(0, Edit.Field.MAX_VALUE_BYTES);
+    walk(
+        Map.of(Section.BODY, body, Section.HEADLINE, headline, Section.NOTE, note),
+        new Markers(logs));
+    var texts =
+        Map.of(
+            Section.HEADLINE.fieldName(), headline.text(), Section.NOTE.fieldName(), note.text());
+    shortTexts = texts;
+    return new Reading(body, texts);
   }
 
   private void walk(Map<Section, Excerpt> wanted, Markers markers) {

@@ -151,6 +151,24 @@ public final class Replica {
     return List.of(edit);
   }
 
+  /// Deletes all of `section` that is here, and types `text` in its place, as one transaction. What
+  /// others have typed there meanwhile is kept, beside it.
+  public List<Edit> replace(Author author, Section section, String text, long epochSeconds) {
+    checkArgument(Unicode.isWellFormed(text), "the text has a lone surrogate");
+    int steps = length(section) + text.codePointCount(0, text.length());
+    checkArgument(steps > 0, "there is nothing to replace");
+    checkArgument(history.count(author) <= Id.MAX_STEPS - steps, "a step number is out of range");
+    beginTransaction(steps);
+    var edits = new ArrayList<Edit>();
+    if (length(section) > 0) {
+      edits.addAll(delete(author, section, 0, length(section), epochSeconds));
+    }
+    if (!text.isEmpty()) {
+      edits.add(insert(author, section, 0, text, epochSeconds));
+    }
+    return edits;
+  }
+
   /// Sets a field, over every value for it that this replica has seen.
   public Edit.Field setField(Author author, String name, String value, long epochSeconds) {
     Edit.Field field = history.nextField(author, name, value, epochSeconds);
@@ -236,9 +254,13 @@ public final class Replica {
   /// Checks the order against the history, for tests. O(story).
   public void checkInvariants() {
     order.pieces().checkInvariants();
-    for (Section section : Section.values()) {
+    Manuscript walked = history.manuscript();
+    checkState(walked.text().equals(text()), "a walk gives another text");
+    for (Section section : List.of(Section.HEADLINE, Section.NOTE)) {
+      String start = text(section, 0, Math.min(length(section), Edit.Field.MAX_VALUE_BYTES));
       checkState(
-          history.manuscript().text(section).equals(text(section)), "a walk gives another text");
+          walked.fields().getOrDefault(section.fieldName(), "").equals(start),
+          "a walk gives another field");
     }
     long weight = 0;
     var again = new History();

@@ -1,5 +1,10 @@
 package org.quillhouse.text;
 
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /// One of a story's three texts. Each is a tree of characters with a root of its own, and all three
 /// share one [History], so one version covers them. Only an insert at a root names its section:
 /// every other character is in its parent's.
@@ -11,12 +16,37 @@ public enum Section {
   /// The note to editors, which goes to clients with the story.
   NOTE;
 
+  /// The most characters of a headline or a note that can go to the wire. Nothing stops a text from
+  /// growing longer, since edits that were made apart are always merged.
+  public static final int MAX_FIELD_LENGTH = 4_000;
+
   static final int COUNT = 3;
   private static final Section[] ALL = values();
+  private static final Pattern LINE_BREAK = Pattern.compile("\\R");
 
   /// Sections share one [PieceTree], and their left depths start this many bits apart. So a piece's
   /// depth says which section it is in, and nothing more is stored or looked up.
   private static final int DEPTH_BITS = 28;
+
+  /// The section that is read and set as the field `name`, if there is one.
+  public static Optional<Section> ofField(String name) {
+    return Stream.of(HEADLINE, NOTE).filter(it -> it.fieldName().equals(name)).findAny();
+  }
+
+  /// `headline` or `note`: its name among the fields that a script or a wire client sees.
+  public String fieldName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /// Why `text` could not go to the wire as the headline or the note, if it could not.
+  public Optional<String> problemWith(String text) {
+    if (text.codePointCount(0, text.length()) > MAX_FIELD_LENGTH) {
+      return Optional.of("the " + fieldName() + " is longer than 4,000 characters");
+    }
+    return this == HEADLINE && LINE_BREAK.matcher(text).find()
+        ? Optional.of("the headline has a line break")
+        : Optional.empty();
+  }
 
   /// @throws IllegalArgumentException if no section has that number
   static Section numbered(int number) {

@@ -9,6 +9,7 @@ import static org.quillhouse.text.Section.NOTE;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +28,20 @@ class SectionTest {
     type(ben, NOTE, 0, "More to come");
 
     assertThat(desk.agreedText()).isEqualTo("Body.");
-    assertThat(ana.replica.history().manuscript().read(1, 4, 30))
-        .isEqualTo(new Manuscript.Texts("ody", "URGENT: Train derails, 12 dead", "More to come"));
+    assertThat(ana.replica.history().manuscript().fields())
+        .isEqualTo(Map.of("headline", "URGENT: Train derails, 12 dead", "note", "More to come"));
+  }
+
+  @Test
+  void aHeadlineThatWasSetOfflineDoesNotReplaceANewerOne() {
+    type(ana, HEADLINE, 0, "Train derails");
+    ben.receive(ana).replica.replace(ben.author, HEADLINE, "Toll rises to 30", ben.clock);
+    ana.replica.replace(ana.author, HEADLINE, "12 dead", ana.clock);
+
+    desk.agreedText();
+
+    assertThat(ana.replica.text(HEADLINE))
+        .isIn("12 deadToll rises to 30", "Toll rises to 3012 dead");
   }
 
   @Test

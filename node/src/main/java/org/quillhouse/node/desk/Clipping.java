@@ -14,6 +14,7 @@ import org.quillhouse.sync.node.Memory;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.History;
+import org.quillhouse.text.Manuscript;
 import org.quillhouse.text.Stamp;
 
 /// A story as the desk reads it off this node's disk: with all that is durable there, which for a
@@ -84,8 +85,9 @@ record Clipping(
         }
       }
     }
-    return new Clipping(
-        id, history.fields(), history.manuscript().text(), writers, typedAtSeconds * 1000, bytes);
+    Manuscript story = history.manuscript();
+    String text = story.text();
+    return new Clipping(id, story.fields(), text, writers, typedAtSeconds * 1000, bytes);
   }
 
   /// When the story last changed, given that it had by `seenAtMillis`. A disk is also written by

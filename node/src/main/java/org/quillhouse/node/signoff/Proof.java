@@ -3,14 +3,13 @@ package org.quillhouse.node.signoff;
 import java.util.Base64;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.text.ByteReader;
 import org.quillhouse.text.ByteWriter;
-import org.quillhouse.text.Edit;
 import org.quillhouse.text.MalformedException;
 import org.quillhouse.text.Manuscript;
+import org.quillhouse.text.Section;
 import org.quillhouse.text.Version;
 
 /// Some of a story as it stood at one version, rebuilt from its saved edits.
@@ -28,7 +27,8 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
     var out = new ByteWriter();
     story.version().write(out);
     String version = Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
-    return new Proof(version, fieldsOf(story), story.text());
+    String text = story.text();
+    return new Proof(version, fieldsOf(story), text);
   }
 
   /// Throws a [Problem] unless these very words are saved, and a laptop could have shown them.
@@ -52,6 +52,7 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
     if (text.isEmpty() && fields.getOrDefault("headline", "").isBlank()) {
       throw new Problem(422, "There are no words to send, and no headline.");
     }
+    checkShortTexts(story);
     if (!Words.sha256Of(text).equals(words.sha256())) {
       throw new Problem(422, "The saved text of that version and range has another SHA-256.");
     }
@@ -63,14 +64,21 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
   }
 
   private static SortedMap<String, String> fieldsOf(Manuscript story) {
-    var fields = new TreeMap<String, String>();
-    for (Edit.Field change : story.fieldChanges()) {
-      if (FIELDS.contains(change.name())) {
-        fields.put(change.name(), change.value());
-      }
-    }
-    fields.values().removeIf(String::isEmpty);
+    SortedMap<String, String> fields = story.fields();
+    fields.keySet().retainAll(FIELDS);
     return fields;
+  }
+
+  /// Throws a [Problem] if the headline or the note cannot go to the wire whole.
+  private static void checkShortTexts(Manuscript story) {
+    story
+        .fields()
+        .forEach((name, value) ->
+            Section.ofField(name)
+                .flatMap(section -> section.problemWith(value))
+                .ifPresent(problem -> {
+                  throw new Problem(422, "It cannot be sent, because " + problem + ".");
+                }));
   }
 
   private static Version parse(String version) {

@@ -7,6 +7,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.Section;
 
 /// A story that a laptop has open. Called only on the laptop's thread.
 ///
@@ -52,8 +53,13 @@ public final class OpenStory {
     return copy.edit(author -> replica.delete(author, from, to, epochSeconds()));
   }
 
+  /// The names `headline` and `note` stand for those sections, whose text is then replaced.
   public long setField(String name, String value) {
     Replica replica = replica();
+    Section section = Section.ofField(name).orElse(null);
+    if (section != null) {
+      return replace(section, value);
+    }
     return copy.edit(author -> List.of(replica.setField(author, name, value, epochSeconds())));
   }
 
@@ -104,6 +110,20 @@ public final class OpenStory {
       copy.leave();
       onClose.run();
     }
+  }
+
+  private long replace(Section section, String text) {
+    section
+        .problemWith(text)
+        .ifPresent(problem -> {
+          throw new IllegalArgumentException(problem);
+        });
+    Replica replica = replica();
+    checkSize(replica.length(section));
+    checkRanges(replica.idsBetween(section, 0, replica.length(section)).size() + 1);
+    return text.isEmpty() && replica.length(section) == 0
+        ? copy.stored().ledger().last()
+        : copy.edit(author -> replica.replace(author, section, text, epochSeconds()));
   }
 
   private Copy open() {

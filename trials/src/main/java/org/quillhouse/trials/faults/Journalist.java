@@ -18,6 +18,8 @@ import tools.jackson.databind.JsonNode;
 /// They type in bursts, and favour the places where people collide: the end of the story, where
 /// somebody else's run is still growing, and a tally at its start.
 final class Journalist implements Runnable {
+  private static final List<String> FIELDS =
+      List.of("headline", "slug", "headline", "slug", "note");
   private static final int REPLY_TIMEOUT_SECONDS = 120;
   private static final int MEAN_KEYS_A_STORY = 100;
   private static final int EMBARGO_SECONDS = 15;
@@ -168,12 +170,12 @@ final class Journalist implements Runnable {
 
   private void setAField(Story story) {
     boolean embargo = random.nextInt(10) == 0;
-    String name = embargo ? "embargo" : random.nextBoolean() ? "headline" : "slug";
+    String name = embargo ? "embargo" : FIELDS.get(random.nextInt(FIELDS.size()));
     // The nanoseconds only make it unlike any other.
     String value =
         embargo
             ? Instant.now().plusSeconds(EMBARGO_SECONDS).plusNanos(random.nextInt(1000)).toString()
-            : room.stories().newId(name);
+            : room.stories().newId(name) + ";";
     ask("field", "story", story.id(), "name", name, "value", value);
   }
 

@@ -20,6 +20,8 @@ final class Notebook {
   private static final int[] LETTERS =
       "abcdefghijklmnopqrstuvwxyz     \né語😀".codePoints().toArray();
 
+  private static final List<String> FIELDS = List.of("title", "headline", "note");
+
   /// Edit number `n` ends at `ends[n - 1]`.
   private final List<Id> ends = new ArrayList<>();
 
@@ -123,7 +125,10 @@ final class Notebook {
 
   void retitle(OpenStory story, Dice dice) {
     Version seen = story.replica().history().version();
-    record(story.setField("title", "take " + dice.nextInt(100)), story.replica(), seen, null);
+    // One draw picks both the value and whether it goes to a plain field or to shared text.
+    int take = dice.nextInt(100);
+    String name = FIELDS.get(take % FIELDS.size());
+    record(story.setField(name, "take " + take), story.replica(), seen, null);
   }
 
   /// A crash may have taken unsaved edits with it, and then their numbers come round again.

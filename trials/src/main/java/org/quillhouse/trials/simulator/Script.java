@@ -3,13 +3,16 @@ package org.quillhouse.trials.simulator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.Layout;
 import org.quillhouse.text.Author;
@@ -17,6 +20,7 @@ import org.quillhouse.text.Edit;
 import org.quillhouse.text.Id;
 import org.quillhouse.text.IdRange;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.Section;
 import org.quillhouse.text.Side;
 import org.quillhouse.text.Version;
 
@@ -63,10 +67,10 @@ final class Script {
   /// Most edits are given out many times, cut in the same way.
   private final Set<Edit> agreed = new HashSet<>();
 
-  private List<Step> roots = List.of();
-  private @Nullable List<Step> order;
+  private final Map<Section, List<Step>> roots = new EnumMap<>(Section.class);
+  private final Map<Section, List<Step>> orders = new EnumMap<>(Section.class);
   private Version lastVersion = Version.EMPTY;
-  private String lastText = "";
+  private List<String> lastTexts = List.of("", "", "");
 
   Script(String story) {
     this.story = story;
@@ -148,11 +152,11 @@ final class Script {
                 () -> whose + " has steps that " + author + " never took in " + story));
     if (!version.equals(lastVersion)) {
       checkRuns(replica, whose);
-      lastText = textAt(version);
+      lastTexts = textsAt(version);
       lastVersion = version;
     }
     Violation.unless(
-        replica.text().equals(lastText),
+        Stream.of(Section.values()).map(replica::text).toList().equals(lastTexts),
         () -> whose + " has the wrong text for its edits of " + story + ", at " + version);
   }
 
@@ -176,7 +180,7 @@ final class Script {
     }
   }
 
-  private String textAt(Version version) {
+  private List<String> textsAt(Version version) {
     Map<Author, Integer> counts = version.counts();
     var deleted = new HashSet<Id>();
     for (Step step : deletes) {
@@ -184,8 +188,12 @@ final class Script {
         deleted.add(new Id(delete.target().author(), delete.target().from()));
       }
     }
+    return Stream.of(Section.values()).map(section -> textOf(section, counts, deleted)).toList();
+  }
+
+  private String textOf(Section section, Map<Author, Integer> counts, Set<Id> deleted) {
     var text = new StringBuilder();
-    for (Step step : order()) {
+    for (Step step : orders.computeIfAbsent(section, this::order)) {
       if (step.content instanceof Edit.Insert insert
           && isIn(step, counts)
           && !deleted.contains(step.id)) {
@@ -195,31 +203,30 @@ final class Script {
     return text.toString();
   }
 
-  private List<Step> order() {
-    if (order == null) {
-      record Visit(Step step, boolean opened) {}
-      order = new ArrayList<>();
-      var toVisit = new ArrayDeque<Visit>();
-      roots.forEach(root -> toVisit.add(new Visit(root, false)));
-      while (!toVisit.isEmpty()) {
-        Visit visit = toVisit.pop();
-        if (visit.opened()) {
-          order.add(visit.step());
-        } else {
-          visit.step().right.reversed().forEach(child -> toVisit.push(new Visit(child, false)));
-          toVisit.push(new Visit(visit.step(), true));
-          visit.step().left.reversed().forEach(child -> toVisit.push(new Visit(child, false)));
-        }
+  private List<Step> order(Section section) {
+    record Visit(Step step, boolean opened) {}
+    var order = new ArrayList<Step>();
+    var toVisit = new ArrayDeque<Visit>();
+    roots.getOrDefault(section, List.of()).forEach(root -> toVisit.add(new Visit(root, false)));
+    while (!toVisit.isEmpty()) {
+      Visit visit = toVisit.pop();
+      if (visit.opened()) {
+        order.add(visit.step());
+      } else {
+        visit.step().right.reversed().forEach(child -> toVisit.push(new Visit(child, false)));
+        toVisit.push(new Visit(visit.step(), true));
+        visit.step().left.reversed().forEach(child -> toVisit.push(new Visit(child, false)));
       }
     }
     return order;
   }
 
   private void hang(Step child, Edit.Insert insert) {
-    order = null;
+    orders.clear();
     Id parentId = insert.parent();
     if (parentId == null) {
-      roots = with(roots, child, null);
+      Section root = Objects.requireNonNull(insert.root());
+      roots.put(root, with(roots.getOrDefault(root, List.of()), child, null));
       return;
     }
     Step parent = step(parentId.author(), parentId.number());

@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.quillhouse.text.Section;
 import org.quillhouse.trials.faults.check.StoryHistory.FieldChange;
 import org.quillhouse.trials.faults.check.StoryHistory.FieldsRead;
 
-/// Checks that one order of a field's values explains all that was seen of it.
+/// Checks that one order of a field's values explains all that was seen of it. The headline and the
+/// note are merged and not replaced, and go to [SharedFieldCheck].
 ///
 /// The load never gives a field the same value twice. A value comes after the one that its author
 /// saw; and what a read gives comes after every value that was saved, or read, before it. Such an
@@ -30,7 +32,13 @@ final class FieldCheck {
     var names = new TreeSet<String>();
     story.fieldChanges.forEach(change -> names.add(change.name()));
     story.fieldsRead.forEach(read -> names.addAll(read.fields().propertyNames()));
-    names.forEach(this::check);
+    for (String name : names) {
+      if (Section.ofField(name).isPresent()) {
+        new SharedFieldCheck(story, name, findings).run();
+      } else {
+        check(name);
+      }
+    }
     findings.checked(Promise.FIELDS, story.fieldChanges.size());
   }
 

@@ -7,6 +7,7 @@ import static org.quillhouse.trials.faults.check.Promise.SHUT_OUT;
 import static org.quillhouse.trials.faults.check.Promise.TRUE_SIGN_OFFS;
 import static org.quillhouse.trials.faults.check.Promise.WHOLE_FEED;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -21,18 +22,40 @@ class ErrandsCheckerTest {
 
   @Test
   void aFieldMayNotGoBackToAValueThatWasReplaced() {
-    assertThat(verdict(proof(corrected(), "{'headline':'Cleared'}"))).isEmpty();
-    assertThat(verdict(proof(corrected(), "{'headline':'Guilty'}"))).containsExactly(FIELDS);
-    assertThat(verdict(proof(corrected(), "{'headline':'Fled'}"))).containsExactly(FIELDS);
+    assertThat(verdict(proof(corrected(), "{'slug':'Cleared'}"))).isEmpty();
+    assertThat(verdict(proof(corrected(), "{'slug':'Guilty'}"))).containsExactly(FIELDS);
+    assertThat(verdict(proof(corrected(), "{'slug':'Fled'}"))).containsExactly(FIELDS);
     assertThat(verdict(proof(corrected(), "{}"))).containsExactly(FIELDS);
   }
 
   @Test
   void eitherOfTwoConcurrentValuesMayWinButOnlyOne() {
-    HandRecord race = abc().setsHeadline("ana", "A", "").setsHeadline("ben", "B", "");
-    proof(race.saved("ana").saved("ben"), "{'headline':'A'}");
+    HandRecord race = abc().sets("slug", "ana", "A", "").sets("slug", "ben", "B", "");
+    proof(race.saved("ana").saved("ben"), "{'slug':'A'}");
     assertThat(verdict(race)).isEmpty();
-    assertThat(verdict(proof(race, "{'headline':'B'}"))).containsExactly(FIELDS);
+    assertThat(verdict(proof(race, "{'slug':'B'}"))).containsExactly(FIELDS);
+  }
+
+  @Test
+  void aHeadlineKeepsBothOfTwoConcurrentValuesWholeAndInOneOrder() {
+    assertThat(verdict(proof(twoHeadlines(), "{'headline':'A;B;'}"))).isEmpty();
+    for (String wrong : List.of("A;", "", "A;Old;B;", "AB;;", "A;B;B;")) {
+      assertThat(verdict(proof(twoHeadlines(), "{'headline':'" + wrong + "'}")))
+          .containsOnly(FIELDS);
+    }
+    HandRecord read = proof(twoHeadlines(), "{'headline':'A;B;'}");
+    assertThat(verdict(proof(read, "{'headline':'B;A;'}"))).containsOnly(FIELDS);
+  }
+
+  @Test
+  void aHeadlineThatWasReadDoesNotGoBack() {
+    HandRecord record =
+        abc()
+            .sets("headline", "ana", "Old;", "")
+            .saved("ana")
+            .sets("headline", "ben", "New;", "Old;");
+    assertThat(verdict(proof(record, "{'headline':'New;'}"))).isEmpty();
+    assertThat(verdict(proof(record, "{'headline':'Old;'}"))).containsOnly(FIELDS);
   }
 
   @Test
@@ -110,9 +133,19 @@ class ErrandsCheckerTest {
     return record.endingAs("abc");
   }
 
+  private static HandRecord twoHeadlines() {
+    return abc()
+        .sets("headline", "ana", "Old;", "")
+        .saved("ana")
+        .sets("headline", "ana", "A;", "Old;")
+        .sets("headline", "ben", "B;", "Old;")
+        .saved("ana")
+        .saved("ben");
+  }
+
   private static HandRecord corrected() {
-    HandRecord first = abc().setsHeadline("ana", "Guilty", "").saved("ana");
-    return first.setsHeadline("ben", "Cleared", "Guilty").saved("ben");
+    HandRecord first = abc().sets("slug", "ana", "Guilty", "").saved("ana");
+    return first.sets("slug", "ben", "Cleared", "Guilty").saved("ben");
   }
 
   private static HandRecord proof(HandRecord record, String fields) {

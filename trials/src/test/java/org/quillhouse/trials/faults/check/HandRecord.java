@@ -88,9 +88,9 @@ final class HandRecord {
     return add(new Entry.Read("n1", STORY, tick(), tick(), status, body));
   }
 
-  HandRecord setsHeadline(String laptop, String value, String was) {
+  HandRecord sets(String name, String laptop, String value, String was) {
     return exchange(
-        Laptops.request(laptop, "field", "story", STORY, "name", "headline", "value", value),
+        Laptops.request(laptop, "field", "story", STORY, "name", name, "value", value),
         object().put("edit", lastEdit.merge(laptop, 1L, Long::sum)).put("was", was));
   }
 

@@ -1,0 +1,162 @@
+import {
+  closeSearchPanel,
+  findNext,
+  findPrevious,
+  getSearchQuery,
+  replaceAll,
+  replaceNext,
+  SearchQuery,
+  search,
+  searchKeymap,
+  setSearchQuery,
+} from "@codemirror/search";
+import type { Extension } from "@codemirror/state";
+import {
+  type Command,
+  EditorView,
+  keymap,
+  type Panel,
+  runScopeHandlers,
+  type ViewUpdate,
+} from "@codemirror/view";
+import { button, element, say } from "../element";
+import { MatchCount } from "./match-count";
+
+const SINGLE_QUOTES = "'‘’‚‛ʼ";
+const DOUBLE_QUOTES = '"“”„‟';
+const ANY_QUOTE = new RegExp(`[${SINGLE_QUOTES}${DOUBLE_QUOTES}]`, "g");
+
+/** What was last typed, and what was searched for: words that have quotes become a pattern. */
+let last = { words: "", replacement: "", search: "" };
+
+/** Find and replace. It counts the matches, and takes straight and curly quotes for the same. */
+export const find: Extension = [
+  search({
+    literal: true,
+    createPanel: (view) => new FindPanel(view),
+    scrollToMatch: (at) => EditorView.scrollIntoView(at, { y: "center" }),
+  }),
+  keymap.of(searchKeymap),
+];
+
+class FindPanel implements Panel {
+  readonly top = true;
+  readonly dom: HTMLElement;
+  readonly #view: EditorView;
+  readonly #words = textField("Find");
+  readonly #replacement = textField("Replace");
+  readonly #matchCase = element("input", { type: "checkbox" });
+  readonly #wholeWords = element("input", { type: "checkbox" });
+  readonly #counter = element("span", { class: "matches", "aria-live": "polite" });
+  readonly #count = new MatchCount((words) => say(this.#counter, words));
+  #query: SearchQuery | undefined;
+
+  constructor(view: EditorView) {
+    this.#view = view;
+    const command = (label: string, run: Command) =>
+      button({ class: "cm-button" }, () => run(view), label);
+    // CodeMirror gives the focus to the field that has this.
+    this.#words.setAttribute("main-field", "true");
+    this.dom = element(
+      "div",
+      { class: "cm-search" },
+      element(
+        "div",
+        {},
+        this.#words,
+        command("Next", findNext),
+        command("Previous", findPrevious),
+        this.#counter,
+      ),
+      !view.state.readOnly &&
+        element(
+          "div",
+          {},
+          this.#replacement,
+          command("Replace", replaceNext),
+          command("Replace all", replaceAll),
+        ),
+      element(
+        "div",
+        {},
+        element("label", {}, this.#matchCase, "Match case"),
+        element("label", {}, this.#wholeWords, "Whole words"),
+      ),
+      button({ name: "close", "aria-label": "Close" }, () => closeSearchPanel(view), "×"),
+    );
+    this.dom.addEventListener("input", () => this.#ask());
+    this.dom.addEventListener("keydown", (event) => this.#onKey(event));
+    this.#adopt(getSearchQuery(view.state));
+  }
+
+  mount(): void {
+    this.#words.select();
+  }
+
+  update({ state, docChanged, selectionSet }: ViewUpdate): void {
+    const query = getSearchQuery(state);
+    if (query !== this.#query) this.#adopt(query);
+    else if (docChanged || selectionSet) this.#count.follow(state, query);
+  }
+
+  destroy(): void {
+    this.#count.stop();
+  }
+
+  /** Shows a query that CodeMirror made, of the selection or of the last query. */
+  #adopt(query: SearchQuery): void {
+    this.#words.value = query.search === last.search ? last.words : query.search;
+    this.#replacement.value = last.replacement;
+    this.#matchCase.checked = query.caseSensitive;
+    this.#wholeWords.checked = query.wholeWord;
+    this.#query = query;
+    // Nothing may be dispatched during an update.
+    queueMicrotask(() => this.#ask());
+  }
+
+  #ask(): void {
+    const [words, replacement] = [this.#words.value, this.#replacement.value];
+    const regexp = words.search(ANY_QUOTE) >= 0;
+    const query = new SearchQuery({
+      search: regexp ? patternFor(words) : words,
+      replace: regexp ? replacement.replaceAll("$", "$$$$") : replacement,
+      regexp,
+      literal: true,
+      caseSensitive: this.#matchCase.checked,
+      wholeWord: this.#wholeWords.checked,
+    });
+    this.#query = query;
+    last = { words, replacement, search: query.search };
+    this.#view.dispatch({ effects: setSearchQuery.of(query) });
+    this.#count.follow(this.#view.state, query);
+  }
+
+  #onKey(event: KeyboardEvent): void {
+    if (runScopeHandlers(this.#view, event, "search-panel")) event.preventDefault();
+    else if (event.key === "Enter" && !event.isComposing && event.target === this.#words) {
+      event.preventDefault();
+      (event.shiftKey ? findPrevious : findNext)(this.#view);
+    } else if (event.key === "Enter" && !event.isComposing && event.target === this.#replacement) {
+      event.preventDefault();
+      replaceNext(this.#view);
+    }
+  }
+}
+
+function textField(label: string): HTMLInputElement {
+  return element("input", {
+    class: "cm-textfield",
+    "aria-label": label,
+    placeholder: label,
+    dir: "auto",
+  });
+}
+
+function patternFor(words: string): string {
+  return words
+    .replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")
+    .replace(
+      ANY_QUOTE,
+      (quote) => `[${SINGLE_QUOTES.includes(quote) ? SINGLE_QUOTES : DOUBLE_QUOTES}]`,
+    );
+}
