@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.sync.Member;
@@ -40,6 +41,12 @@ final class Cluster {
   private final List<Member> serving = new ArrayList<>();
 
   private final Map<Integer, List<Member>> assignments = new HashMap<>();
+  private final List<Placement> firstPlacements;
+
+  /// By shard, all that the register has ever granted.
+  private final Map<Integer, List<Placement>> granted = new HashMap<>();
+
+  private final Map<Integer, Consumer<Placement>> onNextGrant = new HashMap<>();
   private List<Member> members;
   private int revision;
 
@@ -49,6 +56,7 @@ final class Cluster {
     checksumKey = world.dice.nextLong();
     founders =
         IntStream.range(0, world.mix.nodes()).mapToObj(i -> member(i, RACKS.get(i % 3))).toList();
+    firstPlacements = Placement.first(founders);
     members = founders;
     serving.addAll(founders);
   }
@@ -100,7 +108,28 @@ final class Cluster {
         .flatMap(server -> server.node().stream())
         .map(node -> node.placementOf(story))
         .max(Comparator.comparingInt(Placement::number))
-        .orElseGet(() -> Placement.first(founders).get(Shards.of(story)));
+        .orElseGet(() -> firstPlacements.get(Shards.of(story)));
+  }
+
+  void onGranted(Placement placement) {
+    granted.computeIfAbsent(placement.shard(), _ -> new ArrayList<>()).add(placement);
+    Consumer<Placement> task = onNextGrant.remove(placement.shard());
+    if (task != null) {
+      task.accept(placement);
+    }
+  }
+
+  /// Runs `task` when the register next lets a node join the shard, before any node has heard so.
+  void onNextGrant(int shard, Consumer<Placement> task) {
+    onNextGrant.put(shard, task);
+  }
+
+  int highestGranted(int shard) {
+    return everyPlacement(shard).mapToInt(Placement::number).max().orElseThrow();
+  }
+
+  boolean hasEverBeenHome(Server server, int shard) {
+    return everyPlacement(shard).anyMatch(placement -> placement.hasHome(server.name()));
   }
 
   Server add(String rack) {
@@ -155,24 +184,16 @@ final class Cluster {
     return Optional.empty();
   }
 
-  /// Whether every node that is left hears every other.
-  boolean isConnected() {
-    List<Server> all = servers();
-    return all.stream().allMatch(server -> hearsAll(server, all));
-  }
-
-  private static boolean hearsAll(Server server, List<Server> others) {
-    return server
-        .node()
-        .filter(node -> others.stream().allMatch(other -> node.isReachable(other.name())))
-        .isPresent();
-  }
-
   /// A token is its user's name.
   Doorman.Verdict checkToken(String token) {
     return revoked.contains(token)
         ? new Doorman.TurnedDown("revoked")
         : new Doorman.Pass(token, Role.EDITOR, Long.MAX_VALUE);
+  }
+
+  private Stream<Placement> everyPlacement(int shard) {
+    return Stream.concat(
+        Stream.of(firstPlacements.get(shard)), granted.getOrDefault(shard, List.of()).stream());
   }
 
   private void reassign() {

@@ -30,6 +30,8 @@ record Mix(
       List.of(
           List.of(Trouble.WIPED_DISK),
           List.of(Trouble.OLD_DISK),
+          List.of(Trouble.ORIGINAL_DISK_RETURNS, Trouble.LOSS_UNSEEN, Trouble.LONE_WITNESS),
+          List.of(Trouble.LOSS_DURING_MOVE, Trouble.LOSS_DURING_MOVE),
           List.of(Trouble.MOVED_SHARD, Trouble.MOVED_SHARD),
           List.of(Trouble.MOVED_SHARD, Trouble.MOVED_SHARD, Trouble.REGISTER_WIPED),
           List.of(Trouble.MOVED_SHARD, Trouble.MOVED_SHARD, Trouble.WIPED_DISK, Trouble.OLD_DISK),

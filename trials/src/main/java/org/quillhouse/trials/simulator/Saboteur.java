@@ -5,10 +5,13 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopMachine;
 import org.quillhouse.sync.node.Node;
@@ -131,16 +134,19 @@ final class Saboteur {
         });
       }
       case CORRUPT_DISK -> {
-        if (losses.claim()) {
+        if (losses.claim(server)) {
           server.diskIsCorrupt = true;
           later(() -> {
-            losses.wipe(server);
-            server.start();
+            // Another trouble may have replaced the disk meanwhile.
+            if (server.diskIsCorrupt) {
+              losses.wipe(server);
+              server.start();
+            }
           });
         }
       }
       case WIPED_DISK -> {
-        if (losses.claim()) {
+        if (losses.claim(server)) {
           losses.wipe(server);
           later(server::start);
         }
@@ -148,14 +154,36 @@ final class Saboteur {
       case OLD_DISK -> {
         Platter backup = server.platter().copy();
         later(() -> {
-          if (!over && !server.isGone() && losses.claim()) {
+          if (!over && losses.claim(server)) {
             losses.rollBack(server, backup);
             later(server::start);
           }
         });
       }
+      case ORIGINAL_DISK_RETURNS -> {
+        Platter original = server.platter();
+        if (loseDisk(server, original.copy())) {
+          later(() -> {
+            if (!over && losses.claim(server)) {
+              losses.putBack(server, original);
+              server.start();
+            }
+          });
+        }
+      }
+      case LOSS_UNSEEN -> {
+        // Somebody keeps a half-open connection to the lost disk, and hears the others late.
+        separate(List.of(dice.pick(cluster.servers()).host), nodes());
+        Platter backup = server.platter().copy();
+        soon(() -> loseDisk(server, backup));
+      }
+      case LOSS_DURING_MOVE -> {
+        cluster.onNextGrant(Shards.of(story), placement -> forgetMove(story, placement));
+        move(story, rack);
+      }
+      case LONE_WITNESS -> leaveOneWitness(story);
       case DEAD_NODE -> {
-        if (losses.claim()) {
+        if (losses.claim(server)) {
           losses.destroy(server);
           later(() -> evacuate(server));
         }
@@ -257,7 +285,7 @@ final class Saboteur {
   }
 
   private void silence(Server decider, String story, Platter backup) {
-    if (dice.oneIn(3) || !losses.claim()) {
+    if (dice.oneIn(3) || !losses.claim(decider)) {
       separate(List.of(decider.host), nodes());
       move(story, decider.member.rack());
     } else if (world.mix.allows(Trouble.DEAD_NODE)) {
@@ -270,6 +298,99 @@ final class Saboteur {
         losses.wipe(decider);
       }
       later(decider::start);
+    }
+  }
+
+  /// The newcomer and the home that it replaces hear of a move, and nobody else. That home loses
+  /// its disk, and is refilled under the old placement. Then the newcomer meets one other home.
+  private void forgetMove(String story, Placement placement) {
+    Server newcomer = cluster.server(placement.newest().name());
+    Server leaving = cluster.server(Objects.requireNonNull(placement.replaced()));
+    Server met = cluster.server(dice.pick(placement.names()));
+    Platter backup = leaving.platter().copy();
+    cluster.registry.setDown(true);
+    inTurn(
+        List.of(
+            () -> split(List.of(newcomer, leaving)),
+            () -> {
+              loseDisk(leaving, backup);
+              return split(List.of(newcomer));
+            },
+            () -> split(List.of(newcomer), List.of(met)),
+            () -> {
+              readNowAndThen(story, List.of(newcomer, met));
+              return split(List.of(newcomer, met));
+            }),
+        () -> cluster.registry.setDown(false));
+  }
+
+  /// Two homes save edits that nobody else hears of. One of the two goes back to an earlier disk,
+  /// and meets the third home while the other is out of reach.
+  private void leaveOneWitness(String story) {
+    var homes =
+        new ArrayList<>(cluster.placementOf(story).names().stream().map(cluster::server).toList());
+    Collections.shuffle(homes, dice);
+    Server forgetful = homes.get(0);
+    Server witness = homes.get(1);
+    Platter backup = forgetful.platter().copy();
+    inTurn(
+        List.of(
+            () -> split(List.of(forgetful, witness)),
+            () -> {
+              loseDisk(forgetful, backup);
+              readNowAndThen(story, homes);
+              return split(List.of(witness));
+            }),
+        () -> {});
+  }
+
+  /// If the limit allows, restarts the server at once with an empty disk or with `backup`.
+  private boolean loseDisk(Server server, Platter backup) {
+    if (over || !losses.claim(server)) {
+      return false;
+    }
+    if (dice.nextBoolean()) {
+      losses.wipe(server);
+    } else {
+      losses.rollBack(server, backup);
+    }
+    server.start();
+    return true;
+  }
+
+  /// Begins each step when the one before has been undone, by what that returned.
+  private void inTurn(List<Supplier<Runnable>> steps, Runnable atTheEnd) {
+    if (steps.isEmpty() || over) {
+      atTheEnd.run();
+      return;
+    }
+    Runnable undo = steps.getFirst().get();
+    soon(() -> {
+      undo.run();
+      inTurn(steps.subList(1, steps.size()), atTheEnd);
+    });
+  }
+
+  /// Cuts each group off from all other nodes, and returns what mends that.
+  @SafeVarargs
+  private Runnable split(List<Server>... groups) {
+    var cuts = new ArrayList<Wires.Cut>();
+    for (List<Server> group : groups) {
+      List<Host> inside = group.stream().map(server -> server.host).toList();
+      List<Host> outside = nodes().stream().filter(host -> !inside.contains(host)).toList();
+      cuts.addAll(List.of(new Wires.Cut(inside, outside), new Wires.Cut(outside, inside)));
+    }
+    cuts.forEach(world.wires::cut);
+    return () -> cuts.forEach(world.wires::mend);
+  }
+
+  private void readNowAndThen(String story, List<Server> servers) {
+    for (int i = 0; i < 4; i++) {
+      soon(() -> {
+        if (!over) {
+          dice.pick(servers).read(story, _ -> {});
+        }
+      });
     }
   }
 
@@ -376,6 +497,11 @@ final class Saboteur {
   private void later(Runnable repair) {
     int longest = world.mix.longestTroubleMillis();
     after(dice.oneIn(3) ? dice.scaled(1, longest) : dice.nextInt(longest), repair);
+  }
+
+  /// About as long as nodes take to give up on each other: sometimes less, sometimes more.
+  private void soon(Runnable repair) {
+    after(dice.scaled(200, 2_500), repair);
   }
 
   private void after(int millis, Runnable repair) {
