@@ -1,11 +1,17 @@
 import { defineConfig } from "vitest/config";
 
+// One seed for all the random tests of a run. Give it again to replay them.
+process.env.SEED ??= String(Math.floor(Math.random() * 2 ** 31));
+console.log(`SEED=${process.env.SEED}`);
+const setupFiles = ["test/seed.ts"];
+
 export default defineConfig({
   test: {
     projects: [
       {
         test: {
           name: "unit",
+          setupFiles,
           include: ["test/**/*.test.ts"],
           exclude: ["test/browser/**", "**/with-java/**"],
           testTimeout: 120_000,
@@ -14,6 +20,7 @@ export default defineConfig({
       {
         test: {
           name: "browser",
+          setupFiles,
           include: ["test/browser/*.test.ts", "test/laptop/with-java/*.test.ts"],
           globalSetup: "test/browser/support/start-cluster.ts",
           // They share one cluster, and some of them kill its nodes.

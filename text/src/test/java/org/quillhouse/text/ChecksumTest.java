@@ -55,6 +55,7 @@ class ChecksumTest {
             new Edit.Insert(ANA, 5, null, own, Side.RIGHT, "on"),
             new Edit.Insert(ANA, 5, null, own, Side.LEFT, "no"),
             new Edit.Insert(ANA, 5, null, bens, Side.RIGHT, "no"),
+            new Edit.Insert(ANA, 5, null, bens, Side.LEFT, "no"),
             new Edit.Insert(ANA, 5, null, new Id(ANA, 3), Side.RIGHT, "no"),
             new Edit.Insert(ANA, 5, null, null, Side.RIGHT, "no"),
             new Edit.Insert(ANA, 5, new Stamp(1, List.of()), own, Side.RIGHT, "no"),

@@ -12,7 +12,7 @@ class PageReaderTest {
 
   @Test
   void aPageWholeOrDamagedDoesWhatItsEditsWouldOneByOne() {
-    for (int seed = 0; seed < 100; seed++) {
+    for (int seed = 0; seed < 300; seed++) {
       var random = new Random(seed);
       List<Edit> edits = HostileHistory.generate(random, 60);
       List<Edit> known = edits.subList(0, 40);

@@ -1,6 +1,7 @@
 package org.quillhouse.trials;
 
 import org.quillhouse.trials.faults.FaultsCommand;
+import org.quillhouse.trials.planted.PlantCommand;
 import org.quillhouse.trials.simulator.SimulateCommand;
 import org.quillhouse.trials.text.TwinCommand;
 import picocli.CommandLine;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       FaultsCommand.class,
       TwinCommand.class,
       SimulateCommand.class,
+      PlantCommand.class,
       Rehearsal.class,
     })
 public final class Trials {

@@ -49,6 +49,21 @@ final class RocksDiskTest {
     assertThat(read("")).containsExactly("b", "c");
   }
 
+  /// Only a power cut would show a missing fsync, and a test cannot count on being root.
+  @Test
+  void eachWriteHasBeenFsyncedWhenItIsCalledDurable() {
+    var syncsWhenDurable = new CopyOnWriteArrayList<Long>();
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, failures::add, _ -> {})) {
+      long before = disk.logSyncs();
+      for (String key : List.of("a", "b", "c")) {
+        disk.write(List.of(put(key)), () -> syncsWhenDurable.add(disk.logSyncs() - before));
+      }
+    }
+
+    assertThat(syncsWhenDurable).containsExactly(1L, 2L, 3L);
+  }
+
   @Test
   void aWriteThatAPowerCutToreIsLostAndThoseBeforeItAreNot() throws IOException {
     try (DataFolder folder = DataFolder.claim(config);

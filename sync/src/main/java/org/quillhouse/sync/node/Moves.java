@@ -81,7 +81,9 @@ final class Moves {
       needed.forEach(home -> node.peers.get(home).repair.inquire(shard));
     } else if (node.clock.nowMillis() >= proposeAtMillis) {
       proposeAtMillis = node.clock.nowMillis() + REPEAT_MILLIS;
-      node.register.compareAndSet(present, present.replace(leaving, node.name), node::learn);
+      Placement next = present.replace(leaving, node.name);
+      shard.onProposing(next);
+      node.commit.after(() -> node.register.compareAndSet(present, next, node::learn));
     }
   }
 

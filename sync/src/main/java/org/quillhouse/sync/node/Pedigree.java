@@ -23,7 +23,7 @@ final class Pedigree {
     this.commit = commit;
   }
 
-  /// Call it before the new run is begun, so that one write has both.
+  /// Call it just as the new run is begun, so that one write has both.
   void restore(Facts facts) {
     runs.addAll(facts.earlierRuns);
     runs.add(facts.progress);

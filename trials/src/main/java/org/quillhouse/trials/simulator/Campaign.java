@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /// Runs a range of seeds on several threads, and adds up what they came across.
@@ -39,13 +40,23 @@ final class Campaign {
     this.listener = listener;
   }
 
-  /// Seeds start in order and all that start finish, so the lowest that fails is always found.
   void run(long first, long count, int threads) throws InterruptedException {
+    run(first, count, threads, _ -> true);
+  }
+
+  /// Seeds start in order and all that start finish, so the lowest that fails is always found.
+  void run(long first, long count, int threads, LongPredicate isWanted)
+      throws InterruptedException {
     var taken = new AtomicLong();
+    var skipped = new AtomicLong();
     Runnable work =
         () -> {
           for (long next; !hasFailedEnough() && (next = taken.getAndIncrement()) < count; ) {
-            add(Simulation.run(first + next, null));
+            if (isWanted.test(first + next)) {
+              add(Simulation.run(first + next, null));
+            } else {
+              skipped.incrementAndGet();
+            }
           }
         };
     List<Thread> workers =
@@ -53,7 +64,7 @@ final class Campaign {
     for (Thread worker : workers) {
       worker.join();
     }
-    if (!hasFailedEnough() && seeds() != count) {
+    if (!hasFailedEnough() && seeds() + skipped.get() != count) {
       throw new IllegalStateException("a thread died, and not every seed was run");
     }
   }

@@ -56,7 +56,7 @@ final class Platter {
 
   /// What a node does to a folder whose seal is broken, before it starts.
   Platter markedAsCopied() {
-    apply(Layout.markAsCopied(read(Layout.fitMarksPrefix()).iterator()));
+    apply(List.of(Layout.copiedFolder()));
     return this;
   }
 

@@ -306,7 +306,9 @@ final class Saboteur {
   private void forgetMove(String story, Placement placement) {
     Server newcomer = cluster.server(placement.newest().name());
     Server leaving = cluster.server(Objects.requireNonNull(placement.replaced()));
-    Server met = cluster.server(dice.pick(placement.names()));
+    var staying = new ArrayList<>(placement.names().stream().map(cluster::server).toList());
+    staying.remove(newcomer);
+    Server met = staying.remove(dice.nextInt(staying.size()));
     Platter backup = leaving.platter().copy();
     cluster.registry.setDown(true);
     inTurn(
@@ -316,7 +318,11 @@ final class Saboteur {
               loseDisk(leaving, backup);
               return split(List.of(newcomer));
             },
-            () -> split(List.of(newcomer), List.of(met)),
+            () -> {
+              // With one content only, so that something is saved whoever else is typing.
+              intruder.forge(story, staying);
+              return split(List.of(newcomer), List.of(met));
+            },
             () -> {
               readNowAndThen(story, List.of(newcomer, met));
               return split(List.of(newcomer, met));

@@ -25,6 +25,12 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--seeds", description = "How many to run. Default: ${DEFAULT-VALUE}.")
   private long seeds = 2_000;
 
+  @Option(
+      names = "--with",
+      paramLabel = "TROUBLE",
+      description = "Skips the seeds that lack this trouble, such as wiped_disk.")
+  private @Nullable Trouble with;
+
   @Option(names = "--endless", description = "Goes on until a seed fails.")
   private boolean endless;
 
@@ -62,7 +68,12 @@ public final class SimulateCommand implements Callable<Integer> {
     System.out.println("Starting at seed " + first);
     long startNanos = System.nanoTime();
     var campaign = new Campaign(maxFailures, this::onOutcome);
-    campaign.run(first, endless ? Long.MAX_VALUE : seeds, threads);
+    Trouble wanted = with;
+    campaign.run(
+        first,
+        endless ? Long.MAX_VALUE : seeds,
+        threads,
+        each -> wanted == null || Simulation.mixOf(each).allows(wanted));
     (sightings ? campaign.seedsWith() : campaign.leniencies())
         .forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
     for (Campaign.Cap cap : campaign.caps()) {

@@ -80,10 +80,10 @@ class RareMovesTest {
     Server newcomer = spare(homes.getFirst(), 0);
     Server successor = spare(homes.getFirst(), 1);
     Server wiped = homes.getLast();
+    Stage.join(world, STORY, newcomer, homes.getFirst());
     // The newcomer hears only one home, which is too few to copy the shard from.
     var cut = new Wires.Cut(List.of(homes.get(0).host, homes.get(1).host), List.of(newcomer.host));
     world.wires.cut(cut);
-    newcomer.node().orElseThrow().learn(first.replace(homes.getFirst().name(), newcomer.name()));
     time.runFor(Timeline.SECOND);
     cluster.assign(SHARD, successor.member);
     for (int ms = 0; ms < 3_000 && !cluster.placementOf(STORY).hasHome(successor.name()); ms++) {

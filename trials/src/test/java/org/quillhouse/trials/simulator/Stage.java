@@ -1,6 +1,9 @@
 package org.quillhouse.trials.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
+import org.quillhouse.sync.Shards;
 
 /// A world for a test that causes its own troubles.
 final class Stage {
@@ -10,5 +13,17 @@ final class Stage {
   static World calm(String story, Timeline time) {
     var mix = new Mix(9, 1, List.of(story), 0, 20, 10, List.of(), 0, 0, 500, 500, 500);
     return new World(mix, new Dice(1), time);
+  }
+
+  /// Has `newcomer` ask for the place of `leaving`, and returns just as the register grants it.
+  static void join(World world, String story, Server newcomer, Server leaving) {
+    int shard = Shards.of(story);
+    int before = world.cluster.highestGranted(shard);
+    // In steps that are shorter than the news of the grant takes to reach anybody.
+    for (int step = 0; world.cluster.highestGranted(shard) == before; step++) {
+      assertThat(step).as("steps until the grant").isLessThan(20_000);
+      newcomer.node().orElseThrow().proposeJoin(shard, leaving.name(), 0);
+      world.time.runFor(100);
+    }
   }
 }

@@ -1,0 +1,132 @@
+package org.quillhouse.trials.planted;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.Trials;
+
+/// Shows that the tests can fail. For each bug in `trials/planted`, it compiles only the files that
+/// the bug changes, and runs what should catch it with those classes ahead of the real ones.
+///
+/// `-Dplanted=NAME,NAME` takes only those.
+final class PlantedBugsTest {
+  private static final Path ROOT = Path.of(System.getProperty("quillhouse.root"));
+  private static final String CLASS_PATH = System.getProperty("java.class.path");
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /// No more than `SimulationTest` runs, so each of these seeds is known to pass without the bug.
+  private static final int SEEDS = 2_000;
+
+  private static final Pattern SIMULATOR = Pattern.compile("simulator(?: with (\\w+))?");
+  private static final String SEED_FAILS = "The first to fail: ";
+
+  /// Each runs the simulator on two threads.
+  private final ExecutorService workers = Executors.newFixedThreadPool(Math.max(1, CORES / 2));
+
+  @TempDir Path scratch;
+
+  @TestFactory
+  Stream<DynamicTest> eachPlantedBugIsCaught() throws IOException {
+    String chosen = System.getProperty("planted");
+    List<String> names = chosen == null ? PlantedBug.names(ROOT) : List.of(chosen.split(",", -1));
+    assertThat(names).isNotEmpty();
+    var tests = new ArrayList<DynamicTest>();
+    for (String name : names) {
+      Future<List<String>> verdicts = workers.submit(() -> plantAndCatch(name));
+      tests.add(dynamicTest(name, () -> verdicts.get().forEach(System.out::println)));
+    }
+    return tests.stream();
+  }
+
+  @AfterEach
+  void awaitWorkers() {
+    workers.close();
+  }
+
+  private List<String> plantAndCatch(String name) throws IOException, InterruptedException {
+    PlantedBug bug = PlantedBug.read(ROOT, name);
+    Path classes = compile(bug);
+    var verdicts = new ArrayList<String>();
+    for (String catcher : bug.catchers()) {
+      long startNanos = System.nanoTime();
+      String output = run(classes, programFor(catcher));
+      List<String> failures =
+          output
+              .lines()
+              .filter(line -> line.startsWith(SEED_FAILS) || line.startsWith(OneTestClass.FAILS))
+              .toList();
+      assertThat(failures)
+          .as("%s is caught by %s, which says:%n%s", name, catcher, output)
+          .isNotEmpty();
+      verdicts.add(
+          "%-26s %3.0f s  %.160s"
+              .formatted(name, (System.nanoTime() - startNanos) / 1e9, failures.getFirst()));
+    }
+    return verdicts;
+  }
+
+  private Path compile(PlantedBug bug) throws IOException {
+    Path folder = Files.createDirectories(scratch.resolve(bug.name()));
+    var arguments = new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", folder + ""));
+    for (var source : bug.applyTo(ROOT).entrySet()) {
+      Path file = folder.resolve(String.valueOf(source.getKey().getFileName()));
+      arguments.add(Files.writeString(file, source.getValue()).toString());
+    }
+    var errors = new ByteArrayOutputStream();
+    int status =
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, errors, arguments.toArray(String[]::new));
+    assertThat(status).as("%s compiles:%n%s", bug.name(), errors.toString(UTF_8)).isZero();
+    return folder;
+  }
+
+  private static List<String> programFor(String catcher) {
+    Matcher simulator = SIMULATOR.matcher(catcher);
+    if (!simulator.matches()) {
+      return List.of(OneTestClass.class.getName(), catcher);
+    }
+    var program =
+        new ArrayList<>(
+            List.of(Trials.class.getName(), "simulate", "--threads=2", "--seeds=" + SEEDS));
+    if (simulator.group(1) != null) {
+      program.add("--with=" + simulator.group(1));
+    }
+    return program;
+  }
+
+  private static String run(Path classes, List<String> program)
+      throws IOException, InterruptedException {
+    var classPath = new ArrayList<>(List.of(classes.toString(), CLASS_PATH));
+    PlantedBug.MODULES.forEach(
+        module -> classPath.add(ROOT.resolve(module) + "/target/test-classes"));
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-Dquillhouse.root=" + ROOT));
+    command.addAll(List.of("-cp", String.join(File.pathSeparator, classPath)));
+    command.addAll(program);
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    process.waitFor();
+    return output;
+  }
+}

@@ -1,0 +1,63 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.quillhouse.trials.simulator.Scene.NOT_NOW;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// R16. While `b` is down, `a` and `c` save a correction. Then `a` dies, `c` goes back to an
+/// earlier disk, and `b` returns. No node that runs has ever heard of what `c` has lost.
+class RestoredFolderTest {
+  private final Scene scene = new Scene(3, 1);
+  private Platter backup;
+
+  @BeforeEach
+  void saveOnTwoHomesAndLoseOne() {
+    scene.b.crash(true);
+    backup = scene.c.platter().copy();
+    scene.offer(scene.c, "not guilty");
+    scene.pass(2_000);
+    scene.a.crash(true);
+    scene.c.crash(true);
+    scene.b.start();
+  }
+
+  @Test
+  void aCopyWaitsForTheHomeThatHasTheCorrection() {
+    scene.restartWith(scene.c, backup.markedAsCopied());
+    scene.pass(5_000);
+    assertThat(scene.read(scene.c)).isEqualTo(NOT_NOW);
+    assertThat(scene.read(scene.b)).isEqualTo(NOT_NOW);
+
+    assertThatAllIsWellOnceTheThirdIsBack();
+  }
+
+  @Test
+  void anOrdinaryRestartDoesNotWait() {
+    scene.c.start();
+    scene.pass(3_000);
+
+    assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+  }
+
+  /// This is outside the promises, and why there is `restoresSnapshots`, which makes it a copy.
+  @Test
+  void aSnapshotOfTheDeviceGivesAnOldReadButLosesNothing() {
+    scene.restartWith(scene.c, backup);
+    scene.pass(3_000);
+    assertThatThrownBy(() -> scene.read(scene.c))
+        .isInstanceOf(Violation.class)
+        .hasMessageContaining("lacks what was saved before");
+
+    assertThatAllIsWellOnceTheThirdIsBack();
+  }
+
+  private void assertThatAllIsWellOnceTheThirdIsBack() {
+    scene.a.start();
+    scene.pass(5_000);
+    assertThat(scene.read(scene.c)).isEqualTo("not guilty");
+    assertThat(scene.world.cluster.unrest()).isEmpty();
+  }
+}
