@@ -1,6 +1,7 @@
 package org.quillhouse.trials;
 
 import org.quillhouse.trials.faults.FaultsCommand;
+import org.quillhouse.trials.model.ModelCommand;
 import org.quillhouse.trials.planted.PlantCommand;
 import org.quillhouse.trials.simulator.SimulateCommand;
 import org.quillhouse.trials.text.TwinCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       FaultsCommand.class,
       TwinCommand.class,
       SimulateCommand.class,
+      ModelCommand.class,
       PlantCommand.class,
       Rehearsal.class,
     })

@@ -1,0 +1,45 @@
+package org.quillhouse.trials.model;
+
+import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
+import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
+import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
+import static org.quillhouse.trials.model.Scenario.Feature.READ;
+import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
+import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/// `quillhouse model`: explores the large scenarios, or one that is given.
+@Command(
+    name = "model",
+    description = "Explores every state of a small model of the replication rules.")
+public final class ModelCommand implements Callable<Integer> {
+  private static final List<Scenario> LARGE =
+      List.of(
+          Scenario.of(READ, WIPE, ROLLBACK, TWICE),
+          Scenario.of(READ, MOVE, WIPE, ROLLBACK, TWICE),
+          Scenario.of(READ, GUEST, WIPE, ROLLBACK),
+          Scenario.of(FORGER, WIPE, ROLLBACK, TWICE),
+          Scenario.of(FORGER, MOVE, WIPE, ROLLBACK),
+          Scenario.of(FORGER, GUEST, WIPE, ROLLBACK));
+
+  @Parameters(
+      paramLabel = "FEATURE",
+      description = "Explores one scenario instead, with any of: ${COMPLETION-CANDIDATES}.")
+  List<Scenario.Feature> features = List.of();
+
+  @Override
+  public Integer call() {
+    boolean allHold = true;
+    for (Scenario scenario : features.isEmpty() ? LARGE : List.of(Scenario.of(features))) {
+      ModelChecker.Verdict verdict = ModelChecker.check(scenario);
+      System.out.println(verdict);
+      allHold &= verdict.violation() == null;
+    }
+    return allHold ? 0 : 1;
+  }
+}

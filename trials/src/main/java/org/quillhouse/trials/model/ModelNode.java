@@ -1,0 +1,86 @@
+package org.quillhouse.trials.model;
+
+/// One node's part of a [ModelState]. A new one has an empty disk and has just started.
+final class ModelNode {
+  /// The contents that the one id can have. They are bits, so that an `int` can be a set of them.
+  static final int NOTHING = 0;
+
+  static final int X = 1;
+  static final int Y = 2;
+
+  // On disk.
+  int content;
+  boolean pledged;
+  boolean barred;
+
+  /// 0 for the founders' placement, and 1 once it has heard of the move.
+  int placement;
+
+  boolean fit;
+
+  /// Whether its fit mark came in a copied folder, which has yet to catch up (R16).
+  boolean copied;
+
+  /// Whether this is the disk with which it asked to join (R11).
+  boolean askedToJoin;
+
+  // In memory.
+  boolean knowsSaved;
+  boolean vouches;
+
+  /// A set of nodes, as bits.
+  int caughtUpWith;
+
+  ModelNode() {}
+
+  ModelNode(BitPacker in) {
+    content = in.take(2);
+    pledged = in.takeFlag();
+    barred = in.takeFlag();
+    placement = in.take(1);
+    fit = in.takeFlag();
+    copied = in.takeFlag();
+    askedToJoin = in.takeFlag();
+    knowsSaved = in.takeFlag();
+    vouches = in.takeFlag();
+    caughtUpWith = in.take(4);
+  }
+
+  void packInto(BitPacker out) {
+    out.put(content, 2).put(pledged).put(barred).put(placement, 1).put(fit).put(copied);
+    out.put(askedToJoin).put(knowsSaved).put(vouches).put(caughtUpWith, 4);
+  }
+
+  /// Whether it may stand in for a disk that has been lost, and so must take no side in a fork.
+  boolean isCopying() {
+    return !fit || copied;
+  }
+
+  void restart() {
+    knowsSaved = false;
+    vouches = false;
+    caughtUpWith = 0;
+  }
+
+  void setAside() {
+    content = NOTHING;
+    barred = true;
+  }
+
+  void pledge(int pledgedContent) {
+    replaceContent(pledgedContent);
+    pledged = true;
+  }
+
+  /// One that does not vouch yet may stand in for a lost pledge, so it pledges what is saved.
+  void learnSaved(int savedContent) {
+    pledged = (pledged && content == savedContent) || !vouches;
+    replaceContent(savedContent);
+    knowsSaved = true;
+  }
+
+  private void replaceContent(int other) {
+    barred |= content != NOTHING && content != other;
+    content = other;
+  }
+}

@@ -1,0 +1,117 @@
+package org.quillhouse.trials.model;
+
+/// Everything in the model at one moment. It packs into two `long`s, so that millions fit in
+/// memory.
+///
+/// A, B and C found the shard, and D may replace C. Sets of nodes and of contents are bits.
+final class ModelState {
+  static final int A = 0;
+  static final int B = 1;
+  static final int C = 2;
+  static final int D = 3;
+
+  final ModelNode[] nodes = new ModelNode[4];
+
+  /// The contents that anybody has been shown as saved.
+  int shown;
+
+  /// The newest placement that ZooKeeper has granted: 0, or 1 with D in the place of C.
+  int placement;
+
+  /// The requests to pledge that have been sent, by placement and content. Each may arrive at any
+  /// later time.
+  int pledgeRequests;
+
+  int guestPlacement;
+  int guestVotes;
+  int guestPledges;
+
+  /// Whether a read has begun, at which placement, and which homes have told it of nothing.
+  boolean reading;
+
+  int readPlacement;
+  int reportedNothing;
+
+  int losses;
+
+  /// The node that last lost its disk, and those that have heard that it has started again.
+  int victim;
+
+  int knowOfRestart;
+
+  /// Whether the guest's vote, or D's having caught up, is still from the disk that was lost.
+  boolean staleAtGuest;
+
+  boolean staleAtD;
+
+  ModelState(long packedNodes, long packedRest) {
+    var in = new BitPacker(packedNodes);
+    for (int node = A; node <= D; node++) {
+      nodes[node] = new ModelNode(in);
+    }
+    in = new BitPacker(packedRest);
+    shown = in.take(2);
+    placement = in.take(1);
+    pledgeRequests = in.take(4);
+    guestPlacement = in.take(1);
+    guestVotes = in.take(4);
+    guestPledges = in.take(4);
+    reading = in.takeFlag();
+    readPlacement = in.take(1);
+    reportedNothing = in.take(4);
+    losses = in.take(2);
+    staleAtGuest = in.takeFlag();
+    staleAtD = in.takeFlag();
+    victim = in.take(2);
+    knowOfRestart = in.take(4);
+  }
+
+  /// A new cluster, whose three homes vouch.
+  static ModelState first() {
+    var state = new ModelState(0, 0);
+    for (int home = A; home <= C; home++) {
+      state.nodes[home].fit = true;
+      state.nodes[home].vouches = true;
+    }
+    return state;
+  }
+
+  static boolean contains(int set, int node) {
+    return (set & setOf(node)) != 0;
+  }
+
+  static int setOf(int node) {
+    return 1 << node;
+  }
+
+  static int homesAt(int placement) {
+    return setOf(A) | setOf(B) | setOf(placement == 0 ? C : D);
+  }
+
+  /// By the placement that it knows.
+  boolean isHome(int node) {
+    return contains(homesAt(nodes[node].placement), node);
+  }
+
+  long packNodes() {
+    var out = new BitPacker(0);
+    for (ModelNode node : nodes) {
+      node.packInto(out);
+    }
+    return out.word();
+  }
+
+  /// Leaves out what can no longer matter, so that states which differ only in that are one.
+  long packRest() {
+    var out = new BitPacker(0);
+    out.put(shown, 2).put(placement, 1).put(pledgeRequests, 4);
+    out.put(guestPlacement, 1).put(guestVotes, 4).put(guestPledges, 4);
+    out.put(reading).put(readPlacement, 1).put(reportedNothing, 4).put(losses, 2);
+    boolean atGuest = staleAtGuest && contains(guestVotes, victim);
+    boolean atD = staleAtD && contains(nodes[D].caughtUpWith, victim);
+    if (atGuest || atD) {
+      out.put(atGuest).put(atD).put(victim, 2).put(knowOfRestart, 4);
+    }
+    return out.word();
+  }
+}

@@ -1,0 +1,521 @@
+package org.quillhouse.trials.model;
+
+import static org.quillhouse.trials.model.ModelNode.NOTHING;
+import static org.quillhouse.trials.model.ModelNode.X;
+import static org.quillhouse.trials.model.ModelNode.Y;
+import static org.quillhouse.trials.model.ModelState.A;
+import static org.quillhouse.trials.model.ModelState.B;
+import static org.quillhouse.trials.model.ModelState.C;
+import static org.quillhouse.trials.model.ModelState.D;
+import static org.quillhouse.trials.model.ModelState.contains;
+import static org.quillhouse.trials.model.ModelState.homesAt;
+import static org.quillhouse.trials.model.ModelState.setOf;
+import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
+import static org.quillhouse.trials.model.Scenario.Feature.DELETE_EARLY;
+import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
+import static org.quillhouse.trials.model.Scenario.Feature.FORGET_PLEDGES;
+import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
+import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
+import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
+import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
+import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
+import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
+import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
+import static org.quillhouse.trials.model.Scenario.Feature.READ;
+import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
+import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
+import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.TAKE_SIDES;
+import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
+import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/// The rules, as the steps that are possible in each state, and the promises that must hold in all.
+///
+/// No step is ever obliged to happen, which covers every pause, cut and delay. So a home that goes
+/// ahead without a silent one is simply one that has not caught up with it yet. A home counts the
+/// other homes' votes in one step; only the guest keeps votes that may have gone stale.
+final class ProtocolModel {
+  /// Is told of each step. In its `words`, a first `%s` stands for `node`, and a second for
+  /// `other`.
+  interface Steps {
+    /// @param isAutomatic whether the cluster does this by itself, with no fault and no new offer
+    void add(String words, int node, int other, boolean isAutomatic, Consumer<ModelState> change);
+
+    default void automatic(String words, int node, int other, Consumer<ModelState> change) {
+      add(words, node, other, true, change);
+    }
+
+    default void automatic(String words, int node, Consumer<ModelState> change) {
+      add(words, node, node, true, change);
+    }
+
+    default void external(String words, int node, Consumer<ModelState> change) {
+      add(words, node, node, false, change);
+    }
+  }
+
+  static final String TWO_CONTENTS = "two contents were shown for one id";
+  static final String OLD_READ = "a read lacks what was saved before it began";
+  static final String LOST = "what was shown is on no disk";
+  static final String ONE_COPY = "what was shown is on one disk, though three homes vouch";
+
+  private final Scenario scenario;
+  private final int lastNode;
+  private final int lastContent;
+
+  ProtocolModel(Scenario scenario) {
+    this.scenario = scenario;
+    lastNode = scenario.has(MOVE) ? D : C;
+    lastContent = scenario.has(FORGER) ? Y : X;
+  }
+
+  /// The promise that `state` breaks, if any.
+  Optional<String> violation(ModelState state) {
+    if (state.shown == NOTHING) {
+      return Optional.empty();
+    } else if (state.shown == (X | Y)) {
+      return Optional.of(TWO_CONTENTS);
+    } else if (Integer.bitCount(state.reportedNothing) >= 2) {
+      return Optional.of(OLD_READ);
+    }
+    long copies = Arrays.stream(state.nodes).filter(it -> it.content == state.shown).count();
+    if (copies == 0) {
+      return Optional.of(LOST);
+    }
+    // After a fork a home may hold other content until it hears what was saved, and pledges protect
+    // the id meanwhile.
+    boolean isShort = copies == 1 && isWhole(state) && !scenario.has(FORGER);
+    return isShort ? Optional.of(ONE_COPY) : Optional.empty();
+  }
+
+  /// Whether there is nothing left to repair. It must be possible to get here by automatic steps.
+  boolean isHealed(ModelState state) {
+    Predicate<ModelNode> hasIt = it -> it.knowsSaved && it.content == state.shown;
+    return isWhole(state) && (state.shown == NOTHING || count(state, state.placement, hasIt) == 3);
+  }
+
+  void steps(ModelState state, Steps steps) {
+    for (int node = A; node <= lastNode; node++) {
+      restart(state, node, steps);
+      loseDisk(state, node, steps);
+      hearOfMove(state, node, steps);
+      if (state.isHome(node)) {
+        takeOffer(state, node, steps);
+        answerPledgeRequest(state, node, steps);
+        countVotes(state, node, steps);
+        yieldToTwoHomes(state, node, steps);
+        for (int peer = A; peer <= lastNode; peer++) {
+          boolean samePlacement = state.nodes[peer].placement == state.nodes[node].placement;
+          if (peer != node && samePlacement && (state.isHome(peer) || peer == C)) {
+            follow(state, node, peer, steps);
+            catchUp(state, node, peer, steps);
+          }
+        }
+        vouch(state, node, steps);
+      }
+    }
+    if (scenario.has(MOVE)) {
+      move(state, steps);
+    }
+    if (scenario.has(GUEST)) {
+      guest(state, steps);
+    }
+    if (scenario.has(READ)) {
+      read(state, steps);
+    }
+  }
+
+  // Saving (R5).
+
+  /// A home logs, and votes for, the first content that it gets.
+  private void takeOffer(ModelState state, int home, Steps steps) {
+    ModelNode self = state.nodes[home];
+    if (self.content == NOTHING && !self.barred && !self.isCopying()) {
+      steps.external("%s logs X from a laptop", home, next -> next.nodes[home].content = X);
+      if (lastContent == Y) {
+        steps.external("%s logs Y from a laptop", home, next -> next.nodes[home].content = Y);
+      }
+    }
+  }
+
+  /// Three plain votes save a step, and so do two pledges. With two votes, a home asks for pledges.
+  private void countVotes(ModelState state, int home, Steps steps) {
+    ModelNode self = state.nodes[home];
+    int content = self.content;
+    if (content == NOTHING || self.knowsSaved) {
+      return;
+    }
+    int pledges = count(state, self.placement, it -> it.content == content && it.pledged);
+    int votes = count(state, self.placement, it -> it.content == content && !it.pledged);
+    if (isSaved(votes, pledges)) {
+      steps.automatic(
+          content == X ? "%s counts the votes, and SHOWS X" : "%s counts the votes, and SHOWS Y",
+          home,
+          next -> {
+            next.nodes[home].learnSaved(content);
+            next.shown |= content;
+          });
+    }
+    if (votes + pledges >= 2 && scenario.has(FORGER)) {
+      int request = pledgeRequest(self.placement, content);
+      steps.automatic("%s asks for pledges", home, next -> next.pledgeRequests |= request);
+    } else if (votes + pledges >= 2) {
+      // With one content, a request that arrives late can do no harm, so it need not be kept.
+      pledge(state, home, content, steps);
+    }
+  }
+
+  private boolean isSaved(int votes, int pledges) {
+    if (scenario.has(ONE_VOTE) || scenario.has(NO_PLEDGES)) {
+      return votes + pledges >= (scenario.has(ONE_VOTE) ? 1 : 2);
+    }
+    return votes == 3 || pledges >= 2;
+  }
+
+  private void answerPledgeRequest(ModelState state, int home, Steps steps) {
+    ModelNode self = state.nodes[home];
+    if (self.content != NOTHING
+        && (state.pledgeRequests & pledgeRequest(self.placement, self.content)) != 0) {
+      pledge(state, home, self.content, steps);
+    }
+  }
+
+  /// A pledge takes the place of any content that is neither pledged nor saved.
+  private void pledge(ModelState state, int home, int content, Steps steps) {
+    if (!state.nodes[home].pledged && !state.nodes[home].knowsSaved && !scenario.has(NO_PLEDGES)) {
+      steps.automatic(
+          content == X ? "%s pledges X" : "%s pledges Y",
+          home,
+          next -> next.nodes[home].pledge(content));
+    }
+  }
+
+  private static int pledgeRequest(int placement, int content) {
+    return content << (2 * placement);
+  }
+
+  /// A home drops content that it has not pledged, if two homes that vouch will not take it.
+  private void yieldToTwoHomes(ModelState state, int home, Steps steps) {
+    ModelNode self = state.nodes[home];
+    Predicate<ModelNode> objects =
+        it -> it.content == NOTHING ? it.barred : it.content != self.content;
+    if (self.content != NOTHING
+        && !self.pledged
+        && !self.knowsSaved
+        && count(state, self.placement, objects) == 2) {
+      steps.automatic("%s is contradicted twice", home, next -> next.nodes[home].setAside());
+    }
+  }
+
+  /// What a home takes over its link to another home, or to the former one.
+  private void follow(ModelState state, int home, int peer, Steps steps) {
+    ModelNode self = state.nodes[home];
+    ModelNode other = state.nodes[peer];
+    if (other.content != NOTHING && self.content == NOTHING && !self.barred) {
+      steps.automatic(
+          "%s logs what %s has", home, peer, next -> next.nodes[home].content = other.content);
+    }
+    if (other.knowsSaved && !self.knowsSaved) {
+      steps.automatic(
+          "%s is streamed what %s has saved",
+          home, peer, next -> next.nodes[home].learnSaved(other.content));
+    }
+    if (other.pledged && isSource(state, home, peer)) {
+      pledge(state, home, other.content, steps);
+    }
+    if ((self.content | other.content) == (X | Y) && !self.knowsSaved && !self.barred) {
+      boolean takesNoSide = self.isCopying() && !self.pledged && !scenario.has(TAKE_SIDES);
+      steps.automatic(
+          "%s bars the author, since %s has other content",
+          home,
+          peer,
+          next -> {
+            next.nodes[home].barred = true;
+            if (takesNoSide) {
+              next.nodes[home].setAside();
+            }
+          });
+    }
+  }
+
+  /// The guest has offered X. It keeps a vote until it is told that the voter has started again.
+  private void guest(ModelState state, Steps steps) {
+    for (int each = A; each <= lastNode; each++) {
+      int home = each;
+      ModelNode voter = state.nodes[home];
+      if (voter.vouches && voter.placement == state.guestPlacement && voter.content == X) {
+        steps.external(
+            voter.pledged ? "the guest gets %s's pledge" : "the guest gets %s's vote",
+            home,
+            next -> {
+              if (next.staleAtGuest && passesOnRestart(next, home)) {
+                next.guestVotes &= ~setOf(next.victim);
+                next.guestPledges &= ~setOf(next.victim);
+                next.staleAtGuest = false;
+              }
+              next.guestVotes |= setOf(home);
+              next.guestPledges |= voter.pledged ? setOf(home) : 0;
+            });
+      }
+    }
+    int pledges = Integer.bitCount(state.guestPledges);
+    int votes = Integer.bitCount(state.guestVotes) - pledges;
+    if (isSaved(votes, pledges)) {
+      steps.external(
+          "the guest counts the votes, and SHOWS X",
+          A,
+          next -> {
+            next.shown |= X;
+            forgetGuestsVotes(next);
+          });
+    }
+    if (votes + pledges >= 2) {
+      int request = pledgeRequest(state.guestPlacement, X);
+      steps.external("the guest asks for pledges", A, next -> next.pledgeRequests |= request);
+    }
+    if (state.guestPlacement < state.placement) {
+      steps.external(
+          "the guest hears of the move",
+          A,
+          next -> {
+            next.guestPlacement = 1;
+            forgetGuestsVotes(next);
+          });
+    }
+  }
+
+  private static void forgetGuestsVotes(ModelState state) {
+    state.guestVotes = 0;
+    state.guestPledges = 0;
+  }
+
+  // Reading (R10).
+
+  /// A read is answered on the word of two homes, so it is old if two can say that they have
+  /// nothing.
+  private void read(ModelState state, Steps steps) {
+    if (state.shown != NOTHING && !state.reading) {
+      for (int each = 0; each <= state.placement; each++) {
+        int placement = each;
+        steps.external(
+            placement == 0 ? "a read begins" : "a read begins, on a node that knows of the move",
+            A,
+            next -> {
+              next.reading = true;
+              next.readPlacement = placement;
+            });
+      }
+    }
+    for (int each = A; state.reading && each <= lastNode; each++) {
+      int home = each;
+      if (counts(state.nodes[home], state.readPlacement) && state.nodes[home].content == NOTHING) {
+        steps.external(
+            "%s reports that it has nothing", home, next -> next.reportedNothing |= setOf(home));
+      }
+    }
+  }
+
+  // Catching up (R11, R15 and R16).
+
+  /// Whose word speaks for a seat: another home's, and the former home's to a true newcomer.
+  private static boolean isSource(ModelState state, int home, int peer) {
+    return state.isHome(peer) || (!state.nodes[home].fit && state.nodes[home].askedToJoin);
+  }
+
+  private void catchUp(ModelState state, int home, int peer, Steps steps) {
+    ModelNode self = state.nodes[home];
+    ModelNode other = state.nodes[peer];
+    boolean isGoodEnough = self.fit ? other.fit || !self.copied : !other.isCopying();
+    boolean hasPledge =
+        !other.pledged
+            || self.knowsSaved
+            || (self.pledged && self.content == other.content)
+            || scenario.has(FORGET_PLEDGES);
+    if (!self.vouches
+        && isSource(state, home, peer)
+        && isGoodEnough
+        && holdsAll(self, other)
+        && hasPledge) {
+      steps.automatic(
+          "%s has caught up with %s",
+          home,
+          peer,
+          next -> {
+            if (home == D && next.staleAtD && passesOnRestart(next, peer)) {
+              next.nodes[D].caughtUpWith &= ~setOf(next.victim);
+              next.staleAtD = false;
+            }
+            if (home == next.victim) {
+              next.knowOfRestart |= setOf(peer);
+            }
+            next.nodes[home].caughtUpWith |= setOf(peer);
+          });
+    }
+  }
+
+  /// What the other has saved must be saved here. Its vote must be here too, or the author barred.
+  private static boolean holdsAll(ModelNode self, ModelNode other) {
+    return self.knowsSaved
+        || (!other.knowsSaved
+            && (other.content == NOTHING || other.content == self.content || self.barred));
+  }
+
+  /// Whether a word from `node` comes after the news that the victim has started again.
+  private boolean passesOnRestart(ModelState state, int node) {
+    return !scenario.has(NO_NEWS_OF_RESTART)
+        && (node == state.victim || contains(state.knowOfRestart, node));
+  }
+
+  private void vouch(ModelState state, int home, Steps steps) {
+    ModelNode self = state.nodes[home];
+    int homes = Integer.bitCount(self.caughtUpWith & homesAt(self.placement));
+    int sources = Integer.bitCount(self.caughtUpWith);
+    boolean isEnough =
+        self.fit
+            ? homes >= (self.copied ? 2 : 1)
+            : sources >= (scenario.has(COPY_FROM_ONE) ? 1 : 2);
+    if (!self.vouches && isEnough) {
+      steps.automatic(
+          self.fit && homes == 1 ? "%s VOUCHES, without the silent home" : "%s VOUCHES",
+          home,
+          next -> {
+            ModelNode node = next.nodes[home];
+            node.vouches = true;
+            node.fit = true;
+            node.copied = false;
+            node.caughtUpWith = 0;
+          });
+    }
+  }
+
+  // Moving (R13 and R14).
+
+  private void move(ModelState state, Steps steps) {
+    if (state.placement == 0 && !state.nodes[A].isCopying() && !state.nodes[B].isCopying()) {
+      steps.external(
+          "%s asks for C's place, and ZooKeeper grants it",
+          D,
+          next -> {
+            next.placement = 1;
+            next.nodes[D].askedToJoin = true;
+          });
+    }
+    ModelNode former = state.nodes[C];
+    if (former.placement == 1
+        && former.fit
+        && (scenario.has(DELETE_EARLY) || count(state, 1, it -> holdsAll(it, former)) == 3)) {
+      steps.automatic(
+          "%s deletes the shard",
+          C,
+          next -> {
+            next.nodes[C] = new ModelNode();
+            next.nodes[C].placement = 1;
+          });
+    }
+  }
+
+  private void hearOfMove(ModelState state, int node, Steps steps) {
+    if (state.nodes[node].placement < state.placement) {
+      steps.automatic(
+          "%s hears of the move",
+          node,
+          next -> {
+            ModelNode self = next.nodes[node];
+            self.placement = 1;
+            self.caughtUpWith = 0;
+            self.vouches &= next.isHome(node) || scenario.has(MIX_PLACEMENTS);
+          });
+    }
+  }
+
+  // Faults.
+
+  private void restart(ModelState state, int node, Steps steps) {
+    // To keep moves small, a home that vouched does so again at once. That only allows more
+    // answers.
+    boolean vouchesAtOnce = scenario.has(MOVE) && state.nodes[node].vouches;
+    steps.external(
+        "%s restarts",
+        node,
+        next -> {
+          ModelNode self = next.nodes[node];
+          self.restart();
+          self.vouches = vouchesAtOnce;
+          self.copied |= scenario.has(RESTORES_SNAPSHOTS) && self.fit && !vouchesAtOnce;
+        });
+  }
+
+  /// A further disk is lost only once the cluster says that it is whole again.
+  private void loseDisk(ModelState state, int node, Steps steps) {
+    if (state.losses == (scenario.has(TWICE) ? 2 : 1) || (state.losses > 0 && !isWhole(state))) {
+      return;
+    }
+    if (scenario.has(WIPE)) {
+      steps.external(
+          "%s comes back with an EMPTY disk",
+          node, next -> replaceDisk(next, node, new ModelNode()));
+    }
+    ModelNode now = state.nodes[node];
+    if (scenario.has(ROLLBACK) && now.fit) {
+      for (int placement = 0; placement <= now.placement; placement++) {
+        rollBack(node, NOTHING, placement, steps);
+        rollBack(node, now.content, placement, steps);
+      }
+    }
+  }
+
+  private void rollBack(int node, int content, int placement, Steps steps) {
+    Consumer<ModelState> withoutMark =
+        next -> {
+          var old = new ModelNode();
+          old.content = content;
+          old.placement = placement;
+          old.askedToJoin = next.nodes[node].askedToJoin && scenario.has(REFILL_FROM_PREDECESSOR);
+          replaceDisk(next, node, old);
+        };
+    // It is from before the node was fit, or a peer has found it out and it has lost its mark.
+    steps.external("%s comes back with an OLD disk, which is not fit", node, withoutMark);
+    if (contains(homesAt(placement), node) || node == C) {
+      boolean isSeen = !scenario.has(NO_SEAL) || scenario.has(RESTORES_SNAPSHOTS);
+      steps.external(
+          "%s comes back with an OLD disk, which no peer remembers",
+          node,
+          withoutMark.andThen(next -> {
+            next.nodes[node].fit = true;
+            next.nodes[node].copied = isSeen;
+          }));
+    }
+  }
+
+  private static void replaceDisk(ModelState state, int node, ModelNode disk) {
+    state.nodes[node] = disk;
+    state.losses++;
+    state.victim = node;
+    state.knowOfRestart = 0;
+    state.staleAtGuest = true;
+    state.staleAtD = true;
+  }
+
+  // Whose word counts.
+
+  private boolean isWhole(ModelState state) {
+    return count(state, state.placement, _ -> true) == 3;
+  }
+
+  private int count(ModelState state, int placement, Predicate<ModelNode> test) {
+    int count = 0;
+    for (ModelNode node : state.nodes) {
+      count += counts(node, placement) && test.test(node) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private boolean counts(ModelNode node, int placement) {
+    return node.vouches && (node.placement == placement || scenario.has(MIX_PLACEMENTS));
+  }
+}

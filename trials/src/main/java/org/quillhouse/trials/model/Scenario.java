@@ -1,0 +1,72 @@
+package org.quillhouse.trials.model;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/// What may happen in one exploration, and which rule is broken on purpose. Restarts, pauses, cuts
+/// and delays may always happen.
+record Scenario(Set<Feature> features) {
+  enum Feature {
+    /// A read begins after the step has been shown.
+    READ,
+    /// A node that is no home counts votes, and is slow to notice that a connection has ended.
+    GUEST,
+    /// D replaces C.
+    MOVE,
+    /// A laptop offers a second content for the same id.
+    FORGER,
+    /// A disk comes back empty.
+    WIPE,
+    /// A disk comes back old.
+    ROLLBACK,
+    /// A second disk is lost, once the shard is whole again.
+    TWICE,
+    /// The setting by which every start counts as a copy.
+    RESTORES_SNAPSHOTS,
+
+    // The rest each break one rule.
+
+    /// Two plain votes save a step (R5).
+    NO_PLEDGES,
+    /// Nobody passes on that a node has started again (R15).
+    NO_NEWS_OF_RESTART,
+    /// A node cannot tell that its folder is a copy, as with a snapshot of the device (R16).
+    NO_SEAL,
+    /// One vote saves a step (R5).
+    ONE_VOTE,
+    /// A home that is being filled need not take over its sources' pledges (R5).
+    FORGET_PLEDGES,
+    /// A home that is being filled keeps the first of two contents (R5).
+    TAKE_SIDES,
+    /// A home is fit once it has copied one other (R11).
+    COPY_FROM_ONE,
+    /// A newcomer whose folder is restored still copies from the home that it replaces (R11).
+    REFILL_FROM_PREDECESSOR,
+    /// Votes and reports count whatever their placement (R13).
+    MIX_PLACEMENTS,
+    /// A former home deletes the shard at once (R14).
+    DELETE_EARLY
+  }
+
+  static Scenario of(Feature first, Feature... more) {
+    return new Scenario(EnumSet.of(first, more));
+  }
+
+  static Scenario of(List<Feature> features) {
+    return new Scenario(EnumSet.copyOf(features));
+  }
+
+  boolean has(Feature feature) {
+    return features.contains(feature);
+  }
+
+  /// As `quillhouse model` takes it.
+  @Override
+  public String toString() {
+    return features.stream().map(it -> it.name().toLowerCase(Locale.ROOT)).collect(joining(" "));
+  }
+}

@@ -1,0 +1,71 @@
+package org.quillhouse.trials.model;
+
+import java.util.Arrays;
+
+/// The states found so far, numbered in that order, each with the state that it was first reached
+/// from. An open hash table over packed arrays, at 36 to 72 bytes a state.
+final class StateSet {
+  private static final int FIRST_CAPACITY = 1 << 12;
+
+  private long[] nodes = new long[FIRST_CAPACITY];
+  private long[] rests = new long[FIRST_CAPACITY];
+  private int[] parents = new int[FIRST_CAPACITY];
+
+  /// Each slot has a state's number plus one, or 0.
+  private int[] table = new int[4 * FIRST_CAPACITY];
+
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  /// A new object, which the caller may change.
+  ModelState get(int number) {
+    return new ModelState(nodes[number], rests[number]);
+  }
+
+  int parentOf(int number) {
+    return parents[number];
+  }
+
+  /// Or -1.
+  int numberOf(ModelState state) {
+    return table[slotOf(state.packNodes(), state.packRest())] - 1;
+  }
+
+  /// Does nothing if the state is known.
+  void add(ModelState state, int parent) {
+    nodes[size] = state.packNodes();
+    rests[size] = state.packRest();
+    int slot = slotOf(nodes[size], rests[size]);
+    if (table[slot] == 0) {
+      parents[size] = parent;
+      table[slot] = ++size;
+      if (size == nodes.length) {
+        grow();
+      }
+    }
+  }
+
+  private void grow() {
+    nodes = Arrays.copyOf(nodes, 2 * size);
+    rests = Arrays.copyOf(rests, 2 * size);
+    parents = Arrays.copyOf(parents, 2 * size);
+    table = new int[4 * nodes.length];
+    for (int number = 0; number < size; number++) {
+      table[slotOf(nodes[number], rests[number])] = number + 1;
+    }
+  }
+
+  private int slotOf(long packedNodes, long packedRest) {
+    long hash = (packedNodes * 0x9E3779B97F4A7C15L + packedRest) * 0xBF58476D1CE4E5B9L;
+    int mask = table.length - 1;
+    int slot = (int) (((hash ^ (hash >>> 29)) * 0x94D049BB133111EBL) >>> 33) & mask;
+    while (table[slot] != 0
+        && (nodes[table[slot] - 1] != packedNodes || rests[table[slot] - 1] != packedRest)) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+}

@@ -1,0 +1,74 @@
+package org.quillhouse.trials.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static org.quillhouse.trials.model.ProtocolModel.LOST;
+import static org.quillhouse.trials.model.ProtocolModel.OLD_READ;
+import static org.quillhouse.trials.model.ProtocolModel.ONE_COPY;
+import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
+import static org.quillhouse.trials.model.Scenario.Feature.DELETE_EARLY;
+import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
+import static org.quillhouse.trials.model.Scenario.Feature.FORGET_PLEDGES;
+import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
+import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
+import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
+import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
+import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
+import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
+import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
+import static org.quillhouse.trials.model.Scenario.Feature.READ;
+import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
+import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
+import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
+import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/// The scenarios that take seconds. `./quillhouse model` runs the large ones.
+class ProtocolModelTest {
+  static Stream<Scenario> sound() {
+    return Stream.of(
+        Scenario.of(READ, GUEST),
+        Scenario.of(READ, WIPE, ROLLBACK, TWICE),
+        Scenario.of(READ, MOVE, WIPE, ROLLBACK),
+        Scenario.of(FORGER, WIPE));
+  }
+
+  static Stream<Arguments> broken() {
+    return Stream.of(
+        arguments(Scenario.of(FORGER, WIPE, NO_PLEDGES), LOST),
+        arguments(Scenario.of(READ, MOVE, WIPE, NO_NEWS_OF_RESTART), OLD_READ),
+        arguments(Scenario.of(GUEST, WIPE, NO_PLEDGES, NO_NEWS_OF_RESTART), ONE_COPY),
+        arguments(Scenario.of(READ, FORGER, ROLLBACK, NO_SEAL), OLD_READ),
+        arguments(Scenario.of(READ, ONE_VOTE), ONE_COPY),
+        arguments(Scenario.of(FORGER, WIPE, TWICE, FORGET_PLEDGES), LOST),
+        arguments(Scenario.of(READ, WIPE, COPY_FROM_ONE), ONE_COPY),
+        arguments(Scenario.of(READ, MOVE, ROLLBACK, REFILL_FROM_PREDECESSOR), ONE_COPY),
+        arguments(Scenario.of(READ, MOVE, MIX_PLACEMENTS), OLD_READ),
+        arguments(Scenario.of(READ, MOVE, WIPE, DELETE_EARLY), LOST),
+        // The setting keeps a snapshot from doing harm, and its price is an operator's time.
+        arguments(Scenario.of(READ, ROLLBACK, NO_SEAL, RESTORES_SNAPSHOTS), ModelChecker.STUCK));
+  }
+
+  @ParameterizedTest
+  @MethodSource("sound")
+  void everyStateKeepsThePromisesAndCanHeal(Scenario scenario) {
+    ModelChecker.Verdict verdict = ModelChecker.check(scenario);
+
+    assertThat(verdict.violation()).as("%s", verdict).isNull();
+    assertThat(verdict.states()).isGreaterThan(100_000);
+  }
+
+  @ParameterizedTest
+  @MethodSource("broken")
+  void withARuleBrokenItFindsWhatGoesWrong(Scenario scenario, String violation) {
+    ModelChecker.Verdict verdict = ModelChecker.check(scenario);
+
+    assertThat(verdict.violation()).as("%s", verdict).isEqualTo(violation);
+    assertThat(verdict.trace()).isNotEmpty();
+  }
+}
