@@ -3,6 +3,8 @@
 A wire system must be able to resume without missing a kill, whatever has failed or moved, in a cluster with no leader, no trusted clock and a
 million stories. [docs/wire.md](../docs/wire.md) says what it gets. One design was built; the others were dropped on paper, for the reasons given.
 
+Sign-offs and their words have since moved out of the story, and long versions are no longer kept: see [the wire apart from the drafts](wire-apart.md). The figures below are from before that.
+
 ## Where the feed lives
 
 | Option | Why, or why not |

@@ -1,4 +1,5 @@
 /** A laptop, for a browser or for Node: the twin of the Java package `sync.laptop`. */
+
 export type {
   Caret,
   Change,
@@ -7,7 +8,7 @@ export type {
   Section,
   Stretch,
 } from "../text";
-export { SECTIONS } from "../text";
+export { Author, SECTIONS } from "../text";
 export type { Clock } from "./clock";
 export type { Person } from "./company";
 export { IndexedDbStorage } from "./indexed-db-storage";

@@ -1,4 +1,5 @@
 import { type FieldName, isSection } from "../laptop";
+import { readEmbargo, zonedTime } from "./embargo";
 
 export const FIELD_LABELS: Record<FieldName, string> = {
   slug: "Slug",
@@ -28,11 +29,10 @@ export const URGENCIES = new Map([
   ["9", "9 · Deferred"],
 ]);
 
-const WITH_ZONE = { dateStyle: "full", timeStyle: "long" } as const;
-
 /** A field's value as a person would read it. */
 export function inWords(name: FieldName, value: string): string {
   if (name === "urgency") return URGENCIES.get(value) ?? value;
-  const isTime = name === "embargo" && !Number.isNaN(Date.parse(value));
-  return isTime ? new Date(value).toLocaleString([], WITH_ZONE) : value;
+  const embargo = name === "embargo" ? readEmbargo(value) : undefined;
+  if (embargo?.kind === "unfinished") return "Unfinished";
+  return embargo?.kind === "time" ? zonedTime(embargo.date) : value;
 }

@@ -1,18 +1,7 @@
 import { expect, test } from "vitest";
 import { expectNothingFromAxe } from "./support/axe";
-import { arrive, cluster, story, tokenOf } from "./support/newsroom";
-
-/** What a wire system with a reader's token gets for this test's story. */
-async function onTheWire(): Promise<{ kind: string; text: string; conflictsWith: string[] }[]> {
-  const headers = { Authorization: `Bearer ${tokenOf("rui")}` };
-  const get = (path: string) => fetch(`${cluster.node(2).url}/api/${path}`, { headers });
-  const { items } = await (await get("wire")).json();
-  const mine = items.filter((item: { story: string }) => item.story === story);
-  for (const item of mine) {
-    item.text = await (await get(`stories/${story}/sign-offs/${item.id}/text`)).text();
-  }
-  return mine;
-}
+import { onTheWire } from "./support/customer";
+import { arrive } from "./support/newsroom";
 
 test("the wire gets the excerpt that the editor read, whatever is typed meanwhile", async () => {
   const [ana, ben, rui] = await Promise.all([arrive("ana"), arrive("ben", 1), arrive("rui", 2)]);
@@ -68,7 +57,10 @@ test("an unchecked merge mark must be reviewed or accepted first", async () => {
 });
 
 test("a correction and a kill made at once are both listed, and flagged", async () => {
-  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1, { colorScheme: "dark" })]);
+  const [ana, ben] = await Promise.all([
+    arrive("ana", 0, { serviceWorkers: "block" }),
+    arrive("ben", 1, { serviceWorkers: "block", colorScheme: "dark" }),
+  ]);
   await ana.type("Nine dead");
   await ana.says("Saved");
   for (const tab of [ana, ben]) await tab.button("Wire").click();
@@ -84,6 +76,17 @@ test("a correction and a kill made at once are both listed, and flagged", async 
   await ana.page.getByLabel("Reason").fill("Adds the source");
   await ben.page.getByLabel("Reason").fill("The toll is not confirmed");
   await expectNothingFromAxe(ben);
+  // A page looks at the wire just before it sends, so neither request may arrive before both are made.
+  const waiting = new Set<unknown>();
+  for (const { page } of [ana, ben]) {
+    await page.route("**/sign-offs", async (route) => {
+      if (route.request().method() === "POST") {
+        waiting.add(page);
+        await expect.poll(() => waiting.size).toBe(2);
+      }
+      await route.continue();
+    });
+  }
   await ana.button("Send the correction").click();
   await ben.button("Send the kill").click();
 

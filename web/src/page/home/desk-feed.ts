@@ -1,4 +1,5 @@
 import { askCluster } from "../api";
+import type { WireState } from "../wire-state";
 
 /** One story, as `GET /api/stories` gives it. */
 export interface Card {
@@ -11,6 +12,7 @@ export interface Card {
   changedAtMillis: number;
   present: string[];
   presentCount: number;
+  wire: WireState[];
 }
 
 export interface Listing {

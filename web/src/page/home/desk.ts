@@ -154,7 +154,7 @@ export class Desk {
   }
 }
 
-const UNKNOWN_HERE = { byline: "", urgency: "", present: [], presentCount: 0 };
+const UNKNOWN_HERE = { byline: "", urgency: "", present: [], presentCount: 0, wire: [] };
 
 const NOTHING = {
   all: ["No stories yet", "Start one, and send its address to a colleague to write together."],

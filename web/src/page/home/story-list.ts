@@ -2,6 +2,7 @@ import { storyAddress } from "../addresses";
 import { avatar } from "../avatar";
 import { type Child, element, fill } from "../element";
 import { count, moment } from "../phrases";
+import { stateTags } from "../wire-state";
 import type { Card } from "./desk-feed";
 import { marked, wordsOf } from "./marked";
 
@@ -77,6 +78,7 @@ function contents(row: Row, when: string, wanted: Set<string>): Child[] {
     element(
       "span",
       { class: "tags" },
+      ...stateTags(row.wire),
       pressing && element("span", { class: "eyebrow pressing" }, pressing),
       element("span", { class: "eyebrow slug" }, ...marked(row.slug || row.id, wanted)),
       row.byline !== "" && element("span", { class: "remark" }, ...marked(row.byline, wanted)),

@@ -1,6 +1,7 @@
 import type { FieldName, Section, Story } from "../../laptop";
 import { element } from "../element";
 import { FIELD_LABELS, URGENCIES } from "../fields";
+import { embargoField } from "./embargo-field";
 
 type Control = HTMLInputElement | HTMLSelectElement;
 
@@ -9,16 +10,8 @@ export type SectionHosts = Record<"headline" | "note", HTMLElement>;
 
 /** The story's fields. Each key is an edit at once, so the save state covers them as well. */
 export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts): HTMLElement {
-  const field = (name: Exclude<FieldName, Section>, control: Control, form = AS_TYPED) => {
-    // A date need not come back from its stored form as it was typed.
-    let typed: string | undefined;
-    // Half of a date reads as none, or as the year 2. Either would lift the embargo for everybody.
-    let unfinished = false;
-    const show = () => {
-      if (unfinished || story.field(name) === typed) return;
-      typed = undefined;
-      showKeepingCaret(control, form.shown(story.field(name)));
-    };
+  const field = (name: Exclude<FieldName, Section>, control: Control) => {
+    const show = () => showKeepingCaret(control, story.field(name));
     control.name = name;
     control.toggleAttribute(
       control instanceof HTMLSelectElement ? "disabled" : "readonly",
@@ -26,22 +19,7 @@ export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts
     );
     if (readOnly && "placeholder" in control)
       control.placeholder = control.placeholder.replace(/^Add .*/, "None");
-    const store = () => {
-      unfinished = control.validity.badInput || control.validity.rangeUnderflow;
-      if (unfinished) return;
-      typed = form.stored(control.value.toWellFormed());
-      story.setField(name, typed);
-      control.dataset.value = control.value;
-    };
-    control.addEventListener("input", store);
-    control.addEventListener("blur", () => {
-      // Emptying the last part of a date sends no input event.
-      if (unfinished) store();
-      if (!unfinished) return;
-      unfinished = false;
-      typed = undefined;
-      show();
-    });
+    control.addEventListener("input", () => story.setField(name, control.value.toWellFormed()));
     story.onFields(show);
     show();
     return element(
@@ -56,11 +34,6 @@ export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts
   const urgencies = [["", "Not set"] as const, ...URGENCIES].map(([value, label]) =>
     element("option", { value }, label),
   );
-  const embargo = element("input", {
-    type: "datetime-local",
-    min: "1970-01-02T00:00",
-    max: "9999-12-31T23:59",
-  });
 
   return element(
     "section",
@@ -70,7 +43,7 @@ export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts
     field("byline", line("Add a byline")),
     field("dateline", line("Add a place")),
     field("urgency", element("select", {}, ...urgencies)),
-    field("embargo", embargo, AS_INSTANT),
+    ...embargoField(story, readOnly),
     element(
       "div",
       { class: "field note" },
@@ -79,18 +52,6 @@ export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts
     ),
   );
 }
-
-const AS_TYPED = { shown: (value: string) => value, stored: (value: string) => value };
-
-/** Stored as an instant in UTC, and shown on this laptop's clock. */
-const AS_INSTANT = {
-  shown(value: string): string {
-    const date = new Date(value);
-    if (Number.isNaN(date.getTime())) return "";
-    return new Date(date.getTime() - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
-  },
-  stored: (value: string) => value && new Date(value).toISOString().replace(".000", ""),
-};
 
 /** A caret that is after what changed keeps its distance from the end. */
 function showKeepingCaret(control: Control, value: string): void {

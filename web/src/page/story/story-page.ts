@@ -80,7 +80,9 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   };
   const people = new PeoplePane(laptop.user, story, views);
   panel.add(people);
-  const wire = new WirePane(laptop, story, view, review);
+  const wire = new WirePane(laptop, story, views, review, notices);
+  tools.before(wire.tags);
+  status.element.prepend(wire.narrowTags);
   panel.add(wire);
   const history = iconButton("history", "History", () => showHistory(story, view));
   fill(tools, ...toolbar(story, views), history, review.opener, wire.opener, people.opener);

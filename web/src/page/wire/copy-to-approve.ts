@@ -1,19 +1,39 @@
-import type { EditorView } from "@codemirror/view";
+import { Decoration, EditorView } from "@codemirror/view";
 import type { Story } from "../../laptop";
 import { Galley } from "../editor/galley";
 import { button, element, fill } from "../element";
+import { readEmbargo } from "../embargo";
 import { count } from "../phrases";
 import type { Review } from "../review/review";
 import type { Place } from "../review/survey";
+import { ChangesSince } from "./changes-since";
+import { type Choice, choicesOfWords } from "./choices-of-words";
+import type { Difference } from "./differences";
+import type { Range } from "./excerpt";
 import { fieldList } from "./field-list";
+import { findInvisible } from "./invisible";
 import { codePoints, Proof } from "./proof";
-import type { Words } from "./sign-offs";
+import { revealing } from "./revealed";
+import type { SignOff, Words } from "./sign-offs";
+import { confirmation, warning } from "./warning";
+import type { WireRecord } from "./wire-record";
 
-interface Choice {
-  from: number;
-  to: number;
-  clashes: Place[];
+export interface CopyOptions {
+  story: Story;
+  review: Review;
+  record: WireRecord;
+  selection: Range;
+  /** The words that these will replace. */
+  earlier: SignOff | undefined;
+  isCorrection: boolean;
+  /** The label of the choice to start with, when the dialog is opened anew. */
+  chosen: string | undefined;
+  onReview(clash: Place | undefined): void;
+  /** Takes the invisible characters out of the fields and out of this part of the story. */
+  onRemoveInvisible(range: Range, chosen: string): void;
 }
+
+const ADDED = Decoration.mark({ tagName: "ins", class: "added" });
 
 /**
  * The part of the sign-off dialog that shows the words. They stand still from the moment it opens,
@@ -21,33 +41,24 @@ interface Choice {
  */
 export class CopyToApprove {
   readonly elements: HTMLElement[];
+  /** Why these words cannot be sent, whatever is confirmed. */
+  readonly obstacle: string | undefined;
+  readonly #options: CopyOptions;
   readonly #proof: Proof;
   readonly #galley = new Galley("Words to sign off");
-  readonly #warning = element("div", { class: "warning", role: "alert" });
-  readonly #anyway = element("input", { type: "checkbox", required: "" });
-  readonly #fieldClashes: number;
-  readonly #onReview: (clash: Place | undefined) => void;
+  readonly #warnings = element("div", { class: "warnings" });
+  readonly #changes: ChangesSince | undefined;
   readonly #stopListening: (() => void)[];
-  #choice: Choice;
+  #earlierText: string | undefined;
+  #choice: Choice | undefined;
 
-  constructor(
-    story: Story,
-    editor: EditorView,
-    review: Review,
-    onReview: (clash: Place | undefined) => void,
-  ) {
+  constructor(options: CopyOptions) {
+    const { story, record, earlier } = options;
+    this.#options = options;
     this.#proof = new Proof(story);
-    this.#fieldClashes = review.fieldClashes;
-    this.#onReview = onReview;
-    const choice = (from: number, to: number) => ({
-      from,
-      to,
-      clashes: review.clashesIn(from, to),
-    });
-    const { from, to, empty } = editor.state.selection.main;
-    const whole = choice(0, story.length);
-    const excerpt = empty || to - from === story.length ? undefined : choice(from, to);
-    this.#choice = excerpt ?? whole;
+    const { choices, first, hint } = choicesOfWords(story, this.#proof, options);
+    this.obstacle = obstacleTo(this.#proof, choices);
+    this.#changes = earlier && this.#compareWith(earlier);
 
     const stale = element(
       "p",
@@ -56,63 +67,169 @@ export class CopyToApprove {
     );
     const onChange = () => stale.removeAttribute("hidden");
     this.#stopListening = [story.onChange(onChange), story.onFields(onChange)];
+    const chosen = choices.find(({ label }) => label === options.chosen) ?? first;
     this.elements = [
       element(
         "div",
         { class: "choices", role: "radiogroup", "aria-label": "Which words" },
-        this.#option("The whole story", whole),
-        excerpt
-          ? this.#option("The selection", excerpt)
-          : element("span", { class: "remark" }, "To send an excerpt, select it first."),
+        ...choices.map((choice) => this.#option(choice, choice === chosen)),
+        hint !== undefined && element("span", { class: "remark" }, hint),
       ),
-      this.#warning,
-      fieldList(this.#proof.fields),
-      this.#galley.element,
+      element(
+        "div",
+        { class: "approval" },
+        element("div", { class: "to-check" }, this.#warnings, this.#changes?.element),
+        element(
+          "div",
+          { class: "to-send" },
+          fieldList(this.#proof.fields, record.nowMillis),
+          this.#galley.element,
+        ),
+      ),
       stale,
     ];
-    this.#choose(this.#choice);
+    this.#showWords();
+  }
+
+  /** The embargo field as it is shown. */
+  get embargo(): string {
+    return this.#proof.fields.embargo ?? "";
   }
 
   words(): Promise<Words> {
+    if (!this.#choice) throw new Error("the form lets nothing be sent before a choice");
     return this.#proof.words(this.#choice.from, this.#choice.to);
   }
 
   close(): void {
     for (const stop of this.#stopListening) stop();
+    this.#stopListening.length = 0;
     this.#galley.view.destroy();
   }
 
-  #option(label: string, choice: Choice): HTMLElement {
-    const radio = element("input", { type: "radio", name: "words" });
-    radio.checked = choice === this.#choice;
-    radio.addEventListener("change", () => this.#choose(choice));
-    const size = count(codePoints(this.#proof.text.slice(choice.from, choice.to)), "character");
-    return element("label", {}, radio, label, element("span", { class: "when" }, size));
+  #compareWith(earlier: SignOff): ChangesSince {
+    const changes = new ChangesSince(earlier, (at) =>
+      this.#galley.view.dispatch({ effects: EditorView.scrollIntoView(at, { y: "center" }) }),
+    );
+    changes.say(`Comparing with version ${earlier.revision}…`);
+    this.#options.record.signOffs.text(earlier.id).then(
+      (text) => {
+        this.#earlierText = text;
+        if (this.#stopListening.length > 0) this.#showWords();
+      },
+      () => changes.say(`Version ${earlier.revision} could not be fetched to compare with.`),
+    );
+    return changes;
   }
 
-  #choose(choice: Choice): void {
-    const { from, to, clashes } = choice;
-    const [first] = clashes;
-    const unchecked = clashes.length + this.#fieldClashes;
-    this.#choice = choice;
-    this.#galley.show(this.#proof.text.slice(from, to));
-    this.#anyway.checked = false;
-    this.#warning.hidden = unchecked === 0;
-    if (unchecked === 0) {
-      fill(this.#warning);
-      return;
-    }
-    fill(
-      this.#warning,
-      element(
-        "p",
-        {},
-        element("strong", {}, `${count(unchecked, "merge mark")} not checked.`),
-        first && " Two people changed the same words here, and both changes were kept.",
-        this.#fieldClashes > 0 && " Two people changed the same field, and one change was lost.",
-      ),
-      button({ class: "button" }, () => this.#onReview(first), "Review first"),
-      element("label", {}, this.#anyway, "Send as it reads"),
+  #option(choice: Choice, isChosen: boolean): HTMLElement {
+    // Others' typing will move these positions, so all that needs them is looked up now.
+    const { story, review } = this.#options;
+    const clashes = review.clashesIn(choice.from, choice.to);
+    const [start, end] = [story.caretAt(choice.from), story.caretAt(choice.to)];
+    const rangeNow = () => ({ from: story.positionOf(start) ?? 0, to: story.positionOf(end) ?? 0 });
+    const radio = element("input", { type: "radio", name: "words", required: "" });
+    const choose = () => {
+      this.#choice = choice;
+      fill(
+        this.#warnings,
+        this.#widening(choice),
+        this.#invisibleCharacters(choice, rangeNow),
+        this.#uncheckedMarks(clashes),
+      );
+    };
+    radio.checked = isChosen;
+    if (isChosen) choose();
+    radio.addEventListener("change", () => {
+      choose();
+      this.#showWords();
+    });
+    const size = count(codePoints(this.#textOf(choice)), "character");
+    return element(
+      "label",
+      {},
+      radio,
+      choice.label,
+      choice.to > choice.from && element("span", { class: "when" }, size),
     );
   }
+
+  #showWords(): void {
+    const text = this.#choice ? this.#textOf(this.#choice) : "";
+    const changed: Difference[] =
+      this.#choice && this.#earlierText !== undefined
+        ? (this.#changes?.show(this.#earlierText, text, this.#proof.fields) ?? [])
+        : [];
+    if (!this.#choice) this.#changes?.say("");
+    const added = changed
+      .filter(({ from, to }) => to > from)
+      .map(({ from, to }) => ADDED.range(from, to));
+    this.#galley.show(
+      text,
+      revealing(text, findInvisible(text)),
+      EditorView.decorations.of(Decoration.set(added)),
+    );
+    const emptiness = this.#choice
+      ? "No text: only the fields above will go."
+      : "Choose which words to send.";
+    this.#galley.element.dataset.empty = text === "" ? emptiness : "";
+  }
+
+  #widening(choice: Choice): HTMLElement | undefined {
+    const { earlier } = this.#options;
+    if (!choice.widens || !earlier?.words) return undefined;
+    const length = earlier.words.to - earlier.words.from;
+    const went =
+      length === 0 ? "the headline alone" : `an excerpt of ${count(length, "character")}`;
+    return warning(
+      "This is more than went out.",
+      `Version ${earlier.revision} was ${went}.`,
+      confirmation("Send these words in its place"),
+    );
+  }
+
+  #invisibleCharacters(choice: Choice, rangeNow: () => Range): HTMLElement | undefined {
+    const total = [this.#textOf(choice), ...Object.values(this.#proof.fields)]
+      .flatMap((text) =>
+        findInvisible(text).map(({ from, to }) => codePoints(text.slice(from, to))),
+      )
+      .reduce((sum, length) => sum + length, 0);
+    if (total === 0) return undefined;
+    const remove = () => this.#options.onRemoveInvisible(rangeNow(), choice.label);
+    return warning(
+      `${count(total, "invisible character")}, shown in red.`,
+      "They can hide a message, or make a screen show the words in another order.",
+      button({ class: "button" }, remove, "Remove them"),
+      confirmation("Send them too"),
+    );
+  }
+
+  #uncheckedMarks(clashes: Place[]): HTMLElement | undefined {
+    const { review, onReview } = this.#options;
+    const [first] = clashes;
+    const unchecked = clashes.length + review.fieldClashes;
+    if (unchecked === 0) return undefined;
+    return warning(
+      `${count(unchecked, "merge mark")} not checked.`,
+      [
+        first && "Two people changed the same words here, and both changes were kept.",
+        review.fieldClashes > 0 && "Two people changed the same field, and one change was lost.",
+      ]
+        .filter(Boolean)
+        .join(" "),
+      button({ class: "button" }, () => onReview(first), "Review first"),
+      confirmation("Send as it reads"),
+    );
+  }
+
+  #textOf({ from, to }: Range): string {
+    return this.#proof.text.slice(from, to);
+  }
+}
+
+function obstacleTo({ fields }: Proof, choices: Choice[]): string | undefined {
+  const { kind } = readEmbargo(fields.embargo ?? "");
+  if (kind === "unfinished") return "The embargo is unfinished. Finish it or remove it first.";
+  if (kind === "unreadable") return "The embargo is not a time. Change it or remove it first.";
+  return choices.length === 0 ? "There is nothing to send: no text, and no headline." : undefined;
 }

@@ -1,8 +1,9 @@
 import { askCluster } from "../api";
+import type { WireState } from "../wire-state";
 
 const TIMEOUT_MILLIS = 15_000;
 
-export type Kind = "release" | "correction" | "hold" | "kill";
+export type Kind = "release" | "update" | "correction" | "hold" | "kill";
 
 /** `docs/wire.md` describes these. Positions count code points. */
 export interface Words {
@@ -20,19 +21,38 @@ export interface Approval {
   reason: string;
 }
 
+/** The identities of the characters at the edges of some signed words, as `nonce:step:user`. */
+export type Excerpt = Record<"before" | "first" | "last" | "after", string | null>;
+
 export interface SignOff {
   id: string;
   uri: string;
   revision: number;
   kind: Kind;
+  follows: string | null;
   by: string;
   signedAt: string;
   words: Words | null;
+  excerpt: Excerpt | null;
   fields: Record<string, string | undefined>;
   reason: string;
   followedBy: string[];
   conflictsWith: string[];
   withdrawn: boolean;
+}
+
+/** A first release and all that follows it. */
+export interface Item {
+  uri: string;
+  latest: string;
+  state: WireState;
+  until: string | null;
+}
+
+export interface Listing {
+  now: string;
+  signOffs: SignOff[];
+  items: Item[];
 }
 
 /** The desk said no. Any other failure leaves it unknown what became of a request. */
@@ -46,7 +66,7 @@ export class SignOffs {
     this.#path = `/api/stories/${story}/sign-offs`;
   }
 
-  async list(): Promise<{ now: string; signOffs: SignOff[] }> {
+  async list(): Promise<Listing> {
     return (await this.#ask("")).json();
   }
 

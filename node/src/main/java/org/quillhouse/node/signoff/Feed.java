@@ -1,9 +1,11 @@
 package org.quillhouse.node.signoff;
 
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.net.CoreBusyException;
@@ -23,9 +25,18 @@ final class Feed {
   /// From the spike, and as many again from the diary.
   static final int PAGE_ITEMS = 50;
 
+  private static final int MANY_SIGN_OFFS = 32;
+  private static final int MAX_DECODED = 8;
+
   /// @param more whether to ask again at once
   /// @param delayed how many sign-offs the cursor is still owed, since they could not be read
   record Page(List<SignOffs.Summary> items, String cursor, boolean more, int delayed) {}
+
+  private record Decoded(List<Edit.SignOff> edits, SignOffs signOffs) {}
+
+  /// Everybody in a live story asks for its sign-offs after each new one, and it may have
+  /// thousands.
+  private final SequencedMap<String, Decoded> decoded = new LinkedHashMap<>();
 
   private final Archive archive;
   private final Spike spike;
@@ -48,7 +59,21 @@ final class Feed {
   }
 
   SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
-    return new SignOffs(archive.read(SignOffs.storedAs(story)));
+    List<Edit.SignOff> edits = archive.read(SignOffs.storedAs(story));
+    if (edits.size() < MANY_SIGN_OFFS) {
+      return new SignOffs(edits);
+    }
+    synchronized (decoded) {
+      Decoded known = decoded.remove(story);
+      if (known == null || !known.edits().equals(edits)) {
+        known = new Decoded(edits, new SignOffs(edits));
+      }
+      decoded.putLast(story, known);
+      if (decoded.size() > MAX_DECODED) {
+        decoded.pollFirstEntry();
+      }
+      return known.signOffs();
+    }
   }
 
   static Cursor beginning(Instant now) {

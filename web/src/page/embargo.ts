@@ -1,0 +1,55 @@
+/** What a story's embargo field holds. Any laptop may have written anything there. */
+export type Embargo =
+  | { kind: "none" }
+  | { kind: "time"; date: Date }
+  /** Somebody has begun to type one. `was` is the time that it had before. */
+  | { kind: "unfinished"; was: Date | undefined }
+  | { kind: "unreadable"; value: string };
+
+const UNFINISHED = "unfinished";
+const INSTANT = /^(\d{4}-\d\d-\d\d)T\d\d:\d\d:\d\d(\.\d{1,9})?(Z|[+-]\d\d:\d\d)$/;
+const YEAR_10000_MILLIS = 253_402_300_800_000;
+
+export function readEmbargo(value: string): Embargo {
+  if (value === "") return { kind: "none" };
+  if (value.startsWith(UNFINISHED)) {
+    return { kind: "unfinished", was: timeIn(value.slice(UNFINISHED.length + 1)) };
+  }
+  const date = timeIn(value);
+  return date ? { kind: "time", date } : { kind: "unreadable", value };
+}
+
+export function spellTime(date: Date): string {
+  return date.toISOString().replace(".000", "");
+}
+
+/** Nodes refuse to sign off with any value that is not a time, so this blocks every editor. */
+export function spellUnfinished(was: Date | undefined): string {
+  return was ? `${UNFINISHED} ${spellTime(was)}` : UNFINISHED;
+}
+
+/** "UTC+5:30": this laptop's time zone on that date. */
+export function zoneOf(date: Date): string {
+  const minutes = -Math.round(date.getTimezoneOffset());
+  if (minutes === 0) return "UTC";
+  const rest = String(Math.abs(minutes) % 60).padStart(2, "0");
+  const hours = Math.floor(Math.abs(minutes) / 60);
+  return `UTC${minutes < 0 ? "−" : "+"}${hours}${rest === "00" ? "" : `:${rest}`}`;
+}
+
+/** "Thu, 1 May 2031, 08:00 UTC+2", in this laptop's manner. */
+export function zonedTime(date: Date): string {
+  const parts = { weekday: "short", day: "numeric", month: "short", year: "numeric" } as const;
+  const second = date.getSeconds() === 0 ? undefined : "2-digit";
+  const clock = { hour: "2-digit", minute: "2-digit", second } as const;
+  return `${date.toLocaleString([], { ...parts, ...clock })} ${zoneOf(date)}`;
+}
+
+/** The times that a node accepts. */
+function timeIn(value: string): Date | undefined {
+  const day = INSTANT.exec(value)?.[1];
+  const millis = Date.parse(value);
+  if (!day || !(millis >= 0 && millis < YEAR_10000_MILLIS)) return undefined;
+  // Browsers read 30 February as a day in March.
+  return new Date(day).toISOString().startsWith(day) ? new Date(millis) : undefined;
+}

@@ -1,0 +1,48 @@
+import { Author, type Story } from "../../laptop";
+import type { Excerpt } from "./sign-offs";
+
+export interface Range {
+  from: number;
+  to: number;
+}
+
+/**
+ * Where an excerpt that was signed off stands in `text`, the story as it is now. Undefined if this
+ * copy does not have its characters.
+ *
+ * It runs from its first character to its last, and takes in what has since been typed against
+ * either end on the same line, as a replaced figure is. It never takes in a new paragraph beyond
+ * its ends, or a character that was there and was left out.
+ */
+export function findExcerpt(story: Story, text: string, excerpt: Excerpt): Range | undefined {
+  if (excerpt.first === null || excerpt.last === null) return { from: 0, to: 0 };
+  const [first, last] = [placeOf(story, excerpt.first), placeOf(story, excerpt.last)];
+  const before = excerpt.before === null ? { to: 0 } : placeOf(story, excerpt.before);
+  const after = excerpt.after === null ? { from: text.length } : placeOf(story, excerpt.after);
+  if (!first || !last || !before || !after) return undefined;
+  const lineStart = first.from === 0 ? 0 : text.lastIndexOf("\n", first.from - 1) + 1;
+  const endsWithLine = last.to > last.from && text[last.from] === "\n";
+  const lineEnd = endsWithLine ? last.to : text.indexOf("\n", last.to);
+  return {
+    from: Math.max(before.to, lineStart),
+    to: Math.min(after.from, lineEnd < 0 ? text.length : lineEnd),
+  };
+
+  /** Empty if the character has been deleted. */
+  function placeOf(story: Story, spelled: string): Range | undefined {
+    const [, nonce = "", step, user = ""] = /^(\w+):(\d+):(.*)$/s.exec(spelled) ?? [];
+    const left = { author: Author.of(user, nonce), number: Number(step) };
+    const to = story.positionOf({ left });
+    if (to === undefined) return undefined;
+    const there = story.caretAt(to).left;
+    if (there?.author !== left.author || there.number !== left.number) return { from: to, to };
+    return { from: to - (/[\udc00-\udfff]/.test(text.charAt(to - 1)) ? 2 : 1), to };
+  }
+}
+
+/** Whether a selection is whole lines or sentences, and so is unlikely to be a stray one. */
+export function looksDeliberate(text: string, { from, to }: Range): boolean {
+  const boundary = /(^|\n|[.!?。！？؟…]["'”’»)]*)\s*$/;
+  const endsThere = (at: number) => boundary.test(text.slice(Math.max(0, at - 8), at) || "\n");
+  return endsThere(from) && (endsThere(to) || /^\s*(\n|$)/.test(text.slice(to, to + 8)));
+}

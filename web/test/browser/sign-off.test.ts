@@ -1,0 +1,259 @@
+import { expect, test } from "vitest";
+import { Machine } from "../laptop/support/machine";
+import { expectNothingFromAxe } from "./support/axe";
+import { onTheWire } from "./support/customer";
+import { arrive, cluster, story, tokenOf } from "./support/newsroom";
+import type { Tab } from "./support/tab";
+
+const dialogOf = (tab: Tab) => tab.page.getByRole("dialog");
+const shownWords = (tab: Tab) => dialogOf(tab).locator(".cm-line").allTextContents();
+
+async function send(tab: Tab): Promise<void> {
+  await dialogOf(tab).getByRole("button", { name: /^Send/ }).click();
+  await dialogOf(tab).waitFor({ state: "detached" });
+}
+
+/** Presses the button, and the form does not let it through. */
+async function failToSend(tab: Tab): Promise<void> {
+  await dialogOf(tab).getByRole("button", { name: /^Send/ }).click();
+  expect(await dialogOf(tab).locator("input:invalid").count()).toBeGreaterThan(0);
+}
+
+async function release(tab: Tab, opener = "Sign off…"): Promise<void> {
+  await tab.button(opener).click();
+  await send(tab);
+}
+
+async function editorWith(text: string, options?: Parameters<typeof arrive>[2]) {
+  const ana = await arrive("ana", 0, options);
+  if (text) await ana.paste(text);
+  await ana.button("Wire").click();
+  return ana;
+}
+
+async function showsState(tab: Tab, ...states: string[]): Promise<void> {
+  await expect
+    .poll(() => tab.page.locator(".masthead .wire-state").allTextContents())
+    .toEqual(states);
+}
+
+test("invisible characters are shown, in fields too, and must be confirmed or removed", async () => {
+  const isolated = (words: string) => `\u2066${words}\u2069`;
+  const tags = String.fromCodePoint(...[..."SELL"].map((it) => 0xe0000 + it.charCodeAt(0)));
+  const honest = "أعلنت شركة Apple.\u200f می\u200cخواهم 👩🏽\u200d⚖\ufe0f";
+  const ana = await editorWith(
+    `\u2067${isolated("Jones")} ${isolated("bribed")} ${isolated("Smith")}\u2069.${tags}\n${honest}`,
+  );
+  await ana.page.getByLabel("Headline").fill("Acme fined $\u202e19\u202c million");
+  await ana.page.getByLabel("Byline").fill("Ana\u200b Ruiz");
+  await ana.button("Sign off…").click();
+
+  await ana.page.getByText("15 invisible characters").waitFor();
+  expect((await shownWords(ana))[0]).toBe(
+    "RLI LRIJonesPDI LRIbribedPDI LRISmithPDI PDI.hidden “SELL”",
+  );
+  expect(await dialogOf(ana).locator("dd.headline").textContent()).toBe(
+    "Acme fined $RLO19PDF million",
+  );
+  await expectNothingFromAxe(ana);
+  await failToSend(ana);
+  await ana.button("Remove them").click();
+  await expect.poll(() => shownWords(ana)).toEqual(["Jones bribed Smith.", honest]);
+  await send(ana);
+
+  await ana.caretAfter("Smi");
+  await ana.paste("\u00ad");
+  await ana.button("Update…").click();
+  await failToSend(ana);
+  await ana.page.getByLabel("Send them too").check();
+  await send(ana);
+  expect(await onTheWire()).toMatchObject([
+    {
+      text: `Jones bribed Smith.\n${honest}`,
+      fields: { headline: "Acme fined $19 million", byline: "Ana Ruiz" },
+    },
+    { text: `Jones bribed Smi\u00adth.\n${honest}` },
+  ]);
+});
+
+test("an unfinished embargo is kept, and blocks every editor until it is finished", async () => {
+  const [ana, ben] = await Promise.all([
+    arrive("ana", 0, { timezoneId: "America/New_York", locale: "en-US" }),
+    arrive("ben", 1, { timezoneId: "Asia/Tokyo", locale: "en-GB" }),
+  ]);
+  await ana.type("Rates rise.");
+  await ben.button("Wire").click();
+  await ben.button("Sign off…").click();
+  await dialogOf(ben).getByText("No embargo").waitFor();
+
+  await ana.page.getByLabel("Embargo").focus();
+  await ana.type("010620990930");
+  await ben.page.getByText("The story has changed since").waitFor();
+  await ben.button("Send to the wire").click();
+  await ben.page.getByText(/The embargo has changed.*Nothing was sent/).waitFor();
+  await ben.press("Escape");
+  await ana.button("Wire").click();
+  for (const tab of [ana, ben]) {
+    await tab.page.getByText("The embargo is unfinished.").waitFor();
+    await tab.button("Sign off…").click();
+    expect(await tab.button("Send to the wire").isDisabled()).toBe(true);
+    await tab.press("Escape");
+  }
+  await expectNothingFromAxe(ana);
+
+  await ana.page.getByLabel("Embargo").focus();
+  await ana.press("ArrowRight", 5);
+  await ana.type("A");
+  await ben.page.getByText("Embargo · UTC+9").waitFor();
+  await expect.poll(() => ben.page.getByLabel("Embargo").inputValue()).toBe("2099-01-06T23:30");
+  await ben.button("Sign off…").click();
+  await dialogOf(ben)
+    .getByText(/Until .*6 Jan 2099, 23:30 UTC\+9/)
+    .waitFor();
+  await send(ben);
+  await ana.page.getByRole("heading", { name: "Embargoed" }).waitFor();
+  await ana.page.getByText(/Until .*09:30 AM UTC−5/).waitFor();
+  expect(await onTheWire()).toEqual([]);
+});
+
+test("changing the embargo after a sign-off says that the item keeps its time, and offers to move it", async () => {
+  const ana = await editorWith("Rates rise.", { timezoneId: "UTC", locale: "en-GB" });
+  await ana.page.getByLabel("Embargo").fill("2099-01-06T09:30");
+  await release(ana);
+
+  await ana.page.getByLabel("Embargo").fill("2099-01-07T12:00");
+  await ana.page.getByText(/keeps its old embargo.*6 Jan 2099, 09:30 UTC/).waitFor();
+  await release(ana, "Move it…");
+  await ana.page.getByText(/Until .*7 Jan 2099, 12:00 UTC/).waitFor();
+  await ana.page.getByText("keeps its old embargo").waitFor({ state: "detached" });
+  expect(await onTheWire()).toEqual([]);
+
+  await ana.page.getByLabel("Embargo").fill("");
+  await release(ana, "Release it…");
+  await showsState(ana, "Released");
+  expect(await onTheWire()).toMatchObject([{ kind: "update", text: "Rates rise." }]);
+
+  await ana.page.getByLabel("Embargo").fill("2099-01-08T12:00");
+  await ana.page.getByText("This story is already out.").waitFor();
+});
+
+test("no value of a field stops the page from opening, or lets an embargo be dropped", async () => {
+  const ana = await editorWith("The jury is out.", { timezoneId: "Pacific/Kiritimati" });
+  const script = await new Machine(tokenOf("ben"), cluster.node(1).url).tab();
+  const draft = await script.laptop.open(story);
+  for (const value of [
+    "+275760-09-13T00:00:00Z",
+    "-271821-04-20T00:00:00Z",
+    "2031-02-30T00:00:00Z",
+    "9999-12-31T23:59:59Z",
+    "__proto__",
+    "\u202e".repeat(5_000),
+  ]) {
+    for (const name of ["embargo", "urgency", "slug", "byline", "dateline"] as const) {
+      draft.setField(name, value);
+    }
+    await expect.poll(() => ana.page.getByLabel("Slug").inputValue()).toBe(value);
+    await ana.page.reload();
+    await ana.shows("The jury is out.");
+    await ana.page.getByLabel("Embargo").focus();
+    await ana.button("Wire").click();
+    await ana.button("Sign off…").click();
+    expect(await ana.button("Send to the wire").isDisabled()).toBe(!value.startsWith("9999"));
+    expect(draft.field("embargo")).toBe(value);
+    await ana.press("Escape");
+  }
+  await ana.button("Remove it").click();
+  await expect.poll(() => draft.field("embargo")).toBe("");
+});
+
+test("correcting an excerpt offers that excerpt as it now reads, and widening it is deliberate", async () => {
+  const ana = await editorWith("Draft.\n12 dead in crash\nNOTES: do not name him");
+  await ana.select("dead");
+  await ana.button("Sign off…").click();
+  await ana.page.getByText("The selection").waitFor();
+  await failToSend(ana);
+  await ana.press("Escape");
+  await ana.select("12 dead in crash");
+  await release(ana);
+
+  await ana.select("12");
+  await ana.type("14");
+  await ana.caretAfter("crash");
+  await ana.type(", police say\nNot for the wire");
+  await ana.select("Draft");
+  await ana.button("Correct").click();
+  await ana.page.getByText("2 changes since version 1").waitFor();
+  expect(await shownWords(ana)).toEqual(["14 dead in crash, police say"]);
+  expect(await dialogOf(ana).locator("del").allTextContents()).toEqual(["12"]);
+  await ana.page.getByLabel("Reason").fill("The toll");
+  await ana.page.getByLabel("The whole story").check();
+  await ana.page.getByText("This is more than went out.").waitFor();
+  await expectNothingFromAxe(ana);
+  await failToSend(ana);
+  await ana.page.getByLabel("The excerpt as it now reads").check();
+  await send(ana);
+
+  expect(await onTheWire()).toMatchObject([
+    { text: "12 dead in crash" },
+    { kind: "correction", text: "14 dead in crash, police say" },
+  ]);
+});
+
+test("a flash is a headline alone, its writethru is the same item, and everybody sees its state", async () => {
+  const [ana, rui] = await Promise.all([editorWith(""), arrive("rui", 2)]);
+  const desk = await rui.machine.visit(`${cluster.node(2).url}/`);
+  const row = desk.page.locator(`a[href$="${story}"] .wire-state`);
+  const everybodySees = async (...states: string[]) => {
+    for (const tab of [ana, rui]) await showsState(tab, ...states);
+    await expect.poll(() => row.allTextContents()).toEqual(states);
+  };
+  await ana.page.getByLabel("Headline").fill("Strong quake hits Lisbon");
+  await release(ana);
+  await everybodySees("Released");
+  await expectNothingFromAxe(desk);
+
+  await ana.editor.focus();
+  await ana.type("It struck at dawn.");
+  await release(ana, "Update…");
+  await release(ana, "Separate item…");
+  await ana.button("Hold").first().click();
+  await ana.page.getByLabel("Reason").fill("Checking");
+  await ana.page.getByLabel("Only this one").check();
+  await send(ana);
+  await everybodySees("Held", "Released");
+
+  await ana.button("Kill").first().click();
+  await ana.page.getByLabel("Reason").fill("It was a drill");
+  await failToSend(ana);
+  await ana.page.getByLabel("Kill all 2").check();
+  await expectNothingFromAxe(ana);
+  await send(ana);
+  await everybodySees("Killed");
+
+  const sent = await onTheWire();
+  const uris = [...new Set(sent.map(({ uri }) => uri))];
+  const items = uris.map((uri) => sent.filter((item) => item.uri === uri));
+  expect(items.map((item) => item.map(({ kind, text }) => `${kind} ${text}`.trim()))).toEqual([
+    ["release", "update It struck at dawn.", "kill"],
+    ["release It struck at dawn.", "hold", "kill"],
+  ]);
+  await ana.button("Sign off…").click();
+  await ana.page.getByText("This story was killed.").waitFor();
+  await failToSend(ana);
+});
+
+test("an update that a colleague's kill has overtaken is not sent", async () => {
+  const [ana, ben] = await Promise.all([editorWith("Nine dead"), arrive("ben", 1)]);
+  await release(ana);
+  await ana.button("Update…").click();
+  await ana.page.getByText("No change since version 1").waitFor();
+  await ben.button("Wire").click();
+  await ben.button("Kill").click();
+  await ben.page.getByLabel("Reason").fill("Not confirmed");
+  await send(ben);
+
+  await ana.button("Send the update").click();
+
+  await ana.page.getByText(/ben has sent version 2 \(killed\).*Nothing was sent/).waitFor();
+  expect(await onTheWire()).toMatchObject([{ kind: "release" }, { kind: "kill" }]);
+});
