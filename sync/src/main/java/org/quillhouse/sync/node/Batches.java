@@ -9,6 +9,7 @@ import org.quillhouse.text.Transactions;
 /// Weighs lists of edits, and cuts them to fit messages.
 final class Batches {
   private static final int MESSAGE_WEIGHT = 32 << 10;
+  private static final int ROUND_WEIGHT = 128 << 10;
 
   private Batches() {}
 
@@ -18,6 +19,16 @@ final class Batches {
       weight += edit.weight();
     }
     return weight;
+  }
+
+  /// A view of as many of `edits` as to send in one turn. A large transaction is applied at once,
+  /// but goes out in rounds, so that other stories' messages get in between and readers keep up.
+  static List<Edit> round(List<Edit> edits) {
+    int size = 0;
+    for (int weight = 0; size < edits.size() && weight < ROUND_WEIGHT; size++) {
+      weight += edits.get(size).weight();
+    }
+    return edits.subList(0, size);
   }
 
   /// Cuts between transactions. One that is too heavy by itself gets messages of its own.
