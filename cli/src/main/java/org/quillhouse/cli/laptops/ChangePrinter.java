@@ -26,9 +26,18 @@ final class ChangePrinter implements Watcher {
 
   @Override
   public void changed(int at, int deleted, String inserted) {
+    print(at, deleted, inserted, "\"}\n");
+  }
+
+  @Override
+  public void changedInPart(int at, int deleted, String inserted) {
+    print(at, deleted, inserted, "\",\"more\":true}\n");
+  }
+
+  private void print(int at, int deleted, String inserted, String end) {
     var rest = new StringBuilder(64);
     rest.append(",\"at\":").append(at).append(",\"deleted\":").append(deleted);
     JsonStringEncoder.getInstance().quoteAsString(inserted, rest.append(",\"inserted\":\""));
-    output.printSoon(loop, start, rest.append("\"}\n").toString().getBytes(UTF_8));
+    output.printSoon(loop, start, rest.append(end).toString().getBytes(UTF_8));
   }
 }

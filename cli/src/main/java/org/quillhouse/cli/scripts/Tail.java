@@ -12,6 +12,7 @@ import org.quillhouse.laptop.Story;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.sync.laptop.Watcher;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -49,15 +50,30 @@ public final class Tail implements Callable<Integer> {
 
   private static CompletableFuture<Story> follow(Laptop laptop, String id) {
     return laptop
-        .open(id, (at, deleted, inserted) -> print(new Splice(at, deleted, inserted)))
+        .open(id, new Printer())
         .thenApply(story -> {
           print(new Splice(0, 0, story.text()));
           return story;
         });
   }
 
-  private static void print(Splice splice) {
-    System.out.writeBytes((Json.MAPPER.writeValueAsString(splice) + "\n").getBytes(UTF_8));
+  /// A change after which the same edit has `more`.
+  private record Part(int at, int deleted, String inserted, boolean more) {}
+
+  private static final class Printer implements Watcher {
+    @Override
+    public void changed(int at, int deleted, String inserted) {
+      print(new Splice(at, deleted, inserted));
+    }
+
+    @Override
+    public void changedInPart(int at, int deleted, String inserted) {
+      print(new Part(at, deleted, inserted, true));
+    }
+  }
+
+  private static void print(Record change) {
+    System.out.writeBytes((Json.MAPPER.writeValueAsString(change) + "\n").getBytes(UTF_8));
     System.out.flush();
   }
 }

@@ -41,7 +41,9 @@ record Proof(String version, SortedMap<String, String> fields, String text) {
         saved
             .at(version)
             .orElseThrow(() ->
-                new Problem(422, "That version has an edit without what the edit refers to."));
+                new Problem(
+                    422,
+                    "That version has part of an edit, or an edit without what it refers to."));
     String text = story.text(words.from(), words.to());
     if (words.from() < 0
         || text.codePointCount(0, text.length()) != words.length()

@@ -8,6 +8,7 @@ import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Admission;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.AuthorTable;
+import org.quillhouse.text.ChangeListener;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.MalformedException;
 import org.quillhouse.text.Replica;
@@ -206,31 +207,32 @@ final class Copy {
 
   /// Applies all but the parts of a transaction whose end has not come.
   void apply(List<Edit> edits) {
-    if (stored.reassembler().isEmpty() && !anyNeedsSequel(edits)) {
-      applyWhole(edits);
-    } else {
-      edits.forEach(edit -> applyWhole(stored.reassembler().add(edit)));
-    }
-  }
-
-  private static boolean anyNeedsSequel(List<Edit> edits) {
-    for (Edit edit : edits) {
-      if (edit.needsSequel()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void applyWhole(List<Edit> edits) {
-    Watcher listener = watcher;
     boolean changed = false;
     for (int i = 0; i < edits.size(); i++) {
-      if (listener != null && i % PREFETCHED_EDITS == 0 && edits.size() >= PREFETCHED_EDITS / 4) {
-        replica.prefetch(edits.subList(i, Math.min(edits.size(), i + PREFETCHED_EDITS)));
+      prefetch(edits, i);
+      changed |= applyWhole(stored.reassembler().add(edits.get(i)));
+    }
+    if (changed) {
+      noteChange();
+    }
+  }
+
+  /// Returns whether the text or a field may have changed.
+  private boolean applyWhole(List<Edit> parts) {
+    Watcher listener = watcher;
+    ChangeJoiner joiner =
+        listener != null && !parts.isEmpty() && parts.getFirst().transactionSteps() > 0
+            ? new ChangeJoiner(listener)
+            : null;
+    ChangeListener changes = joiner != null ? joiner : listener;
+    boolean changed = false;
+    for (int i = 0; i < parts.size(); i++) {
+      prefetch(parts, i);
+      Edit edit = parts.get(i);
+      Admission admission = changes == null ? replica.apply(edit) : replica.apply(edit, changes);
+      if (joiner != null && i == parts.size() - 1) {
+        joiner.finish();
       }
-      Edit edit = edits.get(i);
-      Admission admission = listener == null ? replica.apply(edit) : replica.apply(edit, listener);
       if (admission instanceof Admission.Applied(Edit part)) {
         changed |= !(part instanceof Edit.SignOff || part instanceof Edit.Annotation);
         if (listener != null) {
@@ -240,8 +242,12 @@ final class Copy {
         throw new MalformedException("a node sent an edit that does not apply: " + admission);
       }
     }
-    if (changed) {
-      noteChange();
+    return changed;
+  }
+
+  private void prefetch(List<Edit> edits, int next) {
+    if (watcher != null && next % PREFETCHED_EDITS == 0 && edits.size() >= PREFETCHED_EDITS / 4) {
+      replica.prefetch(edits.subList(next, Math.min(edits.size(), next + PREFETCHED_EDITS)));
     }
   }
 

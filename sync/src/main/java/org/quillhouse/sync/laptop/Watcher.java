@@ -9,7 +9,13 @@ import org.quillhouse.text.Edit;
 /// laptop's work: it must be quick, and must not call the story or the laptop back.
 @FunctionalInterface
 public interface Watcher extends ChangeListener {
-  /// Who made the changes just reported. It may have changed a field, or nothing.
+  /// One of the changes of an edit that touched several places, and not its last, which comes at
+  /// once to [#changed]. The text between the two is not one that anybody wrote.
+  default void changedInPart(int at, int deleted, String inserted) {
+    changed(at, deleted, inserted);
+  }
+
+  /// Who made the changes being reported. It may have changed a field, or nothing.
   default void onApplied(Edit edit) {}
 
   /// The copy has caught up with a node. Those who were present before are told of anew.

@@ -2,6 +2,7 @@ package org.quillhouse.sync.laptop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,9 +11,11 @@ import org.quillhouse.sync.laptop.Stage.Call;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
 import org.quillhouse.text.Author;
+import org.quillhouse.text.AuthorTable;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.Version;
 
 /// A transaction that takes many messages, on its way up from a laptop and down to one.
 class LargeEditTest {
@@ -96,6 +99,42 @@ class LargeEditTest {
         .anyMatch(it -> it instanceof Request.Open open && open.version().count(BEN) == 1_800);
     node.say(chunk(paste.slice(1_800, 1_900)));
     assertThat(story.replica().length()).isEqualTo(1_901);
+  }
+
+  @Test
+  void aWatcherHearsOfOneChangeForEachPlaceAndWhichIsTheLast() {
+    var bens = new Replica();
+    bens.insert(BEN, 0, "He is guilty, he says.", 0);
+    bens.insert(BEN, 6, "not ", 0);
+    OpenStory story = stage.open(stage.start(false), "budget");
+    Call node = stage.calls.getFirst();
+    var table = new AuthorTable();
+    Version before = bens.history().version();
+    node.say(new Reply.Edits(1, Batch.encode(bens.history().lacking(Version.EMPTY, 999), table)));
+    var heard = new ArrayList<String>();
+    story.watch(
+        new Watcher() {
+          @Override
+          public void changed(int at, int deleted, String inserted) {
+            heard.add(at + " -" + deleted + " +" + inserted);
+          }
+
+          @Override
+          public void changedInPart(int at, int deleted, String inserted) {
+            changed(at, deleted, inserted + "...");
+          }
+        });
+
+    bens.beginTransaction(18);
+    bens.delete(BEN, 3, 16, 0);
+    bens.insert(BEN, 3, "lied", 0);
+    bens.insert(BEN, 9, "s", 0);
+    for (Edit edit : bens.history().lacking(before, 999)) {
+      assertThat(heard).isEmpty();
+      node.say(new Reply.Edits(1, Batch.encode(List.of(edit), table)));
+    }
+
+    assertThat(heard).containsExactly("3 -13 +lied...", "9 -0 +s");
   }
 
   private static Reply.Chunk chunk(Edit part) {

@@ -47,6 +47,31 @@ class SavingTest {
   }
 
   @Test
+  void votesForAPartOfATransactionSaveNoneOfIt() {
+    Edit paste = offer(laptop.insert(ANA, 0, "not guilty", 0));
+
+    vote(0, paste);
+    vote(1, paste.slice(0, 3));
+
+    assertThat(copy.saved().count(ANA)).isZero();
+  }
+
+  @Test
+  void aTransactionThatDiffersAtItsEndIsSetAsideWhole() {
+    Edit mine = laptop.insert(ANA, 0, "not guilty", 0);
+    copy.addUnsaved(List.of(mine.slice(0, 4), mine.slice(4, 10)), 0, false);
+    Edit theirs = new Replica().insert(ANA, 0, "not guided", 0);
+    assertThat(copy.firstDifference(theirs.slice(5, 10))).isZero();
+
+    assertThat(copy.addSaved(theirs.slice(0, 5))).isTrue();
+    assertThat(copy.saved().count(ANA)).isZero();
+    assertThat(copy.addSaved(theirs.slice(5, 10))).isTrue();
+
+    assertThat(savedText()).isEqualTo("not guided");
+    assertThat(copy.digest()).isEqualTo(CHECKSUM.of(theirs));
+  }
+
+  @Test
   void votesThatOutrunTheirEditCountWhenItComes() {
     Edit verdict = type(ANA, "guilty");
     vote(1, verdict);

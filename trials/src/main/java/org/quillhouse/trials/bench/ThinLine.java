@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 ///
 /// A lost packet comes a round trip and 200 ms late, and holds up all behind it, as in TCP. The
 /// slowing that TCP adds after a loss is not imitated. Any thread may call it.
-final class ThinLine implements AutoCloseable {
+public final class ThinLine implements AutoCloseable {
   private static final long ONE_WAY_NANOS = 150_000_000;
   private static final long RESEND_NANOS = 2 * ONE_WAY_NANOS + 200_000_000;
   private static final long NANOS_A_BYTE = 8_000;
@@ -42,18 +42,18 @@ final class ThinLine implements AutoCloseable {
   private final Direction up = new Direction();
   private final Direction down = new Direction();
 
-  ThinLine(String nodeUrl, RandomGenerator random) throws IOException {
+  public ThinLine(String nodeUrl, RandomGenerator random) throws IOException {
     node = URI.create(nodeUrl);
     this.random = random;
     start(this::acceptAll);
   }
 
-  String url() {
+  public String url() {
     return "http://localhost:" + server.getLocalPort();
   }
 
   /// The bytes of the protocol's messages that have reached the node.
-  long payloadUp() {
+  public long payloadUp() {
     return up.payload.get();
   }
 
@@ -62,7 +62,7 @@ final class ThinLine implements AutoCloseable {
   }
 
   /// Ends every connection, and loses what was on the way.
-  void drop() {
+  public void drop() {
     sockets.forEach(this::close);
   }
 

@@ -96,6 +96,7 @@ final class Saboteur {
       case MIXED -> mix();
       case KEEPER_CUTS -> new KeeperCuts(scene, machines).run();
       case KEEPER_CUT_OFF -> new Moves(scene, machines).cutOffTheController();
+      case HALF_EDIT -> new HalfEdit(scene, machines.cluster()).run();
       case LONG_MERGE -> new LongMerge(scene, machines).run();
       case FLOOD -> new Flood(scene, machines).run(victim, racks);
     }

@@ -12,6 +12,7 @@ public enum Promise {
   OWN_EDITS("A laptop sees its own edits"),
   NO_SILENT_LOSS("Every edit is saved in the end, unaided"),
   EXACTLY_ONCE("Every edit lands once, and nothing else does"),
+  WHOLE_EDITS("An edit is whole or not there"),
   FRESH_READS("Reads and opens have all that was saved before"),
   TRUE_EVENTS("A watcher's events rebuild its text"),
   LAPTOP_DISK("A laptop keeps its edits over a restart"),
