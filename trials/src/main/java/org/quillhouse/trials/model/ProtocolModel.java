@@ -494,6 +494,10 @@ final class ProtocolModel {
 
   private static void replaceDisk(ModelState state, int node, ModelNode disk) {
     state.nodes[node] = disk;
+    for (ModelNode other : state.nodes) {
+      // A copy begins again when it reaches the new run, so it cannot add that to an earlier word.
+      other.caughtUpWith &= other.copied ? setOf(node) : ~0;
+    }
     state.losses++;
     state.victim = node;
     state.knowOfRestart = 0;

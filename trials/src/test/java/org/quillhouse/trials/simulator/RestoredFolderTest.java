@@ -34,6 +34,32 @@ class RestoredFolderTest {
     assertThatAllIsWellOnceTheThirdIsBack();
   }
 
+  /// `b` may have moved on since, leaving `a` to be restored in its turn. The model found that.
+  @Test
+  void aCopyDoesNotAddWhatOneHomeSaidToWhatAnotherSaysLater() {
+    scene.restartWith(scene.c, backup.markedAsCopied());
+    scene.pass(1_000);
+    scene.cut(scene.b, scene.c);
+
+    scene.a.start();
+
+    assertThat(scene.awaitVouching(scene.c, 5_000)).isFalse();
+  }
+
+  @Test
+  void twoCopiesThatTheThirdHomeKnowsToBeOldAreTwoLostDisks() {
+    Platter otherBackup = scene.b.platter().copy();
+    scene.a.start();
+    scene.c.start();
+    scene.pass(3_000);
+
+    scene.restartWith(scene.b, otherBackup.markedAsCopied());
+    scene.restartWith(scene.c, backup.markedAsCopied());
+    scene.pass(3_000);
+
+    assertThat(scene.read(scene.a)).isEqualTo(NOT_NOW);
+  }
+
   @Test
   void anOrdinaryRestartDoesNotWait() {
     scene.c.start();
