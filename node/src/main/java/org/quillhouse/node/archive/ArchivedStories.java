@@ -43,8 +43,9 @@ public record ArchivedStories(GossipMap orders) {
     var passed = new HashSet<String>();
     String latest = story;
     // Two admins' orders could make a circle.
-    while (passed.add(latest) && orders.get(SUCCESSOR + latest) instanceof GossipMap.Entry next) {
-      latest = next.value();
+    while (passed.add(latest)) {
+      GossipMap.Entry next = orders.get(SUCCESSOR + latest);
+      latest = next == null ? latest : next.value();
     }
     return latest;
   }
