@@ -37,8 +37,8 @@ class RestoredFolderTest {
   /// `b` may have moved on since, leaving `a` to be restored in its turn. The model found that.
   @Test
   void aCopyDoesNotAddWhatOneHomeSaidToWhatAnotherSaysLater() {
-    scene.restartWith(scene.c, backup.markedAsCopied());
-    scene.pass(1_000);
+    scene.restartWith(scene.c, scene.c.platter().copy().markedAsCopied());
+    scene.pass(3_000);
     scene.cut(scene.b, scene.c);
 
     scene.a.start();
