@@ -103,7 +103,11 @@ export class Offers {
     for (const [author, from] of this.#ledger.unacknowledged()) {
       if (!this.#starts.has(author)) this.#starts.set(author, from);
     }
-    const edits = this.#history.lacking((author) => this.#nextStep(author), Wire.OFFER_WEIGHT);
+    const edits = this.#history.lacking(
+      (author) => this.#nextStep(author),
+      Wire.OFFER_WEIGHT,
+      this.#starts.keys(),
+    );
     if (edits.length > 0) {
       this.#send(edits);
       this.offerSoon();

@@ -32,9 +32,25 @@ export class Characters {
     }
   }
 
-  /** How many UTF-16 units the character at `step` takes. */
-  unitsAt(step: number): number {
-    return this.#seconds?.[this.slots.slotOf(step)] ? 2 : 1;
+  /** How many UTF-16 units the characters from `from` up to `to` take. */
+  unitsIn(from: number, to: number): number {
+    const seconds = this.#seconds;
+    let units = to - from;
+    if (!seconds) return units;
+    for (let slot = this.slots.slotOf(from), end = slot + to - from; slot < end; slot++) {
+      if (seconds[slot]) units++;
+    }
+    return units;
+  }
+
+  /** The step of the character that holds the unit `offset`, counting from the step `from`. */
+  stepAt(from: number, offset: number): number {
+    const seconds = this.#seconds;
+    if (!seconds) return from + offset;
+    const first = this.slots.slotOf(from);
+    let slot = first;
+    for (let end = seconds[slot] ? 2 : 1; end <= offset; end += seconds[slot] ? 2 : 1) slot++;
+    return from + slot - first;
   }
 
   text(from: number, to: number): string {

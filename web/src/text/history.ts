@@ -89,15 +89,17 @@ export class History {
    * They weigh at most `maxWeight`, unless a single step weighs more. A run or a transaction is
    * cut only if it is too heavy by itself.
    *
-   * The cost follows the number
-   * of authors, and of spans that arrived between the first and the last of the answer.
+   * The cost follows the number of authors, and of spans that arrived between the first and the
+   * last of the answer.
+   *
+   * @param only the authors to look at, if `have` gives Infinity for all others
    */
-  lacking(have: (author: Author) => number, maxWeight: number): Edit[] {
-    const counts = this.logs.all.map((log) => have(log.author));
+  lacking(have: (author: Author) => number, maxWeight: number, only?: Iterable<Author>): Edit[] {
+    const logs = only ? [...only].flatMap((author) => this.logs.find(author) ?? []) : this.logs.all;
     let first = this.#spans.length;
     let last = -1;
-    for (const log of this.logs.all) {
-      const count = counts[log.index] as number;
+    for (const log of logs) {
+      const count = have(log.author);
       if (count < log.count) {
         first = Math.min(first, log.spanOf(count).arrival);
         last = Math.max(last, log.spanOf(log.count - 1).arrival);
@@ -109,7 +111,7 @@ export class History {
     let openUntil = 0;
     for (let arrival = first, room = maxWeight; arrival <= last; arrival++) {
       const span = this.#spans[arrival] as Span;
-      const from = Math.max(span.start, counts[span.log.index] as number);
+      const from = Math.max(span.start, have(span.log.author));
       if (from >= span.end) continue;
       // A character weighs at least one, so there is no need to copy more of a long run than this.
       const to = isDelete(span) ? span.end : Math.min(span.end, from + Math.max(room, 1));

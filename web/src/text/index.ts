@@ -13,4 +13,4 @@ export { type Caret, type FieldChange, Replica } from "./replica";
 export { SECTIONS, type Section } from "./section";
 export type { Deed, Stretch } from "./stretch";
 export type { Change, SectionChange } from "./text-order";
-export { covers, raise, type Version, writeVersion } from "./version";
+export { covers, raise, type Version, versionWithin, writeVersion } from "./version";

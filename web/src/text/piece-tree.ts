@@ -129,7 +129,7 @@ export class PieceTree {
   ): void {
     let before = piece;
     for (let start = from, end: number; start < log.count; start = end) {
-      end = pieceEnd(log, start, log.count);
+      end = Math.min(log.count, blockEnd(start));
       const depth = rightDepth + start - from;
       const added = newPiece(log, start, end, log.lastBurst, depth, leftDepth, undefined);
       this.#widths[sectionOf(added)] += added.width;
@@ -163,7 +163,7 @@ export class PieceTree {
     leftDepth: number,
   ): void {
     for (let start = from, end: number; start < to; start = end) {
-      end = pieceEnd(log, start, to);
+      end = Math.min(to, blockEnd(start));
       const depth = rightDepth + start - from;
       const piece = newPiece(log, start, end, burst, depth, leftDepth, undefined);
       this.#appendPiece(piece);
@@ -219,10 +219,13 @@ export class PieceTree {
     }
     for (let piece = this.roots.body.next; piece; piece = piece.next) {
       if (piece.log === NOBODY) continue;
-      const { log, from, to, units, deletion } = piece;
+      const { log, from, to, deletion } = piece;
       checkState(piece.previous?.next === piece, "the pieces are not linked both ways");
       checkState(piece.next !== undefined || piece === this.#last, "the last piece is wrong");
-      checkState(piece.width === (deletion ? 0 : units * (to - from)), "a piece's width is wrong");
+      checkState(
+        piece.width === (deletion ? 0 : log.characters.unitsIn(from, to)),
+        "a piece's width is wrong",
+      );
       checkState(this.find(log, from) === piece, "the index misses a piece's start");
       checkState(this.find(log, to - 1) === piece, "the index misses a piece's end");
     }
@@ -330,15 +333,6 @@ function checkBranch(branch: Branch): void {
   checkState(kept === summary(), "a branch's summary is wrong");
 }
 
-/** How far the characters from `start` up to `stop` can be one piece. */
-function pieceEnd({ characters }: AuthorLog, start: number, stop: number): number {
-  const limit = Math.min(stop, blockEnd(start));
-  const units = characters.unitsAt(start);
-  let end = start + 1;
-  while (end < limit && characters.unitsAt(end) === units) end++;
-  return end;
-}
-
 /** A neighbour that is one right edge deeper and no left edge deeper is a right child. */
 function isContinuedBy(piece: Piece, next: Piece): boolean {
   return (
@@ -346,7 +340,6 @@ function isContinuedBy(piece: Piece, next: Piece): boolean {
     piece.log === next.log &&
     piece.to === next.from &&
     next.from < blockEnd(piece.from) &&
-    piece.units === next.units &&
     rightDepthAt(piece, piece.to) === next.rightDepth &&
     piece.leftDepth === next.leftDepth &&
     sameDeletes(piece.deletion, next.deletion)

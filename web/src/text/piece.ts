@@ -23,16 +23,14 @@ export interface Deletion {
  * A piece of a run: consecutive characters of one burst that stand together in the text, each the
  * right child of the one before, and all hit by the same deletes or by none.
  *
- * They also all take the same number of UTF-16 units, so that a position within a piece is a
- * multiplication, and an editor's positions need no index of their own.
+ * It is at most 64 characters long. So where some take two UTF-16 units, a position within it is
+ * found by counting, and an editor's positions need no index of their own.
  */
 export interface Piece extends TreeNode<Piece> {
   readonly log: AuthorLog;
   readonly from: number;
   to: number;
   readonly burst: number;
-  /** UTF-16 units for each character: 1 or 2. */
-  readonly units: number;
   deletion: Deletion | undefined;
   /** For `PieceIndex`: the piece that is numbered before this one in its slot. */
   lower: Piece | undefined;
@@ -69,22 +67,31 @@ export function newPiece(
   leftDepth: number,
   deletion: Deletion | undefined,
 ): Piece {
-  const units = log.characters.unitsAt(from);
   return {
     parent: undefined,
     previous: undefined,
     next: undefined,
-    width: deletion ? 0 : units * (to - from),
+    width: deletion ? 0 : log.characters.unitsIn(from, to),
     rightDepth,
     leftDepth,
     log,
     from,
     to,
     burst,
-    units,
     deletion,
     lower: undefined,
   };
+}
+
+/** How many visible units `piece` has before the character `step`. */
+export function widthBefore({ log, from, to, width }: Piece, step: number): number {
+  if (width === 0) return 0;
+  return width === to - from ? step - from : log.characters.unitsIn(from, step);
+}
+
+/** The character that holds the unit `offset` of the visible `piece`. */
+export function stepAt({ log, from, to, width }: Piece, offset: number): number {
+  return width === to - from ? from + offset : log.characters.stepAt(from, offset);
 }
 
 /** The right depth of the character `step` of `piece`. It rises by one along a run. */

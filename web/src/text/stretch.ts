@@ -45,9 +45,8 @@ export class Stretch {
 
   /** As `typed`, but of the character at `position`, or the nearest to it. Not for markers. */
   typedAt(position: number): Deed {
-    const count = this.#to - this.typed.step;
-    const index = Math.floor(((position - this.at) * count) / this.length);
-    return { ...this.typed, step: this.typed.step + Math.max(0, Math.min(index, count - 1)) };
+    const offset = Math.max(0, Math.min(position - this.at, this.length - 1));
+    return { ...this.typed, step: this.#log.characters.stepAt(this.typed.step, offset) };
   }
 
   /** Of markers too. */

@@ -4,7 +4,14 @@ import type { AuthorLogs } from "./author-logs";
 import { checkArgument } from "./checks";
 import type { Delete, Insert, Side } from "./edit";
 import { type Id, id, MAX_STEPS } from "./id";
-import { type Deletion, MAX_DELETIONS, type Piece, rightDepthAt } from "./piece";
+import {
+  type Deletion,
+  MAX_DELETIONS,
+  type Piece,
+  rightDepthAt,
+  stepAt,
+  widthBefore,
+} from "./piece";
 import { PieceTree } from "./piece-tree";
 import { type Section, sectionOf } from "./section";
 import { TreeWalk } from "./tree-walk";
@@ -74,7 +81,7 @@ export class TextOrder {
     }
     const inTree = this.tree.startOf(section) + position;
     const { piece, start } = this.tree.pieceAt(inTree - 1);
-    return { piece, step: piece.from + Math.ceil((inTree - start) / piece.units) - 1 };
+    return { piece, step: stepAt(piece, inTree - 1 - start) };
   }
 
   checkBetweenCharacters(section: Section, position: number): void {
@@ -85,7 +92,11 @@ export class TextOrder {
     if (position < width) {
       const inTree = this.tree.startOf(section) + position;
       const { piece, start } = this.tree.pieceAt(inTree);
-      checkArgument((inTree - start) % piece.units === 0, "the position splits a character");
+      const offset = inTree - start;
+      checkArgument(
+        widthBefore(piece, stepAt(piece, offset)) === offset,
+        "the position splits a character",
+      );
     }
   }
 
@@ -110,7 +121,7 @@ export class TextOrder {
   /** A character's section, and how many visible units that has up to and including it. */
   placeAfter({ author, number }: Id): { section: Section; position: number } {
     const piece = this.tree.find(this.#logs.of(author), number);
-    const within = piece.deletion ? 0 : (number - piece.from + 1) * piece.units;
+    const within = widthBefore(piece, number + 1);
     return { section: sectionOf(piece), position: this.#positionOf(piece) + within };
   }
 
@@ -145,7 +156,7 @@ export class TextOrder {
     }
     if (changes) {
       const first = tree.find(log, number);
-      const at = this.#positionOf(first) + (number - first.from) * first.units;
+      const at = this.#positionOf(first) + widthBefore(first, number);
       changes.push({ section: sectionOf(first), at, deleted: 0, inserted: text });
     }
   }

@@ -2,6 +2,8 @@ import { type Author, compareAuthors } from "./author";
 import type { ByteWriter } from "./byte-writer";
 import type { Edit } from "./edit";
 
+const UTF8 = new TextEncoder();
+
 /** For each author, how many steps a replica has, with no gap. */
 export type Version = ReadonlyMap<Author, number>;
 
@@ -19,6 +21,23 @@ export function covers(version: Version, other: Version): boolean {
     if ((version.get(author) ?? 0) < count) return false;
   }
   return true;
+}
+
+/**
+ * `version` if it is written in at most `maxBytes`, and otherwise a part of it that is. The part
+ * keeps `user`'s own authors first, and then those with the most steps.
+ */
+export function versionWithin(version: Version, maxBytes: number, user: string): Version {
+  const isOwn = (author: Author) => Number(author.user === user);
+  const entries = [...version].sort(([a, m], [b, n]) => isOwn(b) - isOwn(a) || n - m);
+  let bytes = 0;
+  return new Map(
+    entries.filter(([author]) => {
+      // The name after its length, the nonce and the count.
+      bytes += 2 + UTF8.encode(author.user).length + 8 + 5;
+      return bytes <= maxBytes;
+    }),
+  );
 }
 
 /** Equal versions have equal bytes. */

@@ -11,6 +11,8 @@ export const Wire = {
   /** One transaction may insert this many UTF-16 units, and change this many separate ranges. */
   MAX_TRANSACTION_LENGTH: 4_000_000,
   MAX_TRANSACTION_RANGES: 300_000,
+  /** A laptop whose version is larger gives a part of it in Open, and is sent some edits again. */
+  MAX_OPEN_VERSION_BYTES: 512 << 10,
   /** No batch may decode to more than this. */
   MAX_BATCH_WEIGHT: 1 << 20,
   MAX_LINKS_PER_LAPTOP: 1024,

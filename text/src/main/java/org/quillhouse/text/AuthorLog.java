@@ -22,7 +22,7 @@ final class AuthorLog {
 
   private static final Kind[] KINDS = Kind.values();
   private static final int KIND_BITS = 3;
-  private static final int OBJECTS_BYTES = 320;
+  private static final int OBJECTS_BYTES = 400;
   private static final int WORTH_RESERVING = 8;
 
   private static final int START = 0;
@@ -40,6 +40,9 @@ final class AuthorLog {
   private int count;
   private int[] spans = new int[STRIDE];
   private int spanCount;
+
+  /// What this author's stamps and notes take, which are kept elsewhere.
+  private long bytesElsewhere;
 
   AuthorLog(Author author, int index) {
     this.author = author;
@@ -70,9 +73,15 @@ final class AuthorLog {
 
   long sizeBytes() {
     return OBJECTS_BYTES
+        + author.user().length()
         + characters.sizeBytes()
         + (long) Integer.BYTES * spans.length
-        + slots.sizeBytes();
+        + slots.sizeBytes()
+        + bytesElsewhere;
+  }
+
+  void countBytesElsewhere(int bytes) {
+    bytesElsewhere += bytes;
   }
 
   /// Starts an empty span, which the caller extends at once.

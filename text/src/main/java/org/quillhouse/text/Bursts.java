@@ -76,16 +76,14 @@ final class Bursts {
     for (int i = 0; i < 2 * sawCount; i++) {
       stamps.writeVarint(saw[i]);
     }
+    // The array grows by half at a time.
+    log.countBytesElsewhere(3 * (stamps.size() - burst) / 2);
     latest[log.index * STRIDE + START] = log.count();
     latest[log.index * STRIDE + LAMPORT] = lamport + 1;
     latestSeconds[log.index] = epochSeconds;
     leaveFrontier(log.index);
     joinFrontier(log.index);
     return burst;
-  }
-
-  long sizeBytes() {
-    return stamps.capacity();
   }
 
   /// Makes room for `factor` times the present stamps, in one step and not in many.

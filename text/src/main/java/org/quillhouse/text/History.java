@@ -5,9 +5,9 @@ import static org.quillhouse.text.Checks.checkArgument;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.AuthorLog.Kind;
 
@@ -19,6 +19,9 @@ import org.quillhouse.text.AuthorLog.Kind;
 ///
 /// Applying an edit costs O(its length), and at worst a binary search. For one thread.
 public final class History implements Known {
+  private static final int MOST_SPAN_BYTES = 40;
+  private static final int MOST_CHARACTER_BYTES = 6;
+
   final AuthorLogs logs = new AuthorLogs();
   final Bursts bursts = new Bursts(logs);
   private final Notes notes = new Notes();
@@ -122,11 +125,35 @@ public final class History implements Known {
 
   /// About how much memory this takes. O(authors).
   public long sizeBytes() {
-    long bytes = bursts.sizeBytes() + notes.sizeBytes();
-    for (int index = 0; index < logs.size(); index++) {
-      bytes += logs.get(index).sizeBytes();
-    }
-    return bytes;
+    return logs.stream().mapToLong(AuthorLog::sizeBytes).sum();
+  }
+
+  /// About how much memory `author`'s steps take. O(1).
+  public long sizeBytes(Author author) {
+    AuthorLog log = logs.find(author);
+    return log == null ? 0 : log.sizeBytes();
+  }
+
+  /// About the most memory that `edit` can come to take, here and in a packed batch together.
+  public static int mostBytesFor(Edit edit) {
+    Stamp stamp = edit.stamp();
+    int bytes = MOST_SPAN_BYTES + (stamp == null ? 0 : 4 * stamp.weight());
+    return bytes
+        + switch (edit) {
+          case Edit.Insert insert -> MOST_CHARACTER_BYTES * insert.length();
+          case Edit.Delete _ -> 0;
+          case Edit.Field _, Edit.SignOff _, Edit.Annotation _ ->
+              Notes.bytesToKeep(edit) + 2 * edit.weight();
+        };
+  }
+
+  /// `version` with this history's own objects for the authors. One that was decoded has a copy of
+  /// each name.
+  public Version sharingAuthors(Version version) {
+    return version.withAuthors(author -> {
+      AuthorLog log = logs.find(author);
+      return log == null ? author : log.author;
+    });
   }
 
   /// The next edits for a replica that has `have`, in an order in which they apply; empty only if
@@ -136,19 +163,28 @@ public final class History implements Known {
   /// cut only if it is too heavy by itself. The cost follows the number of authors and the size of
   /// the answer.
   public List<Edit> lacking(Version have, int maxWeight) {
-    return lacking(have, maxWeight, _ -> true);
-  }
-
-  /// The same for some of the authors. These edits may refer to steps of the others.
-  public List<Edit> lacking(Version have, int maxWeight, Predicate<Author> only) {
     var walk = new SpanWalk(logs);
     for (int index = 0; index < logs.size(); index++) {
       AuthorLog log = logs.get(index);
-      int from = only.test(log.author) ? have.count(log.author) : log.count();
-      if (from < log.count()) {
-        walk.include(log, from);
-      }
+      walk.include(log, have.count(log.author));
     }
+    return editsOn(walk, maxWeight);
+  }
+
+  /// The same for only the authors in `have`, at a cost that does not follow the others. These
+  /// edits may refer to steps of the others.
+  public List<Edit> lackingOf(Map<Author, Integer> have, int maxWeight) {
+    var walk = new SpanWalk(logs);
+    have.forEach((author, count) -> {
+      AuthorLog log = logs.find(author);
+      if (log != null) {
+        walk.include(log, count);
+      }
+    });
+    return editsOn(walk, maxWeight);
+  }
+
+  private List<Edit> editsOn(SpanWalk walk, int maxWeight) {
     var edits = new ArrayList<Edit>();
     // A transaction is applied in one go, so its edits are neighbours in the walk.
     int wholeEdits = 0;
@@ -259,6 +295,7 @@ public final class History implements Known {
       case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> {
         open(log, edit, Kind.NOTE, AuthorLog.NOBODY, notes.size());
         log.extendWithHoles(1);
+        log.countBytesElsewhere(Notes.bytesToKeep(edit));
         notes.add(edit, bursts.lamport(log.lastBurst()));
         grown(log, edit);
       }

@@ -20,12 +20,20 @@ final class Notes {
       Comparator.comparingInt(Note::lamport)
           .thenComparing(note -> new Id(note.edit().author(), note.edit().number()));
 
+  private static final int OBJECTS_BYTES = 240;
+  private static final int SEEN_BYTES = 80;
+
   private final List<Note> all = new ArrayList<>();
   private final Map<String, Note> winners = new TreeMap<>();
-  private long weight;
 
-  long sizeBytes() {
-    return 2 * weight + 200L * size();
+  /// About the memory that keeping `edit` takes. It may be all that keeps the names in it alive.
+  static int bytesToKeep(Edit edit) {
+    int bytes = OBJECTS_BYTES + 2 * edit.weight() + 2 * edit.author().user().length();
+    Stamp stamp = edit.stamp();
+    for (Id seen : stamp == null ? List.<Id>of() : stamp.saw()) {
+      bytes += SEEN_BYTES + 2 * seen.author().user().length();
+    }
+    return bytes;
   }
 
   int size() {
@@ -39,7 +47,6 @@ final class Notes {
   void add(Edit edit, int lamport) {
     var note = new Note(edit, lamport);
     all.add(note);
-    weight += edit.weight();
     if (edit instanceof Edit.Field field) {
       winners.merge(field.name(), note, BinaryOperator.maxBy(EARLIEST_FIRST));
     }

@@ -22,8 +22,11 @@ final class SpanWalk {
     this.logs = logs;
   }
 
-  /// Adds `log`'s steps from `from` on, of which there must be some.
+  /// Adds `log`'s steps from `from` on, if there are any.
   void include(AuthorLog log, int from) {
+    if (from >= log.count()) {
+      return;
+    }
     if (size == heap.length) {
       heap = Arrays.copyOf(heap, 2 * size);
       cursors = Arrays.copyOf(cursors, 3 * heap.length);

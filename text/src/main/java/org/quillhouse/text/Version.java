@@ -4,10 +4,12 @@ import static org.quillhouse.text.Checks.checkArgument;
 
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -94,6 +96,36 @@ public final class Version {
           Math.max(order <= 0 ? counts[mine++] : 0, order >= 0 ? other.counts[theirs++] : 0);
     }
     return new Version(Arrays.copyOf(allAuthors, size), Arrays.copyOf(allCounts, size));
+  }
+
+  /// This version if it is written in at most `maxBytes`, and otherwise a part of it that is. The
+  /// part keeps `user`'s own authors first, and then those with the most steps.
+  public Version within(int maxBytes, String user) {
+    if (Arrays.stream(authors).mapToLong(Version::mostBytesFor).sum() <= maxBytes) {
+      return this;
+    }
+    Comparator<Map.Entry<Author, Integer>> leastWanted =
+        Comparator.comparing((Map.Entry<Author, Integer> it) -> it.getKey().user().equals(user))
+            .thenComparing(Map.Entry::getValue);
+    var kept = new HashMap<Author, Integer>();
+    long bytes = 0;
+    for (var entry : stream().sorted(leastWanted.reversed()).toList()) {
+      bytes += mostBytesFor(entry.getKey());
+      if (bytes <= maxBytes) {
+        kept.put(entry.getKey(), entry.getValue());
+      }
+    }
+    return of(kept);
+  }
+
+  /// @param equal gives an author that is equal to its argument
+  Version withAuthors(UnaryOperator<Author> equal) {
+    return new Version(Arrays.stream(authors).map(equal).toArray(Author[]::new), counts);
+  }
+
+  /// The name after its length, the nonce and the count.
+  private static int mostBytesFor(Author author) {
+    return 2 + Unicode.utf8Bytes(author.user()) + Long.BYTES + 5;
   }
 
   /// A copy of the counts, in the order of their authors.

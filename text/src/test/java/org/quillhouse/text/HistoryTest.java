@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class HistoryTest {
@@ -122,7 +123,7 @@ class HistoryTest {
     }
 
     assertThat(history.authorsOf("ana")).containsExactly(ANA, secondTab);
-    assertThat(history.lacking(Version.EMPTY, 100, author -> author.user().equals("ana")))
+    assertThat(history.lackingOf(Map.of(ANA, 0, secondTab, 0), 100))
         .extracting(Edit::author)
         .containsExactly(secondTab, ANA);
   }

@@ -1,5 +1,6 @@
 package org.quillhouse.trials;
 
+import org.quillhouse.trials.cost.FuzzCommand;
 import org.quillhouse.trials.faults.FaultsCommand;
 import org.quillhouse.trials.model.ModelCommand;
 import org.quillhouse.trials.planted.PlantCommand;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       Bench.class,
       FaultsCommand.class,
+      FuzzCommand.class,
       TwinCommand.class,
       SimulateCommand.class,
       ModelCommand.class,

@@ -76,7 +76,7 @@ public final class Backups {
         }
       }
     }
-    var pages = new Pages(copy.saved());
+    var pages = new Pages(copy);
     var entries = new ArrayList<Disk.Change>();
     while (pages.maySeal() && pages.seal()) {
       int index = pages.size() - 1;

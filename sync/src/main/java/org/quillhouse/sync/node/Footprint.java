@@ -6,9 +6,6 @@ final class Footprint {
   /// What a story costs before it has any text.
   static final long EMPTY_BYTES = 6 << 10;
 
-  /// Measuring costs O(authors), so it waits for this much growth.
-  private static final long MEASURE_EVERY_WEIGHT = 4 << 10;
-
   /// About what typed text takes, with its pages.
   private static final int BYTES_PER_WEIGHT = 2;
 
@@ -17,7 +14,6 @@ final class Footprint {
   private final Memory memory;
   private long heldBytes;
   private long usedBytes = EMPTY_BYTES;
-  private long measuredAtWeight;
   private long deniedBytes;
 
   Footprint(Memory memory) {
@@ -33,15 +29,16 @@ final class Footprint {
   }
 
   /// Counts what the story has grown by, room or no room.
-  void follow(Copy copy, Pages pages) {
-    if (measure(copy, pages) && usedBytes > heldBytes) {
+  void follow(Copy copy) {
+    measure(copy);
+    if (usedBytes > heldBytes) {
       hold(usedBytes);
     }
   }
 
   /// Counts what has been read from disk so far, and says whether there is room to go on.
-  boolean tryFollow(Copy copy, Pages pages) {
-    measure(copy, pages);
+  boolean tryFollow(Copy copy) {
+    measure(copy);
     return tryHold(usedBytes);
   }
 
@@ -62,7 +59,6 @@ final class Footprint {
     release();
     deniedBytes += deniedBytes / 4;
     usedBytes = EMPTY_BYTES;
-    measuredAtWeight = 0;
   }
 
   /// Gives back what was promised and not used.
@@ -75,14 +71,8 @@ final class Footprint {
     trim();
   }
 
-  private boolean measure(Copy copy, Pages pages) {
-    long weight = copy.saved().weight();
-    if (weight - measuredAtWeight < MEASURE_EVERY_WEIGHT) {
-      return false;
-    }
-    measuredAtWeight = weight;
-    usedBytes = EMPTY_BYTES + copy.savedBytes() + pages.sizeBytes();
-    return true;
+  private void measure(Copy copy) {
+    usedBytes = EMPTY_BYTES + copy.usage().total().savedBytes();
   }
 
   private boolean tryHold(long bytes) {

@@ -64,8 +64,7 @@ final class LaptopSession extends Session {
       link.refuse(false, "a laptop may send only its own user's edits");
     } else if (edits.stream().anyMatch(Edit.SignOff.class::isInstance)) {
       link.refuse(false, "a sign-off is made by request, not as an edit");
-    } else if (!pass().role().includes(Role.EDITOR)
-        && edits.stream().anyMatch(LaptopSession::isPrivileged)) {
+    } else if (!isEditor() && edits.stream().anyMatch(LaptopSession::isPrivileged)) {
       link.refuse(false, "only an editor may make an editor's annotation");
     } else if (node.sessions.successorOf(link.storyId) != null) {
       link.refuse(false, "the story is archived");
@@ -173,6 +172,10 @@ final class LaptopSession extends Session {
       countQueued(0);
       node.quotas.get(Limit.CONNECTIONS).giveBack(caller(), 1);
     }
+  }
+
+  boolean isEditor() {
+    return pass().role().includes(Role.EDITOR);
   }
 
   boolean isWelcome() {

@@ -40,9 +40,9 @@ public final class Memory {
     return storiesBytes() > heapBytes / 2;
   }
 
-  /// A story that grew much beyond this could not be let in again.
-  long largestStoryBytes() {
-    return heapBytes / 4;
+  /// Whether even typing must wait. Only many keys in many stories get here from `isExhausted`.
+  boolean isOverfull() {
+    return storiesBytes() > heapBytes / 8 * 5;
   }
 
   /// Changes what one story takes, if there is room.

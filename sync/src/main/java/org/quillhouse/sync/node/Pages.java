@@ -1,7 +1,9 @@
 package org.quillhouse.sync.node;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
@@ -19,10 +21,15 @@ final class Pages {
   /// How far the packed tail may lag before it is packed again.
   private static final int STALE_WEIGHT = 4 << 10;
 
+  private static final int REACH_BYTES_PER_AUTHOR = 8;
+
   /// @param reach how far the page takes each of its authors
-  record Page(byte[] batch, Version reach, int weight) {
+  /// @param weights of each user's edits in it, until it is added
+  record Page(byte[] batch, Version reach, int weight, Map<String, Integer> weights) {
     static Page of(byte[] batch, List<Edit> edits) {
-      return new Page(batch, Version.EMPTY.with(edits), Batches.weight(edits));
+      var weights = new HashMap<String, Integer>();
+      edits.forEach(edit -> weights.merge(edit.author().user(), edit.weight(), Integer::sum));
+      return new Page(batch, Version.EMPTY.with(edits), Batches.weight(edits), weights);
     }
 
     static Page pack(List<Edit> edits) {
@@ -31,23 +38,20 @@ final class Pages {
   }
 
   private final History saved;
+  private final StoryUsage usage;
   private final List<Page> pages = new ArrayList<>();
   private Version sealed = Version.EMPTY;
   private long sealAtWeight = PAGE_WEIGHT;
   private @Nullable Page recentTail;
   private long recentAtWeight;
-  private long sizeBytes;
 
-  Pages(History saved) {
-    this.saved = saved;
+  Pages(Copy copy) {
+    saved = copy.saved();
+    usage = copy.usage();
   }
 
   int size() {
     return pages.size();
-  }
-
-  long sizeBytes() {
-    return sizeBytes;
   }
 
   Page get(int index) {
@@ -64,9 +68,11 @@ final class Pages {
   }
 
   void add(Page page) {
-    pages.add(page);
-    sizeBytes += page.batch().length;
-    sealed = sealed.union(page.reach());
+    Version reach = saved.sharingAuthors(page.reach());
+    pages.add(new Page(page.batch(), reach, page.weight(), Map.of()));
+    long bytes = page.batch().length + REACH_BYTES_PER_AUTHOR * reach.stream().count();
+    page.weights().forEach((user, weight) -> usage.addPacked(user, bytes * weight / page.weight()));
+    sealed = sealed.union(reach);
     recentTail = null;
   }
 

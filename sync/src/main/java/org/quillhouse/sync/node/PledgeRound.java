@@ -132,6 +132,11 @@ final class PledgeRound {
     waits.clear();
   }
 
+  /// Some of the track's steps have been taken back.
+  void forget(Track track) {
+    waits.removeIf(wait -> wait.track() == track);
+  }
+
   private void awaitThirdVote(Track track, int count, boolean isTimed) {
     boolean mayCome = story.upstreams.soundHomes() == Placement.HOMES;
     long waitMillis = mayCome ? delay.millis() : 0;

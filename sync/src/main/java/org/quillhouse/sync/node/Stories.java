@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Shards;
 
@@ -31,6 +32,14 @@ final class Stories {
   Stories(Node node) {
     this.node = node;
     waitingList = new WaitingList(node, loaded.values());
+  }
+
+  long largest(ToLongFunction<StoryUsage.Account> measure) {
+    return loaded.values().stream()
+        .map(story -> story.copy.usage().total())
+        .mapToLong(measure)
+        .max()
+        .orElse(0);
   }
 
   int size() {

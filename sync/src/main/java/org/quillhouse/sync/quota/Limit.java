@@ -17,7 +17,9 @@ public enum Limit {
   WINDOWS_PER_STORY("this user has the story open in too many windows"),
   WEIGHT_PER_SECOND("this user is sending faster than a node allows"),
   CORE_MILLIS_PER_SECOND("this user is causing more work than a node allows"),
-  WRITTEN_BYTES_PER_DAY("this user has written more than a node allows in a day");
+  WRITTEN_BYTES_PER_DAY("this user has written more than a node allows in a day"),
+  BYTES_PER_STORY("this user has used up their share of the story's size limit"),
+  AUTHORS_PER_STORY("this user has written in the story from too many laptops");
 
   private final String refusal;
 
@@ -55,6 +57,9 @@ public enum Limit {
       case WEIGHT_PER_SECOND -> 1_000_000;
       case CORE_MILLIS_PER_SECOND -> 250;
       case WRITTEN_BYTES_PER_DAY -> 1L << 30;
+      // A story beyond three eighths of the heap could not be loaded again.
+      case BYTES_PER_STORY -> Math.min(176L << 20, heapBytes / 32 * 11);
+      case AUTHORS_PER_STORY -> 32_768;
     };
   }
 }

@@ -41,6 +41,9 @@ public final class Quotas {
             WRITTEN_BYTES_PER_DAY -> {
           // Each user has the whole of these.
         }
+        case BYTES_PER_STORY, AUTHORS_PER_STORY -> {
+          // Each story shares these among its own users.
+        }
       }
     }
   }

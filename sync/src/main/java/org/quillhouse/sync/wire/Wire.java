@@ -10,6 +10,9 @@ public final class Wire {
   /// The largest message from a laptop.
   public static final int MAX_REQUEST_BYTES = 1 << 20;
 
+  /// A laptop whose version is larger gives a part of it in Open, and is sent some edits again.
+  public static final int MAX_OPEN_VERSION_BYTES = 512 << 10;
+
   /// The largest message from a node.
   public static final int MAX_NODE_MESSAGE_BYTES = 16 << 20;
 

@@ -9,12 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.Stage.Call;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Requests;
 import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.AuthorTable;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.Side;
 
 /// R8 and R9, as the laptop keeps them.
 class LaptopKeepsEditsTest {
@@ -34,6 +36,28 @@ class LaptopKeepsEditsTest {
     assertThat(stage.events).containsExactly("link a1");
     stage.pass(50);
     assertThat(stage.events).containsExactly("link a1", "saved 1");
+  }
+
+  @Test
+  void noNumberOfAuthorsMakesAnOpenTooLargeToSend() {
+    OpenStory story = stage.open(stage.start(false), "budget");
+    Call node = stage.calls.getFirst();
+    story.insert(0, "x");
+    Author own = story.replica().idAt(0).author();
+    var table = new AuthorTable();
+    for (int nonce = 0; nonce < 10_000; nonce++) {
+      var author = new Author("m".repeat(Author.MAX_USER_BYTES), nonce);
+      var edit = new Edit.Insert(author, 0, null, null, Side.RIGHT, "many");
+      node.say(new Reply.Edits(1, Batch.encode(List.of(edit), table)));
+    }
+
+    node.say(new Reply.Reopen(1));
+
+    assertThat(node.heard)
+        .filteredOn(request -> request instanceof Request.Open open && open.link() == 2)
+        .singleElement()
+        .matches(open -> Requests.encode(open).length < Wire.MAX_REQUEST_BYTES)
+        .matches(open -> ((Request.Open) open).version().count(own) == 1);
   }
 
   @Test

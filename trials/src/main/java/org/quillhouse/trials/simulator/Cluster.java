@@ -21,6 +21,7 @@ import org.quillhouse.sync.node.Charter;
 import org.quillhouse.sync.node.Doorman;
 import org.quillhouse.sync.node.Layout;
 import org.quillhouse.sync.node.ShardStatus;
+import org.quillhouse.sync.quota.Limit;
 
 /// The servers, and what Helix and the operator would know of them: who is a member, and where each
 /// shard should be.
@@ -204,7 +205,14 @@ final class Cluster {
   private Server build(Member member) {
     var server =
         new Server(
-            world, new Charter(member, founders, members, checksumKey, 512L << 20, Map.of()));
+            world,
+            new Charter(
+                member,
+                founders,
+                members,
+                checksumKey,
+                512L << 20,
+                Map.of(Limit.AUTHORS_PER_STORY, (long) world.mix.authorsPerStory())));
     servers.put(member.name(), server);
     return server;
   }

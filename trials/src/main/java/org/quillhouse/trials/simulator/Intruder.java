@@ -12,6 +12,7 @@ import org.quillhouse.text.Author;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Id;
+import org.quillhouse.text.IdRange;
 import org.quillhouse.text.Side;
 import org.quillhouse.text.Stamp;
 import org.quillhouse.text.Version;
@@ -102,6 +103,35 @@ final class Intruder {
                     i -> new Edit.Insert(author, i * text.length(), null, nobody, Side.RIGHT, text))
                 .toList());
       }
+    }
+  }
+
+  /// Offers valid edits that cost far more than their bytes to all of `servers` at once: the same
+  /// letters deleted again and again, or more authors than one user may have.
+  void waste(String story, List<Server> servers) {
+    String user = FORGER + "-wasteful";
+    boolean byAuthors = dice.oneIn(4);
+    for (Server server : servers) {
+      var edits = new ArrayList<Edit>();
+      for (int count = byAuthors ? world.mix.authorsPerStory() / 2 : 1; count > 0; count--) {
+        var author = new Author(user, dice.nextLong());
+        String text = byAuthors ? "w" : "w".repeat(dice.scaled(1, 300));
+        edits.add(new Edit.Insert(author, 0, null, null, Side.RIGHT, text));
+        for (int more = byAuthors ? 0 : dice.scaled(1, 20); more > 0; more--) {
+          int from = dice.nextInt(text.length());
+          var target = new IdRange(author, from, dice.nextInt(from, text.length()) + 1);
+          edits.add(
+              new Edit.Delete(author, edits.getLast().end(), null, target, dice.nextBoolean()));
+        }
+        if (!byAuthors) {
+          edits.add(
+              new Edit.Insert(
+                  author, edits.getLast().end(), null, new Id(author, 0), Side.LEFT, "🙂"));
+        }
+      }
+      Life life = newLife();
+      forgers.add(life);
+      offer(open(life, server, user, story), edits);
     }
   }
 

@@ -85,6 +85,12 @@ record Mix(
     return troubles.contains(trouble);
   }
 
+  /// Low enough for an intruder to reach, and the eighth that one user leaves is enough for the
+  /// rest.
+  int authorsPerStory() {
+    return 8 * (128 + 2 * laptops);
+  }
+
   boolean hasForgers() {
     return allows(Trouble.FORGERY) || allows(Trouble.SPLIT_VOTE);
   }

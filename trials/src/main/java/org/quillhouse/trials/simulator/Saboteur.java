@@ -243,6 +243,8 @@ final class Saboteur {
       }
       case SPLIT_VOTE -> splitVote(story);
       case FLOOD -> intruder.flood(story, server);
+      case COSTLY_EDITS ->
+          intruder.waste(story, List.of(server, aimAt(story), dice.pick(cluster.servers())));
       case DEAF_READER -> intruder.neverRead(story, server);
     }
   }

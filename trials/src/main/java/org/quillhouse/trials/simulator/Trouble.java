@@ -44,5 +44,6 @@ enum Trouble {
   FORGERY,
   SPLIT_VOTE,
   FLOOD,
+  COSTLY_EDITS,
   DEAF_READER
 }

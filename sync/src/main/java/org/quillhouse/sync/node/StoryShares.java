@@ -1,0 +1,89 @@
+package org.quillhouse.sync.node;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quotas;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.History;
+
+/// Shares one story's bytes and authors among its users (R15), by one rule: **a user may have seven
+/// eighths of what the others leave.** Reporters share seven eighths of each limit in that way, and
+/// editors the whole. So a feed robot can write nearly the largest story alone, nobody can fill
+/// one, and it is always the user with the most who is refused first.
+///
+/// It judges what a laptop or a guest offers, before that is applied. What another home has taken,
+/// and what is saved, is never judged. So copies that count a little differently still converge.
+final class StoryShares {
+  /// Why some edits may not be taken.
+  ///
+  /// @param retryable whether they may fit once this user's unsaved edits are saved
+  record Excess(Limit limit, boolean retryable) {}
+
+  /// An unsaved byte is mostly a character, which may take this many once it is saved.
+  private static final int SAVED_BYTES_PER_UNSAVED = 3;
+
+  private final Copy copy;
+  private final long maxBytes;
+  private final long maxAuthors;
+  private final Set<String> editors = new LinkedHashSet<>();
+
+  StoryShares(Copy copy, Quotas quotas) {
+    this.copy = copy;
+    maxBytes = quotas.valueOf(Limit.BYTES_PER_STORY);
+    maxAuthors = quotas.valueOf(Limit.AUTHORS_PER_STORY);
+  }
+
+  /// The users who have offered edits with an editor's token, here or on a guest that said so.
+  Collection<String> editors() {
+    return editors;
+  }
+
+  /// Returns whether that is news.
+  boolean addEditor(String user) {
+    return editors.add(user);
+  }
+
+  /// Judges one transaction, and returns null if it may be taken.
+  @Nullable Excess judge(List<Edit> parts, boolean byEditor) {
+    Edit last = parts.getLast();
+    int known = copy.count(last.author());
+    // Only nodes make sign-offs, and a full story must still be able to go out.
+    if (last.end() <= known || last instanceof Edit.SignOff) {
+      return null;
+    }
+    StoryUsage.Account own = copy.usage().of(last.author().user());
+    StoryUsage.Account all = copy.usage().total();
+    long bytesLeft = roomLeft(maxBytes, byEditor, own.savedBytes(), all.savedBytes());
+    for (Edit part : parts) {
+      bytesLeft -= History.mostBytesFor(part);
+    }
+    long authorsLeft = roomLeft(maxAuthors, byEditor, own.savedAuthors(), all.savedAuthors()) - 1;
+    if (bytesLeft < 0) {
+      return new Excess(Limit.BYTES_PER_STORY, false);
+    } else if (known == 0 && authorsLeft < 0) {
+      return new Excess(Limit.AUTHORS_PER_STORY, false);
+    }
+    // Each of the other homes may have taken as much again that this one has yet to hear of.
+    if (bytesLeft < Placement.HOMES * SAVED_BYTES_PER_UNSAVED * own.unsavedBytes()) {
+      return new Excess(Limit.BYTES_PER_STORY, true);
+    } else if (known == 0 && authorsLeft < (long) Placement.HOMES * own.newAuthors()) {
+      return new Excess(Limit.AUTHORS_PER_STORY, true);
+    }
+    return null;
+  }
+
+  /// How much more a user may have who has `own` of `all`. It may be negative.
+  private static long roomLeft(long limit, boolean byEditor, long own, long all) {
+    long others = all - own;
+    return sevenEighths((byEditor ? limit : sevenEighths(limit)) - others) - own;
+  }
+
+  private static long sevenEighths(long amount) {
+    return amount - amount / 8;
+  }
+}

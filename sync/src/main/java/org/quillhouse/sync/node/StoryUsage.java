@@ -1,0 +1,84 @@
+package org.quillhouse.sync.node;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.quillhouse.text.History;
+
+/// How much of one story each user has written, in bytes and in authors. It follows from the edits
+/// in a [Copy], so it needs no place on disk, and copies with the same edits roughly agree on it.
+/// Every operation is O(1).
+final class StoryUsage {
+  /// The sums for one author, one user or the whole story.
+  static final class Account {
+    private long savedBytes;
+    private long unsavedBytes;
+    private int savedAuthors;
+    private int newAuthors;
+
+    /// About the memory that the saved edits take, in the history and in the pages.
+    long savedBytes() {
+      return savedBytes;
+    }
+
+    /// As [Track.Unsaved#bytes] counts them.
+    long unsavedBytes() {
+      return unsavedBytes;
+    }
+
+    /// Those with a saved step.
+    int savedAuthors() {
+      return savedAuthors;
+    }
+
+    /// Those with only unsaved steps.
+    int newAuthors() {
+      return newAuthors;
+    }
+
+    private void add(Account other, int sign) {
+      savedBytes += sign * other.savedBytes;
+      unsavedBytes += sign * other.unsavedBytes;
+      savedAuthors += sign * other.savedAuthors;
+      newAuthors += sign * other.newAuthors;
+    }
+  }
+
+  private static final int TRACK_BYTES = 400;
+  private static final Account EMPTY = new Account();
+
+  private final History saved;
+  private final Map<String, Account> users = new HashMap<>();
+  private final Account total = new Account();
+
+  StoryUsage(History saved) {
+    this.saved = saved;
+  }
+
+  Account total() {
+    return total;
+  }
+
+  Account of(String user) {
+    return users.getOrDefault(user, EMPTY);
+  }
+
+  /// Counts `user`'s part of a page.
+  void addPacked(String user, long bytes) {
+    users.computeIfAbsent(user, _ -> new Account()).savedBytes += bytes;
+    total.savedBytes += bytes;
+  }
+
+  /// Must follow every change to `track`.
+  void recount(Track track, long moreUnsavedBytes) {
+    Account own = track.usage;
+    Account user = users.computeIfAbsent(track.author.user(), _ -> new Account());
+    user.add(own, -1);
+    total.add(own, -1);
+    own.savedBytes = track.saved() == 0 ? 0 : TRACK_BYTES + saved.sizeBytes(track.author);
+    own.unsavedBytes += moreUnsavedBytes;
+    own.savedAuthors = track.saved() > 0 ? 1 : 0;
+    own.newAuthors = track.saved() == 0 && track.applied() > 0 ? 1 : 0;
+    user.add(own, 1);
+    total.add(own, 1);
+  }
+}

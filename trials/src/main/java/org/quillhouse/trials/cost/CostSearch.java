@@ -1,0 +1,123 @@
+package org.quillhouse.trials.cost;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.quillhouse.text.Batch;
+import org.quillhouse.text.Edit;
+
+/// Looks for the [Recipe]s that cost one target the most. It keeps the worst so far for each
+/// [Ratio], and mostly tries small changes to those.
+final class CostSearch {
+  /// Enough for deflate to do its best, and little enough that a node holds back all of one that
+  /// comes early. Otherwise it would be sent again, and those bytes would go uncounted.
+  private static final int OFFER_WEIGHT = 128 << 10;
+
+  /// What a cost is divided by.
+  enum Size {
+    /// Deflate can make this a thousandth of the next.
+    SENT("byte sent", 1_000),
+
+    /// The edits in the row form. A ratio to this shows work that grows faster than its input.
+    PLAIN("plain byte", 20_000);
+
+    final String unit;
+
+    /// Less counts as this much, or the noise in a tiny case would win.
+    final int leastBytes;
+
+    Size(String unit, int leastBytes) {
+      this.unit = unit;
+      this.leastBytes = leastBytes;
+    }
+  }
+
+  record Ratio(Measure measure, Size size) {
+    @Override
+    public String toString() {
+      return measure.unit + " for each " + size.unit;
+    }
+  }
+
+  record Worst(Ratio ratio, double value, Recipe recipe) {}
+
+  private final CostTarget target;
+  private final int maxWeight;
+  private final SplittableRandom random;
+  private final Map<Ratio, Worst> worst =
+      new TreeMap<>(Comparator.comparing(Ratio::measure).thenComparing(Ratio::size));
+
+  /// What a story of one character costs.
+  private final Map<Measure, Long> overhead = new EnumMap<>(Measure.class);
+
+  /// @param maxWeight of one recipe's edits
+  CostSearch(CostTarget target, int maxWeight, long seed) {
+    this.target = target;
+    this.maxWeight = maxWeight;
+    random = new SplittableRandom(seed);
+    List<Offer> least = List.of(Offer.of(EditGenerator.run(Recipe.of(), maxWeight)));
+    for (int run = 0; run < 3; run++) {
+      target.measure(least).forEach((measure, cost) -> overhead.merge(measure, cost, Math::min));
+    }
+  }
+
+  Collection<Worst> worst() {
+    return worst.values();
+  }
+
+  void tryAnother() {
+    if (worst.isEmpty() || random.nextInt(4) == 0) {
+      tryRecipe(Recipe.random(random));
+      return;
+    }
+    Recipe recipe = pick();
+    do {
+      recipe = recipe.mutated(pick(), random);
+    } while (random.nextBoolean());
+    tryRecipe(recipe);
+  }
+
+  /// A recipe that seems the worst so far is run again and gets the lower figure, since compiling
+  /// and collecting only ever add to one.
+  void tryRecipe(Recipe recipe) {
+    List<Edit> edits = EditGenerator.run(recipe, maxWeight);
+    List<Offer> offers = Offer.cut(edits, OFFER_WEIGHT);
+    long sentBytes = offers.stream().mapToLong(offer -> offer.bytes().length).sum();
+    long plainBytes = Batch.encode(edits).length;
+    try {
+      var cost = new EnumMap<>(target.measure(offers));
+      if (!records(recipe, cost, sentBytes, plainBytes).isEmpty()) {
+        target.measure(offers).forEach((measure, again) -> cost.merge(measure, again, Math::min));
+        records(recipe, cost, sentBytes, plainBytes).forEach(it -> worst.put(it.ratio(), it));
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      throw new IllegalStateException(target.name() + " failed on this recipe:\n" + recipe, e);
+    }
+  }
+
+  private List<Worst> records(
+      Recipe recipe, Map<Measure, Long> costs, long sentBytes, long plainBytes) {
+    var records = new ArrayList<Worst>();
+    costs.forEach((measure, cost) -> {
+      for (Size size : Size.values()) {
+        var ratio = new Ratio(measure, size);
+        double bytes = Math.max(size.leastBytes, size == Size.SENT ? sentBytes : plainBytes);
+        double value = (cost - overhead.getOrDefault(measure, 0L)) / bytes;
+        Worst before = worst.get(ratio);
+        if (before == null || value > before.value()) {
+          records.add(new Worst(ratio, value, recipe));
+        }
+      }
+    });
+    return records;
+  }
+
+  private Recipe pick() {
+    return List.copyOf(worst.values()).get(random.nextInt(worst.size())).recipe();
+  }
+}

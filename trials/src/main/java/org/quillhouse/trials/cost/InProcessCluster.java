@@ -1,0 +1,242 @@
+package org.quillhouse.trials.cost;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.Role;
+import org.quillhouse.sync.node.Charter;
+import org.quillhouse.sync.node.Disk;
+import org.quillhouse.sync.node.Doorman;
+import org.quillhouse.sync.node.Layout;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.Reading;
+import org.quillhouse.sync.node.Supervisor;
+import org.quillhouse.sync.node.Surroundings;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.text.Manuscript;
+
+/// Real [Node]s on the caller's thread, with disks in memory and a network that takes no time.
+///
+/// Unlike the simulator it breaks nothing and checks nothing, so nearly all the time and memory
+/// that the thread uses are the nodes' own. A token is its user's name, and one that starts with
+/// `editor` has that role.
+final class InProcessCluster implements Clock, Supervisor {
+  private static final long HEAP_BYTES = 512L << 20;
+  private static final int PATIENCE_MILLIS = 20_000;
+
+  private record Event(long dueMillis, long order, Runnable task) {}
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::dueMillis).thenComparingLong(Event::order));
+  private final Map<String, Node> nodesByUrl = new LinkedHashMap<>();
+  private final Map<Node, String> names = new LinkedHashMap<>();
+  private long nowMillis;
+  private long planned;
+
+  InProcessCluster(int size, Map<Limit, Long> limits) {
+    List<Member> members =
+        IntStream.range(0, size)
+            .mapToObj(i -> new Member("n" + i, "rack" + i % 3, "http://n" + i))
+            .toList();
+    for (Member member : members) {
+      var disk = new MemoryDisk();
+      disk.apply(Layout.firstMarks(member.name(), members));
+      var node =
+          new Node(
+              new Charter(member, members, members, 1, HEAP_BYTES, limits),
+              new Surroundings(
+                  this,
+                  new SplittableRandom(names.size()),
+                  disk,
+                  this::dialNode,
+                  InProcessCluster::checkToken,
+                  (_, _, _) -> {},
+                  this));
+      nodesByUrl.put(member.url(), node);
+      names.put(node, member.name());
+    }
+    names.keySet().forEach(Node::start);
+    runFor(2_000);
+  }
+
+  List<Node> homesOf(String story) {
+    return nodes(story, true);
+  }
+
+  List<Node> guestsOf(String story) {
+    return nodes(story, false);
+  }
+
+  Connection connectLaptop(Node node, Receiver receiver) {
+    return connect(receiver, node::acceptLaptop);
+  }
+
+  /// What `node` answers to a read of the story, which must exist.
+  Manuscript read(Node node, String story) {
+    var answers = new ArrayList<Reading<Manuscript>>();
+    node.readText(story, answers::add);
+    runUntil(() -> !answers.isEmpty());
+    if (answers.getFirst() instanceof Reading.Found(Manuscript manuscript)) {
+      return manuscript;
+    }
+    throw new IllegalStateException("a read of " + story + " gives " + answers);
+  }
+
+  void runFor(long millis) {
+    long endMillis = nowMillis + millis;
+    runUntil(() -> events.element().dueMillis() > endMillis);
+    nowMillis = endMillis;
+  }
+
+  /// @throws IllegalStateException if that takes twenty seconds of the nodes' time
+  void runUntil(BooleanSupplier isDone) {
+    for (long endMillis = nowMillis + PATIENCE_MILLIS; !isDone.getAsBoolean(); ) {
+      Event event = events.remove();
+      nowMillis = event.dueMillis();
+      if (nowMillis > endMillis) {
+        throw new IllegalStateException("the cluster does not answer");
+      }
+      event.task().run();
+    }
+  }
+
+  @Override
+  public long nowMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long epochMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    events.add(new Event(nowMillis + delayMillis, planned++, task));
+  }
+
+  @Override
+  public void onSaved(long waitedMillis) {}
+
+  @Override
+  public void onFailure(String reason) {
+    throw new IllegalStateException(reason);
+  }
+
+  private List<Node> nodes(String story, boolean areHomes) {
+    return names.keySet().stream()
+        .filter(node -> node.placementOf(story).hasHome(nameOf(node)) == areHomes)
+        .toList();
+  }
+
+  private String nameOf(Node node) {
+    return Objects.requireNonNull(names.get(node));
+  }
+
+  private static Doorman.Verdict checkToken(String token) {
+    Role role = token.startsWith("editor") ? Role.EDITOR : Role.REPORTER;
+    return new Doorman.Pass(token, role, Long.MAX_VALUE);
+  }
+
+  private Connection dialNode(String url, Receiver receiver) {
+    return connect(receiver, Objects.requireNonNull(nodesByUrl.get(url))::acceptNode);
+  }
+
+  private Connection connect(Receiver caller, Function<Connection, Receiver> accept) {
+    var near = new End();
+    var far = new End();
+    near.other = far;
+    far.other = near;
+    near.receiver = caller;
+    schedule(0, () -> far.receiver = accept.apply(far));
+    return near;
+  }
+
+  private final class End implements Connection {
+    private End other = this;
+    private @Nullable Receiver receiver;
+
+    @Override
+    public void send(byte[] message) {
+      if (receiver != null || other.receiver != null) {
+        schedule(0, () -> other.tell(to -> to.onMessage(message)));
+      }
+    }
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {
+      receiver = null;
+      schedule(
+          0,
+          () -> {
+            other.tell(Receiver::onClosed);
+            other.receiver = null;
+          });
+    }
+
+    private void tell(Consumer<Receiver> news) {
+      if (receiver != null) {
+        news.accept(receiver);
+      }
+    }
+  }
+
+  private final class MemoryDisk implements Disk {
+    private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Override
+    public void write(List<Change> changes, Runnable whenDurable) {
+      apply(changes);
+      schedule(1, whenDurable);
+    }
+
+    @Override
+    public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
+      List<Entry> found =
+          entries.tailMap(prefix).entrySet().stream()
+              .map(entry -> new Entry(entry.getKey(), entry.getValue()))
+              .takeWhile(entry -> startsWith(entry.key(), prefix))
+              .toList();
+      schedule(0, () -> then.accept(decode.apply(found.iterator())));
+    }
+
+    private void apply(List<Change> changes) {
+      for (Change change : changes) {
+        switch (change) {
+          case Put(byte[] key, byte[] value) -> entries.put(key, value);
+          case Delete(byte[] key) -> entries.remove(key);
+          case DeleteRange(byte[] from, byte[] to) -> entries.subMap(from, to).clear();
+        }
+      }
+    }
+
+    private static boolean startsWith(byte[] key, byte[] prefix) {
+      return key.length >= prefix.length
+          && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    }
+  }
+}
