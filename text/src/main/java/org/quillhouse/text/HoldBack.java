@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /// Edits that came before something they refer to, filed under the step that each waits for (R7).
 ///
@@ -35,7 +36,11 @@ public final class HoldBack {
   }
 
   private final Budget budget;
-  private final Map<Author, PriorityQueue<Held>> waitingFor = new LinkedHashMap<>();
+
+  /// Edits that wait for their own author, and those that wait for another, by that author.
+  private final Map<Author, PriorityQueue<Held>> forOwn = new LinkedHashMap<>();
+
+  private final Map<Author, PriorityQueue<Held>> forOthers = new LinkedHashMap<>();
   private long heldBytes;
   private long arrivals;
 
@@ -66,7 +71,13 @@ public final class HoldBack {
   /// Removes and returns the edits that waited for a step of `author` below `count`. Some may turn
   /// out to wait for something else as well.
   public List<Edit> wake(Author author, int count) {
-    List<Edit> woken = take(author, count);
+    return wake(author, count, count);
+  }
+
+  /// The same where `author`'s own edits may build on more of its steps than other authors' may.
+  /// Waking those others too soon, at each step that comes, would cost the square of their number.
+  public List<Edit> wake(Author author, int countForOwn, int countForOthers) {
+    List<Edit> woken = take(author, countForOwn, countForOthers);
     woken.forEach(this::refund);
     return woken;
   }
@@ -77,7 +88,7 @@ public final class HoldBack {
     if (isEmpty()) {
       return;
     }
-    var ready = new ArrayDeque<>(take(applied.author(), applied.end()));
+    var ready = new ArrayDeque<>(take(applied.author(), applied.end(), applied.end()));
     while (!ready.isEmpty()) {
       Edit edit = ready.remove();
       switch (apply.apply(edit)) {
@@ -85,19 +96,21 @@ public final class HoldBack {
         case Admission.Duplicate _, Admission.Invalid _ -> refund(edit);
         case Admission.Applied _ -> {
           refund(edit);
-          ready.addAll(take(edit.author(), edit.end()));
+          ready.addAll(take(edit.author(), edit.end(), edit.end()));
         }
       }
     }
   }
 
-  /// For each author that is waited for, the earliest such step.
+  /// For each author that is waited for, the earliest step that it waits for, and that others do.
   public List<Id> missing() {
-    return waitingFor.values().stream().map(queue -> queue.element().missing()).toList();
+    return Stream.concat(forOwn.values().stream(), forOthers.values().stream())
+        .map(queue -> queue.element().missing())
+        .toList();
   }
 
   public boolean isEmpty() {
-    return waitingFor.isEmpty();
+    return forOwn.isEmpty() && forOthers.isEmpty();
   }
 
   public long heldBytes() {
@@ -106,30 +119,37 @@ public final class HoldBack {
 
   /// Forgets every held edit, and gives the budget back.
   public void clear() {
-    waitingFor.clear();
+    forOwn.clear();
+    forOthers.clear();
     budget.giveBack(heldBytes);
     heldBytes = 0;
   }
 
   private void file(Edit edit, Id missing) {
-    waitingFor
+    (missing.author().equals(edit.author()) ? forOwn : forOthers)
         .computeIfAbsent(missing.author(), _ -> new PriorityQueue<>(2))
         .add(new Held(edit, missing, arrivals++));
   }
 
-  private List<Edit> take(Author author, int count) {
-    PriorityQueue<Held> queue = waitingFor.get(author);
-    if (queue == null) {
-      return List.of();
-    }
+  private List<Edit> take(Author author, int countForOwn, int countForOthers) {
     var taken = new ArrayList<Edit>();
+    take(forOwn, author, countForOwn, taken);
+    take(forOthers, author, countForOthers, taken);
+    return taken;
+  }
+
+  private static void take(
+      Map<Author, PriorityQueue<Held>> waiting, Author author, int count, List<Edit> taken) {
+    PriorityQueue<Held> queue = waiting.get(author);
+    if (queue == null) {
+      return;
+    }
     while (!queue.isEmpty() && queue.element().missing().number() < count) {
       taken.add(queue.remove().edit());
     }
     if (queue.isEmpty()) {
-      waitingFor.remove(author);
+      waiting.remove(author);
     }
-    return taken;
   }
 
   private void refund(Edit edit) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
@@ -56,7 +57,9 @@ final class UserVersions {
 
   UserVersions(History history, String user) {
     for (Edit edit :
-        history.lacking(Version.EMPTY, Integer.MAX_VALUE, it -> it.user().equals(user))) {
+        history.lackingOf(
+            history.authorsOf(user).stream().collect(Collectors.toMap(author -> author, _ -> 0)),
+            Integer.MAX_VALUE)) {
       if (edit.stamp() != null || bursts.isEmpty()) {
         bursts.add(new Burst());
         bursts.getLast().epochSeconds = edit.stamp() == null ? 0 : edit.stamp().epochSeconds();

@@ -77,8 +77,11 @@ record JavaTarget(
     var cost = new EnumMap<Measure, Long>(Measure.class);
     cost.put(Measure.CPU_NANOS, THREADS.getCurrentThreadCpuTime() - cpuBefore);
     cost.put(Measure.ALLOCATED_BYTES, THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore);
-    cost.put(Measure.KEPT_BYTES, keptBytes() - keptBefore);
-    Reference.reachabilityFence(kept);
+    try {
+      cost.put(Measure.KEPT_BYTES, keptBytes() - keptBefore);
+    } finally {
+      Reference.reachabilityFence(kept);
+    }
     cost.keySet().retainAll(measures);
     return cost;
   }

@@ -33,6 +33,13 @@ class CostSearchTest {
               Loop.of(1_000, DELETE_ALL)),
           // It also started a piece wherever the width of the characters changed.
           Recipe.of(Loop.of(1, typed(1 << 16, Letters.ALTERNATING)), Loop.of(32, DELETE_ALL)),
+          // A node tried each edit that waited for a step to be saved whenever another was applied.
+          Recipe.of(
+              Loop.of(
+                  1_000,
+                  Move.plain(INSERT_RIGHT, Aim.FIRST, 1),
+                  new Move(DELETE, Writer.NEW, Aim.LATEST, 2, Letters.PLAIN, Sight.LAST_WRITER)),
+              Loop.of(8_000, Move.plain(Recipe.Act.ANNOTATE, Aim.FIRST, 1))),
           Recipe.of(
               Loop.of(
                   5_000,
