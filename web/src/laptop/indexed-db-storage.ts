@@ -63,6 +63,19 @@ export class IndexedDbStorage implements Storage {
     return covers.result;
   }
 
+  /** Removes every story that has no unsaved edits. */
+  async eraseSaved(): Promise<void> {
+    await this.#transact("readwrite", (store) => {
+      const saved = store("covers").index("unsaved").getAllKeys(0);
+      saved.onsuccess = () => {
+        for (const story of saved.result) {
+          store("batches").delete(entries(String(story), 0, Infinity));
+          store("covers").delete(story);
+        }
+      };
+    });
+  }
+
   watch(listener: (story: string) => void): void {
     this.#channel.onmessage = ({ data }) => listener(data);
   }

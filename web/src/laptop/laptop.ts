@@ -54,6 +54,7 @@ export class Laptop {
   readonly #closing = new Set<Promise<void>>();
   #role: Role;
   #rejection: string | undefined;
+  #deferral: string | undefined;
   #rememberedMembers = "";
   #isStopped = false;
 
@@ -77,6 +78,10 @@ export class Laptop {
         this.#listeners.tell();
       },
       onMembers: (members) => this.#rememberMembers(members),
+      onDeferred: (reason) => {
+        this.#deferral = reason;
+        this.#listeners.tell();
+      },
       onRejected: (reason) => {
         this.#rejection = reason;
         this.#listeners.tell();
@@ -112,6 +117,17 @@ export class Laptop {
   /** Why the token was turned down. Edits are kept, and sent after `renew`. */
   get rejection(): string | undefined {
     return this.#rejection;
+  }
+
+  /** Why the last node to answer would not take this user just now. The laptop keeps trying. */
+  get deferral(): string | undefined {
+    return this.#deferral;
+  }
+
+  /** Whether stopping would lose edits, since neither storage nor a node has taken them. */
+  get hasEditsOnlyInMemory(): boolean {
+    const isUnsent = ({ ledger }: Copy) => [...ledger.unacknowledged()].length > 0;
+    return this.storageFailure !== undefined && [...this.#copies.values()].some(isUnsent);
   }
 
   /** Why storage is failing. Writes are tried again until they work. */
@@ -215,6 +231,7 @@ export class Laptop {
   #onSession(): void {
     const session = this.#uplink.current;
     for (const copy of [...this.#copies.values()]) if (copy.isLoaded) copy.relink(session, false);
+    if (session) this.#deferral = undefined;
     if (session) void this.#sweep(0);
     this.#listeners.tell();
   }

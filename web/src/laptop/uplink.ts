@@ -28,6 +28,8 @@ export interface UplinkOwner {
   onMembers(members: readonly Member[]): void;
   /** The token was turned down. Nothing is dialled until `connect`. */
   onRejected(reason: string): void;
+  /** A node will not take this user just now, and there is no other connection. Dialling goes on. */
+  onDeferred(reason: string): void;
 }
 
 /**
@@ -197,6 +199,7 @@ export class Uplink {
   onRejected(session: Session, { retryable, reason }: Refusal): void {
     // A rejection that crosses a new token may be about the old one. A new connection will tell.
     if (retryable || session.isRenewing) {
+      if (retryable && !this.current) this.#owner.onDeferred(reason);
       session.abandon();
     } else {
       this.disconnect();

@@ -1,19 +1,17 @@
 import type { Laptop } from "../laptop";
+import { claimsOf } from "../laptop/token";
 import type { Notice, Notices } from "./notices";
 import { sentence } from "./phrases";
 import { askToSignInAgain } from "./sign-in";
 
 const KEEP_WRITING = " You can keep writing: your edits wait on this laptop.";
 
-/** Takes up a new token. Another user has other storage, and another role other controls. */
-export function renewOrSwitchUser(laptop: Laptop, token: string): void {
+/** Takes up a new token of the same user. Another role has other controls. */
+export function renew(laptop: Laptop, token: string): void {
   const { role } = laptop;
-  try {
-    laptop.renew(token);
-    if (laptop.role !== role) location.reload();
-  } catch {
-    location.reload();
-  }
+  if (claimsOf(token).user !== laptop.user) return;
+  laptop.renew(token);
+  if (laptop.role !== role) location.reload();
 }
 
 /** Says at once when the browser's storage fails or the sign-in ends. `rescue` gets work out. */
@@ -22,9 +20,8 @@ export function reportLaptopTrouble(
   notices: Notices,
   rescue: Notice["actions"],
 ): void {
-  const signIn = () => askToSignInAgain((token) => renewOrSwitchUser(laptop, token));
   const report = () => {
-    const { storageFailure, rejection } = laptop;
+    const { storageFailure, rejection, deferral } = laptop;
     notices.set(
       "storage",
       storageFailure === undefined
@@ -37,6 +34,17 @@ export function reportLaptopTrouble(
           },
     );
     notices.set(
+      "deferral",
+      deferral === undefined || rejection !== undefined
+        ? undefined
+        : {
+            alarm: false,
+            title: "The desk cannot take this tab just now.",
+            detail: `${sentence(deferral)} This tab keeps trying, and keeps your edits meanwhile.`,
+            actions: {},
+          },
+    );
+    notices.set(
       "sign-in",
       rejection === undefined
         ? undefined
@@ -44,7 +52,7 @@ export function reportLaptopTrouble(
             alarm: true,
             title: "You are signed out.",
             detail: sentence(rejection) + (laptop.role === "reader" ? "" : KEEP_WRITING),
-            actions: { "Sign in again": signIn, ...rescue },
+            actions: { "Sign in again": askToSignInAgain, ...rescue },
           },
     );
   };

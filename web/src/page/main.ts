@@ -1,26 +1,38 @@
 import { Laptop } from "../laptop";
+import { claimsOf } from "../laptop/token";
 import { storyIdIn } from "./addresses";
 import { findNodesWith } from "./api";
 import { showCluster } from "./cluster/cluster-page";
 import { button, element } from "./element";
 import { showHome } from "./home/home-page";
-import { renewOrSwitchUser } from "./laptop-notices";
+import { renew } from "./laptop-notices";
 import { masthead } from "./masthead";
 import { passThroughSignIn, SIGN_IN_PATH } from "./provider";
 import { askToSignIn } from "./sign-in";
+import { followSignInLink } from "./sign-in-link";
+import { leaveWhenSignedOut, signOut } from "./sign-out";
 import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
-import { currentToken, onNewToken, signOut } from "./token";
+import { currentToken, currentUser, onNewToken } from "./token";
 
 /** Each address is a page load of its own, so nothing on a page ever has to be taken down. */
 async function start(): Promise<void> {
   applyChosenTheme();
   if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
+  let running: Laptop | undefined;
+  const earlier = currentUser();
+  if (earlier !== undefined) leaveWhenSignedOut(earlier, () => running);
+  addEventListener("hashchange", followSignInLink);
+  await followSignInLink();
+  // A link has replaced the user, and the page is about to load again.
+  if (earlier !== undefined && earlier !== currentUser()) return;
   const token = currentToken() ?? (await askToSignIn());
+  if (earlier === undefined) leaveWhenSignedOut(claimsOf(token).user, () => running);
   if (location.pathname === "/cluster") return showCluster(token);
   const laptop = await Laptop.start({ token, servers: [location.origin] });
+  running = laptop;
   findNodesWith(() => laptop.nodeUrls);
-  onNewToken((renewed) => renewOrSwitchUser(laptop, renewed));
+  onNewToken((renewed) => renew(laptop, renewed));
   addEventListener("online", () => laptop.retryNow());
 
   const id = storyIdIn(location.pathname);

@@ -19,8 +19,11 @@ export function remember(name: string, value: string | undefined): void {
   }
 }
 
-export function onRememberedElsewhere(name: string, listener: (value: string) => void): void {
+export function onRememberedElsewhere(
+  name: string,
+  listener: (value: string | undefined) => void,
+): void {
   addEventListener("storage", ({ key, newValue }) => {
-    if (key === PREFIX + name && newValue !== null) listener(newValue);
+    if (key === PREFIX + name) listener(newValue ?? undefined);
   });
 }

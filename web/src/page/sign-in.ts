@@ -1,9 +1,12 @@
 import { button, type Child, element } from "./element";
 import { masthead } from "./masthead";
 import { providerName, signInHere, signInInAnotherWindow } from "./provider";
+import { isAccepted } from "./sign-in-link";
 import { keepToken, onNewToken, tokenIn } from "./token";
 
-function signInForm(onToken: (token: string) => void, ...otherButtons: Child[]): HTMLElement {
+const COMPLAINT_MILLIS = 3_000;
+
+function signInForm(...otherButtons: Child[]): HTMLElement {
   const input = element("input", { required: "", autocomplete: "off", spellcheck: "false" });
   const form = element(
     "form",
@@ -13,16 +16,19 @@ function signInForm(onToken: (token: string) => void, ...otherButtons: Child[]):
     ...otherButtons,
   );
   input.addEventListener("input", () => input.setCustomValidity(""));
-  form.addEventListener("submit", (event) => {
+  form.addEventListener("submit", async (event) => {
     event.preventDefault();
     const token = tokenIn(input.value);
-    if (token === undefined) {
-      input.setCustomValidity("That is not a Quillhouse link or token.");
-      input.reportValidity();
-      return;
-    }
-    keepToken(token);
-    onToken(token);
+    const accepted = token === undefined ? false : await isAccepted(token);
+    if (accepted) return keepToken(token);
+    input.setCustomValidity(
+      accepted === false
+        ? "That is not a link or token for this desk, or it has expired."
+        : "The desk cannot be reached to check it. Try again when you are online.",
+    );
+    input.reportValidity();
+    // Or the browser would not let the same token be tried again.
+    if (accepted === undefined) setTimeout(() => input.setCustomValidity(""), COMPLAINT_MILLIS);
   });
   return form;
 }
@@ -55,7 +61,7 @@ export function askToSignIn(heading = "Sign in to the desk"): Promise<string> {
             "div",
             {},
             element("p", {}, "Follow the link that you were given, or paste it here."),
-            signInForm(resolve),
+            signInForm(),
           ),
           signInHere,
         ),
@@ -65,20 +71,14 @@ export function askToSignIn(heading = "Sign in to the desk"): Promise<string> {
 }
 
 /** Asks for a new token over the page, which stays as it is. */
-export function askToSignInAgain(onToken: (token: string) => void): void {
+export function askToSignInAgain(): void {
   const dialog: HTMLDialogElement = element(
     "dialog",
     { "aria-labelledby": "sign-in-again" },
     element("h2", { id: "sign-in-again" }, "Sign in again"),
     element("p", {}, "Your unsaved edits are sent as soon as you have."),
     withProvider(
-      signInForm(
-        (token) => {
-          dialog.close();
-          onToken(token);
-        },
-        button({ class: "button" }, () => dialog.close(), "Cancel"),
-      ),
+      signInForm(button({ class: "button" }, () => dialog.close(), "Cancel")),
       signInInAnotherWindow,
     ),
   );

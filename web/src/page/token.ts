@@ -1,38 +1,58 @@
+import { Listeners } from "../laptop/listeners";
+import { claimsOf } from "../laptop/token";
 import { onRememberedElsewhere, recall, remember } from "./preferences";
+
+const listeners = new Listeners();
+/** Kept here too, for a browser whose storage does not work. */
+let token = recall("token");
+
+onRememberedElsewhere("token", (changed) => {
+  token = changed;
+  listeners.tell();
+});
+
+// A page that the Back button brings out of the browser's memory has heard nothing meanwhile.
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted || token === recall("token")) return;
+  token = recall("token");
+  listeners.tell();
+});
 
 /** The token in a sign-in link, or the token itself if that is what was given. */
 export function tokenIn(text: string): string | undefined {
   return /(?:^|#token=)([\w-]+\.[\w-]+\.[\w-]+)$/.exec(text.trim())?.[1];
 }
 
-/** Moves a token from the address bar into storage, so that it is not copied with the address. */
-function takeFromAddress(): string | undefined {
-  const token = tokenIn(location.hash);
-  if (token !== undefined) {
-    keepToken(token);
-    history.replaceState(null, "", location.pathname + location.search);
-  }
+export function currentToken(): string | undefined {
   return token;
 }
 
-export function currentToken(): string | undefined {
-  return takeFromAddress() ?? recall("token");
+export function currentUser(): string | undefined {
+  try {
+    return token === undefined ? undefined : claimsOf(token).user;
+  } catch {
+    return undefined;
+  }
 }
 
-export function keepToken(token: string): void {
+/**
+ * Signs every tab in, or with no token out. A token opens its user's stored stories, so it must be
+ * one that a node has made or accepted.
+ */
+export function keepToken(accepted: string | undefined): void {
+  token = accepted;
   remember("token", token);
+  listeners.tell();
 }
 
-export function signOut(): void {
-  remember("token", undefined);
-  location.reload();
+/** Hears of a sign-in or a sign-out, in this tab or another. */
+export function onTokenChange(listener: () => void): void {
+  listeners.add(listener);
 }
 
-/** Hears of a sign-in link followed in this tab or another. */
+/** Hears of a sign-in alone. */
 export function onNewToken(listener: (token: string) => void): void {
-  onRememberedElsewhere("token", listener);
-  addEventListener("hashchange", () => {
-    const token = takeFromAddress();
+  onTokenChange(() => {
     if (token !== undefined) listener(token);
   });
 }

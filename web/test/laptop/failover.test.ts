@@ -99,3 +99,16 @@ test("when a cut heals, only the first of a tab's dials goes on to a handshake",
   stage.pass(2);
   expect(stage.openCalls).toHaveLength(2);
 });
+
+test("a tab that a node has no seat for says why, and tries another", async () => {
+  const stage = new Stage();
+  const { laptop } = await stage.tab(new Machine(undefined, "a1"));
+
+  const rejected = new ByteWriter().writeByte(2).writeByte(1).writeString("too many connections");
+  stage.last.laptop.onMessage(rejected.toBytes());
+  expect([laptop.deferral, laptop.rejection]).toEqual(["too many connections", undefined]);
+
+  stage.pass(100);
+  stage.last.welcome();
+  expect(laptop.deferral).toBeUndefined();
+});

@@ -56,3 +56,9 @@ test.each<[Partial<SaveFacts>, string]>([
 ])("with %j it says “%s”", (facts, words) => {
   expect(saveState({ ...ALL_WELL, ...facts }).words).toBe(words);
 });
+
+test("a story that the node will not open yet says why", () => {
+  const refusal = { retryable: true, reason: "too many stories" };
+  const { words } = saveState({ ...ALL_WELL, live: false, refusal });
+  expect(words).toBe("This copy may be old: too many stories");
+});

@@ -6,8 +6,8 @@ import { icon } from "../icons";
 import { reportLaptopTrouble } from "../laptop-notices";
 import { masthead } from "../masthead";
 import { Notices } from "../notices";
+import { signOut } from "../sign-out";
 import { themeButton } from "../theme";
-import { signOut } from "../token";
 import { Desk } from "./desk";
 
 const FIRST_DIAL_MILLIS = 2_000;

@@ -37,6 +37,9 @@ export function saveState(facts: SaveFacts): SaveState {
   if (waiting && facts.refusal) {
     return { kind: "offline", words: `Saving is delayed: ${facts.refusal.reason}` };
   }
+  if (!facts.live && facts.refusal?.retryable) {
+    return { kind: "offline", words: `This copy may be old: ${facts.refusal.reason}` };
+  }
   if (waiting && facts.overdue) return { kind: "offline", words: `Still saving${waiting}` };
   if (waiting) return { kind: "busy", words: "Saving" };
   return facts.live ? { kind: "saved", words: "Saved" } : { kind: "busy", words: "Catching up" };

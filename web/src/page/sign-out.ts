@@ -1,0 +1,65 @@
+/**
+ * Signing out removes a user's stories from this browser, but for those with edits that the desk
+ * has not got. They stay, and are sent when that user next signs in here.
+ */
+import { IndexedDbStorage, type Laptop } from "../laptop";
+import { count } from "./phrases";
+import { ask } from "./question";
+import { currentUser, keepToken, onTokenChange } from "./token";
+
+/** Signs out of every tab, after asking if there are unsent edits. */
+export async function signOut(): Promise<void> {
+  const user = currentUser();
+  const warning = user === undefined ? [] : await unsentEditsWarning(user);
+  const title = "Sign out with unsent edits?";
+  if (warning.length > 0 && !(await ask(title, warning, "Stay signed in", "Sign out anyway")))
+    return;
+  keepToken(undefined);
+  if (user === undefined) location.reload();
+}
+
+/** What signing `user` out would mean for their unsent edits; nothing if there are none. */
+export async function unsentEditsWarning(user: string): Promise<string[]> {
+  const stories = (await withStorage(user, (storage) => storage.covers("unsaved"))) ?? [];
+  const edits = stories.reduce((sum, { unsaved }) => sum + unsaved, 0);
+  if (edits === 0) return [];
+  const where = stories.length === 1 ? "one story" : `${stories.length} stories`;
+  return [
+    `The desk has not received ${count(edits, "edit")} to ${where}.`,
+    `Unsent edits and their stories stay on this computer, and are sent only when ${user} next signs in here. Other stories are removed from it.`,
+  ];
+}
+
+/**
+ * Ends this page when `user` is signed out or replaced, in whichever tab. Each tab stores its last
+ * edits before it erases, so the last of them leaves nothing that is saved.
+ */
+export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undefined): void {
+  let leaving = false;
+  onTokenChange(async () => {
+    const laptop = laptopNow();
+    // With no storage, this tab may have the only copy of some edits. It says so, and sends them.
+    const isOnlyCopy = laptop?.hasEditsOnlyInMemory ?? false;
+    if (leaving || currentUser() === user || isOnlyCopy) return;
+    leaving = true;
+    document.body.inert = true;
+    await laptop?.stop();
+    await withStorage(user, (storage) => storage.eraseSaved());
+    location.reload();
+  });
+}
+
+/** A storage that fails must not keep anybody signed in. */
+async function withStorage<T>(
+  user: string,
+  use: (storage: IndexedDbStorage) => Promise<T>,
+): Promise<T | undefined> {
+  const storage = new IndexedDbStorage(user);
+  try {
+    return await use(storage);
+  } catch {
+    return undefined;
+  } finally {
+    storage.close();
+  }
+}

@@ -1,0 +1,86 @@
+import { expect, test } from "vitest";
+import { expectNothingFromAxe } from "./support/axe";
+import { arrive, cluster, expectRefusal, savedText, story, tokenOf } from "./support/newsroom";
+import type { Tab } from "./support/tab";
+
+const desk = cluster.node(0).url;
+const forged = (user: string) =>
+  `a.${Buffer.from(JSON.stringify({ sub: user })).toString("base64url")}.c`;
+const storedToken = ({ page }: Tab) => page.evaluate(() => localStorage["quillhouse.token"]);
+
+/** The stories that have anything at all in a user's storage. */
+function storedStories({ page }: Tab, user: string): Promise<string[]> {
+  return page.evaluate(async (name) => {
+    const result = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve) =>
+        request.addEventListener("success", () => resolve(request.result)),
+      );
+    const database = await result(indexedDB.open(name));
+    const keysOf = (store: string) =>
+      result(database.transaction(store).objectStore(store).getAllKeys());
+    const keys = [...(await keysOf("covers")), ...(await keysOf("batches"))];
+    database.close();
+    return [...new Set(keys.map((key) => String(Array.isArray(key) ? key[0] : key)))];
+  }, `quillhouse/${user}`);
+}
+
+test("a link replaces a signed-in user only if she agrees, and a false one never does", async () => {
+  const ana = await arrive("ana");
+
+  const junk = await ana.machine.visit(`${desk}/#token=${forged("ana")}`);
+  await junk.page.getByText("You are still signed in as ana.").waitFor();
+  expectRefusal(401);
+  const planted = await ana.machine.visit(`${desk}/#token=${tokenOf("ben")}`);
+  await planted.button("Stay as ana").waitFor();
+  await expectNothingFromAxe(planted);
+  await planted.button("Stay as ana").click();
+  expect(await storedToken(ana)).toBe(tokenOf("ana"));
+  await ana.type("Still mine");
+  await expect.poll(savedText).toBe("Still mine");
+  await ana.says("Saved");
+
+  const wanted = await ana.machine.visit(`${desk}/#token=${tokenOf("ben")}`);
+  await wanted.button("Switch to ben").click();
+  await wanted.page.locator(".account").getByText("ben").waitFor();
+  await expect.poll(() => storedStories(wanted, "ana")).toEqual([]);
+});
+
+test("signing out erases saved stories from every tab, and a made-up token opens nothing", async () => {
+  const ana = await arrive("ana");
+  await ana.type("Acme buys Zenith.");
+  await ana.says("Saved");
+  const home = await ana.machine.visit(desk);
+
+  await home.button("Sign out").click();
+
+  for (const tab of [home, ana]) await tab.page.getByText("Sign in to the desk").waitFor();
+  expect(await storedStories(home, "ana")).toEqual([]);
+  const thief = await ana.machine.visit(`${desk}/stories/${story}#token=${forged("ana")}`);
+  await thief.button("Close").click();
+  expectRefusal(401);
+  await thief.page.getByText("Sign in to the desk").waitFor();
+});
+
+test("signing out with unsent edits asks first, and they are sent at her next sign-in", async () => {
+  const ana = await arrive("ana");
+  await ana.readyForOffline();
+  ana.line.cut();
+  await ana.type("Unsent");
+  await ana.says("Offline, 6 edits on this laptop");
+  const home = await ana.machine.visit(desk);
+
+  await home.button("Sign out").click();
+  await home.page.getByText("The desk has not received 6 edits to one story.").waitFor();
+  await home.button("Stay signed in").click();
+  expect(await storedToken(home)).toBe(tokenOf("ana"));
+  await home.button("Sign out").click();
+  await home.button("Sign out anyway").click();
+  for (const tab of [home, ana]) await tab.page.getByText("Sign in to the desk").waitFor();
+
+  const thief = await ana.machine.visit(`${desk}/stories/${story}#token=${forged("ana")}`);
+  await thief.page.getByText("Sign in to the desk").waitFor();
+  await thief.page.close();
+  ana.line.mend();
+  await ana.machine.visit(`${desk}/#token=${tokenOf("ana")}`);
+  await expect.poll(savedText).toBe("Unsent");
+});
