@@ -164,6 +164,42 @@ final class PublicPortTest {
   }
 
   @Test
+  void aUserWithManyConnectionsHasOneTurnLikeAnyOther() throws Exception {
+    var handled = new LinkedBlockingQueue<Byte>();
+    receiver = listening(message -> handled.add(message[0]));
+    var crowd = new ArrayList<Socket>();
+    while (crowd.size() < 21) {
+      crowd.add(connect());
+      crowd.getLast().getOutputStream().write(frame(0));
+      handled.take();
+      Connection connection = accepted.take();
+      String user = crowd.size() < 21 ? "mallory" : "ana";
+      core.execute(() -> connection.identify(user));
+    }
+    Socket typist = crowd.removeLast();
+    receiver =
+        listening(message -> {
+          LockSupport.parkNanos(message[0] == 0 ? 20_000_000 : 0);
+          handled.add(message[0]);
+        });
+
+    for (Socket socket : crowd) {
+      socket.getOutputStream().write(ByteBuffer.allocate(14).put(frame(0)).put(frame(0)).array());
+    }
+    for (int i = 0; i < 3; i++) {
+      handled.take();
+    }
+    typist.getOutputStream().write(frame(1));
+
+    int passedHer = 0;
+    while (handled.take() == 0) {
+      passedHer++;
+    }
+    assertThat(passedHer).isLessThan(crowd.size() / 2);
+    receiver = ear;
+  }
+
+  @Test
   void aCrowdIsNotLetInOneATurnWhenTurnsAreLong() throws Exception {
     var turns = new AtomicLong();
     var handledInTurn = new LinkedBlockingQueue<Long>();

@@ -98,6 +98,7 @@ final class Saboteur {
       case KEEPER_CUT_OFF -> new Moves(scene, machines).cutOffTheController();
       case HALF_EDIT -> new HalfEdit(scene, machines.cluster()).run();
       case LONG_MERGE -> new LongMerge(scene, machines).run();
+      case ATTACK -> new AttackRound(scene, machines).run(homes);
       case FLOOD -> new Flood(scene, machines).run(victim, racks);
     }
   }

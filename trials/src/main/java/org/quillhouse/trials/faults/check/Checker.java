@@ -140,6 +140,12 @@ public final class Checker {
   private void read(Entry.Read read) {
     boolean answered = read.status() == 200 || read.status() == 404;
     costs.read(read.sentMicros(), answered);
+    if (costs.isUnderAttack(read.sentMicros())) {
+      findings.checked(Promise.OWN_SHARE, 1);
+      if (!answered) {
+        findings.broken(Promise.OWN_SHARE, "an honest read was not answered: " + read);
+      }
+    }
     if (answered) {
       story(read.story())
           .views

@@ -101,6 +101,9 @@ final class LaptopHistory {
       case "changed" -> changed(story, event, entry.atMicros());
       case "refused" -> {
         costs.refused(entry.atMicros());
+        if (costs.isUnderAttack(entry.atMicros())) {
+          findings.broken(Promise.OWN_SHARE, "an honest laptop was refused: " + event);
+        }
         if (!event.path("retryable").asBoolean(false)) {
           findings.broken(Promise.NO_SILENT_LOSS, "honest edits were refused for good: " + event);
         }

@@ -23,6 +23,7 @@ public enum Promise {
   TRUE_SIGN_OFFS("A sign-off is what was approved, once, for good"),
   WHOLE_FEED("The feed misses nothing and keeps embargoes"),
   EXACT_PUTS("A put that ends well leaves exactly its input"),
+  OWN_SHARE("One user's attack has nobody else refused"),
   SHUT_OUT("A revoked token gets no answer");
 
   private final String words;

@@ -3,6 +3,7 @@ package org.quillhouse.trials.faults.check;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// It counts the edits of laptops that were online and free to fail over, and lived to hear.
 final class RoundCosts {
+  private static final String CALM = "none";
+  private static final String ATTACK = "attack";
+
   private static final class Round {
     final String fault;
     final List<Edit> edits = new ArrayList<>();
@@ -20,6 +24,14 @@ final class RoundCosts {
 
     Round(String fault) {
       this.fault = fault;
+    }
+
+    long[] sortedWaits() {
+      return edits.stream()
+          .filter(edit -> !edit.wentOffline && edit.savedMicros < edit.sitting.killedMicros)
+          .mapToLong(edit -> edit.savedMicros - edit.sentMicros)
+          .sorted()
+          .toArray();
     }
   }
 
@@ -32,6 +44,10 @@ final class RoundCosts {
 
   String currentFault() {
     return at(Edit.NEVER).fault;
+  }
+
+  boolean isUnderAttack(long atMicros) {
+    return at(atMicros).fault.equals(ATTACK);
   }
 
   void add(Edit edit) {
@@ -71,12 +87,7 @@ final class RoundCosts {
                 "reads answered",
                 "copies matched, and the last"));
     for (Round round : rounds.values()) {
-      long[] waits =
-          round.edits.stream()
-              .filter(edit -> !edit.wentOffline && edit.savedMicros < edit.sitting.killedMicros)
-              .mapToLong(edit -> edit.savedMicros - edit.sentMicros)
-              .sorted()
-              .toArray();
+      long[] waits = round.sortedWaits();
       table.append(
           layout.formatted(
               round.fault,
@@ -88,7 +99,20 @@ final class RoundCosts {
               round.readsAnswered + "/" + round.reads,
               round.quiet == null ? "-" : matched(round.quiet)));
     }
+    waitsIn(ATTACK)
+        .ifPresent(attacked ->
+            table.append(
+                "Honest saves under attack: %s. In the calm round: %s.%n"
+                    .formatted(attacked, waitsIn(CALM).orElse("there was none"))));
     return table.toString();
+  }
+
+  private Optional<String> waitsIn(String fault) {
+    return rounds.values().stream()
+        .filter(round -> round.fault.equals(fault))
+        .findFirst()
+        .map(Round::sortedWaits)
+        .map(waits -> "p50 %s ms, p99 %s ms".formatted(millis(waits, 0.5), millis(waits, 0.99)));
   }
 
   private static String matched(QuietSpell.Outcome quiet) {

@@ -45,6 +45,15 @@ class CheckerTest {
   }
 
   @Test
+  void honestUsersMayBeToldToWaitButNotBecauseOneUserAttacks() {
+    assertThat(abc().round("flood").refusedForNow("ben").read(503, "").endingAs("abc")).isEmpty();
+    assertThat(abc().round("attack").refusedForNow("ben").endingAs("abc"))
+        .containsExactly(Promise.OWN_SHARE);
+    assertThat(abc().round("attack").read(503, "").endingAs("abc"))
+        .containsExactly(Promise.OWN_SHARE);
+  }
+
+  @Test
   void aForgedIdMayShowOnlyOneOfItsContents() {
     assertThat(abc().forges("x", "y").endingAs("abc")).isEmpty();
     assertThat(abc().forges("x", "y").read(200, "abcy").endingAs("abcy")).isEmpty();

@@ -71,6 +71,14 @@ final class HandRecord {
     return event(event(laptop, "saved").put("edit", lastEdit.getOrDefault(laptop, 0L)));
   }
 
+  HandRecord round(String fault) {
+    return add(new Entry.Round(tick(), fault));
+  }
+
+  HandRecord refusedForNow(String laptop) {
+    return event(event(laptop, "refused").put("retryable", true));
+  }
+
   HandRecord refusedForGood(String laptop) {
     return event(event(laptop, "refused").put("retryable", false));
   }

@@ -1,0 +1,226 @@
+package org.quillhouse.trials.attacks;
+
+import static org.quillhouse.trials.attacks.Attacker.LINK;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.quillhouse.sync.wire.Request;
+import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Id;
+import org.quillhouse.text.IdRange;
+import org.quillhouse.text.Side;
+import org.quillhouse.text.Version;
+
+/// The known ways to take more than one's share of a node. Each stays just within the rate at which
+/// a user may send, since an attacker who is cut off does no harm.
+public enum Attack {
+  EVERY_SEAT(Attack::takeEverySeat),
+  HALF_FRAMES(Attack::sendHalfFrames),
+  CROWDED_ROOM(Attack::crowdARoom),
+  EMPTY_STORIES(Attack::openEmptyStories),
+  LONG_PROOFS(Attack::askForLongProofs),
+  KEPT_VERSIONS(Attack::haveVersionsKept),
+  UNREAD_EDITS(Attack::leaveEditsUnread),
+  CHAINED_AUTHORS(Attack::chainAuthors),
+  REPEATED_DELETES(Attack::repeatDeletes),
+  TINY_CONTRADICTIONS(Attack::contradictLongFields);
+
+  private static final int CROWD = 300;
+
+  /// Hellos and Opens are allowed at about 500 a second, after a first 4,000.
+  private static final int FREE_OPENS = 3_000;
+
+  private static final int OPEN_GAP_MILLIS = 2;
+
+  private final Consumer<Attacker> steps;
+
+  Attack(Consumer<Attacker> steps) {
+    this.steps = steps;
+  }
+
+  /// Returns with `attacker` holding all that it could get.
+  public void carryOut(Attacker attacker) {
+    steps.accept(attacker);
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private static void takeEverySeat(Attacker attacker) {
+    // No more than this process has files for, when three nodes are attacked at once.
+    for (int seats = 0;
+        seats < 2 * FREE_OPENS && attacker.hasTime() && attacker.timesRefused() < 20;
+        seats++) {
+      attacker.signInDeaf();
+    }
+  }
+
+  /// With a token and without, each just below the size at which a stranger is hung up on.
+  private static void sendHalfFrames(Attacker attacker) {
+    var half = new byte[95_000];
+    for (int i = 0; i < CROWD && attacker.hasTime(); i++) {
+      attacker.connect().ifPresent(it -> it.sendFrame(Wire.MAX_REQUEST_BYTES, half));
+      attacker.signInDeaf().ifPresent(it -> it.sendFrame(Wire.MAX_REQUEST_BYTES, half));
+    }
+  }
+
+  private static void crowdARoom(Attacker attacker) {
+    List<AttackSocket> crowd = gather(attacker, () -> attacker.open(attacker.busyStory));
+    var whereabouts = new byte[Wire.MAX_WHEREABOUTS_BYTES];
+    for (AttackSocket socket : crowd) {
+      for (int link = LINK + 1; link <= 10; link++) {
+        socket.send(new Request.Open(link, attacker.busyStory, Version.EMPTY));
+      }
+    }
+    for (byte move = 0; move < 10 && attacker.hasTime(); move++) {
+      Arrays.fill(whereabouts, move);
+      for (AttackSocket socket : crowd) {
+        for (int link = LINK; link <= (move == 1 ? 10 : LINK); link++) {
+          socket.send(new Request.Here(link, whereabouts));
+        }
+      }
+      attacker.pause(300);
+    }
+  }
+
+  private static void openEmptyStories(Attacker attacker) {
+    for (int opens = 0; attacker.hasTime() && !attacker.wasRefused(); ) {
+      Optional<AttackSocket> socket = attacker.signIn();
+      for (int link = 1; link <= 500 && socket.isPresent() && attacker.hasTime(); link++) {
+        socket.get().send(new Request.Open(link, attacker.newStory(), Version.EMPTY));
+        attacker.pause(++opens > FREE_OPENS ? OPEN_GAP_MILLIS : 0);
+      }
+    }
+  }
+
+  private static void askForLongProofs(Attacker attacker) {
+    String story = writeStory(attacker, 2_000_000);
+    for (int i = 0; i < CROWD; i++) {
+      attacker.keepAsking("/api/stories/" + story + "/proof");
+    }
+    attacker.await(attacker::wasRefused);
+  }
+
+  /// A node keeps the version of an Open for as long as the download is not asked to go on.
+  private static void haveVersionsKept(Attacker attacker) {
+    String story = writeStory(attacker, 300_000);
+    var counts = new HashMap<Author, Integer>();
+    for (int nonce = 0; nonce < 80_000; nonce++) {
+      counts.put(new Author("zz", nonce), 1);
+    }
+    var open = new Request.Open(LINK, story, Version.of(counts));
+    for (int i = 0; i < 40 && attacker.hasTime(); i++) {
+      attacker.signIn().ifPresent(socket -> socket.send(open));
+      attacker.pause(50);
+    }
+  }
+
+  private static void leaveEditsUnread(Attacker attacker) {
+    String story = attacker.newStory();
+    gather(attacker, attacker::signInDeaf)
+        .forEach(socket -> socket.send(new Request.Open(LINK, story, Version.EMPTY)));
+    attacker.pause(500);
+    // Each of these is sent on whole, to every reader, in one turn of the node's core.
+    Author author = attacker.newAuthor();
+    String text = "文".repeat(300_000);
+    for (int i = 0; i < 3; i++) {
+      var edits = List.of(paste(author, i * text.length(), text));
+      attacker.open(story).ifPresent(socket -> Attacker.offer(socket, edits));
+      attacker.pause(300);
+    }
+  }
+
+  /// Each edit builds on the next, which belongs to another author.
+  private static void chainAuthors(Attacker attacker) {
+    var chain = new ArrayList<Edit>();
+    Id parent = null;
+    while (chain.size() < 9_000) {
+      Author author = attacker.newAuthor();
+      chain.add(new Edit.Insert(author, 0, null, parent, Side.RIGHT, "x"));
+      parent = new Id(author, 0);
+    }
+    attacker
+        .open(attacker.newStory())
+        .ifPresent(socket -> Attacker.offer(socket, chain.reversed()));
+    attacker.pause(1_000);
+  }
+
+  private static void repeatDeletes(Attacker attacker) {
+    int length = 500_000;
+    Author author = attacker.newAuthor();
+    attacker
+        .open(attacker.newStory())
+        .ifPresent(socket -> {
+          attacker.save(socket, List.of(paste(author, 0, "x".repeat(length))));
+          var all = new IdRange(author, 0, length);
+          for (int i = 1; i < 200 && attacker.hasTime() && !attacker.wasRefused(); i++) {
+            Attacker.offer(socket, List.of(new Edit.Delete(author, i * length, null, all, false)));
+            attacker.pause(10);
+          }
+        });
+  }
+
+  /// Offers of a few bytes give other content to steps that were saved as long fields.
+  private static void contradictLongFields(Attacker attacker) {
+    int fields = 400;
+    String story = attacker.newStory();
+    Author author = attacker.newAuthor();
+    String value = "y".repeat(16_000);
+    attacker
+        .open(story)
+        .ifPresent(socket -> {
+          for (int from = 0; from < fields; from += 50) {
+            var edits = new ArrayList<Edit>();
+            while (edits.size() < 50) {
+              edits.add(new Edit.Field(author, from + edits.size(), null, "x", value));
+            }
+            attacker.save(socket, edits);
+          }
+        });
+    var target = new IdRange(attacker.newAuthor(), 0, fields);
+    List<Edit> contradiction = List.of(new Edit.Delete(author, 0, null, target, false));
+    List<AttackSocket> crowd = gather(attacker, () -> attacker.open(story));
+    int before = attacker.timesRefused();
+    for (int round = 0; round < 5; round++) {
+      crowd.forEach(socket -> Attacker.offer(socket, contradiction));
+    }
+    attacker.await(() -> attacker.timesRefused() >= before + 5 * crowd.size());
+  }
+
+  private static List<AttackSocket> gather(
+      Attacker attacker, Supplier<Optional<AttackSocket>> dial) {
+    var crowd = new ArrayList<AttackSocket>();
+    for (int i = 0; i < CROWD && attacker.hasTime(); i++) {
+      dial.get().ifPresent(crowd::add);
+    }
+    return crowd;
+  }
+
+  private static String writeStory(Attacker attacker, int characters) {
+    String story = attacker.newStory();
+    String text = "word ".repeat(20_000);
+    Author author = attacker.newAuthor();
+    attacker
+        .open(story)
+        .ifPresent(socket -> {
+          for (int i = 0; i < characters / text.length(); i++) {
+            attacker.save(socket, List.of(paste(author, i * text.length(), text)));
+          }
+        });
+    return story;
+  }
+
+  private static Edit paste(Author author, int number, String text) {
+    return new Edit.Insert(author, number, null, null, Side.RIGHT, text);
+  }
+}

@@ -1,0 +1,59 @@
+package org.quillhouse.trials.faults;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.quillhouse.trials.attacks.Attack;
+import org.quillhouse.trials.attacks.Attacker;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.check.Promise;
+
+/// One reporter tries each [Attack] in turn, on all three homes of the hot story at once, while the
+/// desk works. The checker counts any refusal of an honest user in this round as a broken promise.
+final class AttackRound {
+  private static final String USER = "mallory";
+
+  private final Scene scene;
+  private final Machines machines;
+
+  AttackRound(Scene scene, Machines machines) {
+    this.scene = scene;
+    this.machines = machines;
+  }
+
+  void run(List<Node> targets) {
+    boolean refused = false;
+    for (Attack attack : Attack.values()) {
+      Map<String, Integer> refusals = carryOut(attack, targets);
+      scene.recorder().note(attack + " drew these refusals: " + refusals);
+      refused |= !refusals.isEmpty();
+      machines.checkRunning(machines.all());
+    }
+    if (!refused) {
+      scene
+          .recorder()
+          .incident(Promise.OWN_SHARE, "no attack met a limit, so the round shows nothing");
+    }
+  }
+
+  private Map<String, Integer> carryOut(Attack attack, List<Node> targets) {
+    String hot = scene.desk().stories().hot().id();
+    var time = Duration.ofMillis(Math.round(1000 * scene.seconds()));
+    long endMicros = scene.recorder().after(scene.seconds() / 2);
+    List<Attacker> attackers =
+        targets.stream()
+            .map(node -> new Attacker(machines.cluster(), node, USER, hot, time))
+            .toList();
+    try {
+      Together.forEach(attackers, attackers.size(), attack::carryOut);
+      scene.recorder().sleepUntil(endMicros);
+    } finally {
+      attackers.forEach(Attacker::close);
+    }
+    var refusals = new TreeMap<String, Integer>();
+    attackers.forEach(
+        it -> it.refusals().forEach((why, n) -> refusals.merge(why, n, Integer::sum)));
+    return refusals;
+  }
+}
