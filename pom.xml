@@ -52,6 +52,17 @@
         <artifactId>jackson-databind</artifactId>
         <version>3.3.0</version>
       </dependency>
+      <!-- Helix brings an older Jackson 2, with published vulnerabilities. -->
+      <dependency>
+        <groupId>com.fasterxml.jackson.core</groupId>
+        <artifactId>jackson-core</artifactId>
+        <version>2.22.3</version>
+      </dependency>
+      <dependency>
+        <groupId>com.fasterxml.jackson.core</groupId>
+        <artifactId>jackson-databind</artifactId>
+        <version>2.22.3</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

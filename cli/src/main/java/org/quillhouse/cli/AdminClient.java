@@ -22,7 +22,6 @@ import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.NodeView;
 import org.quillhouse.node.signin.Tokens;
-import org.quillhouse.sync.Role;
 
 /// Asks a cluster's nodes over HTTP, as the admin that whoever has the cluster's folder is. Any
 /// thread may call it.
@@ -40,9 +39,9 @@ public final class AdminClient implements AutoCloseable {
     urls = folder.clusterFile().nodes().stream().map(ClusterFile.Entry::url).toList();
   }
 
-  /// A request with a token, for [#send].
+  /// A request with a token that is good for nothing else, for [#send].
   public HttpRequest.Builder request(String url) {
-    String token = tokens.issue("operator", Role.ADMIN, Duration.ofHours(1));
+    String token = tokens.issueFor(URI.create(url), "operator");
     return HttpRequest.newBuilder(URI.create(url))
         .timeout(TIMEOUT)
         .header("Authorization", "Bearer " + token);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -25,9 +26,13 @@ final class FolderLock implements AutoCloseable {
     this.file = file;
   }
 
-  /// Makes the folder if need be.
+  /// Makes the folder if need be, for this account alone.
   static FolderLock take(Path folder) throws IOException {
+    boolean isNew = !Files.exists(folder);
     Path real = Files.createDirectories(folder).toRealPath();
+    if (isNew && real.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.setPosixFilePermissions(real, PosixFilePermissions.fromString("rwx------"));
+    }
     if (!HELD.add(real)) {
       throw new IOException("another laptop is using it");
     }

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -41,6 +42,16 @@ public final class DurableFiles {
       createFolder(parentOf(folder));
       Files.createDirectories(folder);
       syncFolder(parentOf(folder));
+    }
+  }
+
+  /// Like [#createFolder], and shuts other accounts out of it, also if it was there already.
+  public static void createPrivateFolder(Path folder) throws IOException {
+    createFolder(folder);
+    try {
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    } catch (FileSystemException _) {
+      // Another account owns it, as with some mounted volumes, and has chosen who may enter.
     }
   }
 

@@ -74,7 +74,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
       enqueue(
           context,
           new Turn(
-              router.passOf(authorization).map(Doorman.Pass::user).orElse(Quotas.NOBODY),
+              router.passOf(authorization, target).map(Doorman.Pass::user).orElse(Quotas.NOBODY),
               () ->
                   CrossOrigin.allowing(target, router.answer(method, target, authorization, body))
                       .encodedFor(accepted),

@@ -17,7 +17,6 @@ import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.Pem;
 import org.quillhouse.node.signin.Tokens;
 import org.quillhouse.sync.Member;
-import org.quillhouse.sync.Role;
 
 /// Asks other nodes as an admin, on their public ports, where no keystroke between nodes can queue
 /// behind an answer. A node that never needs to never loads an HTTP client. Any thread may call it.
@@ -26,8 +25,7 @@ public final class NodeClient {
 
   private final NodeConfig config;
   private @Nullable HttpClient http;
-  private String token = "";
-  private long tokenMinute;
+  private @Nullable Tokens tokens;
 
   public NodeClient(NodeConfig config) {
     this.config = config;
@@ -55,21 +53,17 @@ public final class NodeClient {
   }
 
   private HttpRequest.Builder request(Member other, String path) {
-    return HttpRequest.newBuilder(URI.create(other.url() + path))
+    URI url = URI.create(other.url() + path);
+    return HttpRequest.newBuilder(url)
         .timeout(TIMEOUT)
-        .header("Authorization", "Bearer " + token());
+        .header("Authorization", "Bearer " + tokens().issueFor(url, "(node)"));
   }
 
-  /// Good for an hour, and used for a minute.
-  private synchronized String token() {
-    long minute = System.currentTimeMillis() / 60_000;
-    if (minute != tokenMinute) {
-      tokenMinute = minute;
-      token =
-          new Tokens(config.secret(), InstantSource.system())
-              .issue("(node)", Role.ADMIN, Duration.ofHours(1));
+  private synchronized Tokens tokens() {
+    if (tokens == null) {
+      tokens = new Tokens(config.secret(), InstantSource.system());
     }
-    return token;
+    return tokens;
   }
 
   private <T> CompletableFuture<Optional<T>> send(HttpRequest.Builder request, Class<T> type) {

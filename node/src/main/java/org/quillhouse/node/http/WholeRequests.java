@@ -5,6 +5,7 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
 import org.quillhouse.node.net.Visit;
 import org.quillhouse.sync.Role;
 import org.quillhouse.sync.wire.Wire;
@@ -34,7 +35,8 @@ final class WholeRequests extends HttpObjectAggregator {
       return false;
     }
     // Before the body comes, so that it counts against its sender and not against all strangers.
-    var pass = router.passOf(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    String target = head instanceof HttpRequest request ? request.uri() : "";
+    var pass = router.passOf(head.headers().get(HttpHeaderNames.AUTHORIZATION), target);
     pass.ifPresent(it -> visit.identify(it.user()));
     if (!super.isContentLengthInvalid(head, MAX_BODY_BYTES)) {
       return false;

@@ -35,6 +35,10 @@ final class ZooKeeperSettings {
   /// address may have half.
   static final int MAX_CLIENTS = 512;
 
+  /// ZooKeeper gives any caller a buffer of the size that it announces, before asking who it is. So
+  /// strangers can take this much of the heap for each of [#MAX_CLIENTS].
+  private static final int MAX_PACKET_BYTES = 96 << 10;
+
   private ZooKeeperSettings() {}
 
   static Address clientAddress(Member member) {
@@ -64,6 +68,10 @@ final class ZooKeeperSettings {
     set("zookeeper.commitProcessor.numWorkerThreads", 1);
     set("zookeeper.fastleader.maxNotificationInterval", 1_000);
     set("zookeeper.maxCnxns", MAX_CLIENTS);
+    set("jute.maxbuffer", MAX_PACKET_BYTES);
+    set("zk.serializer.znrecord.write.size.limit.bytes", MAX_PACKET_BYTES - 1024);
+    // Helix's assignment is the one large record, and names each node many times over.
+    set("zk.serializer.znrecord.auto-compress.threshold.bytes", MAX_PACKET_BYTES / 2);
     set("zookeeper.admin.enableServer", false);
     set("zookeeper.4lw.commands.whitelist", "");
 

@@ -10,16 +10,19 @@ import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Date;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.sync.Role;
 import org.quillhouse.sync.node.Doorman;
+import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Author;
 
 /// Makes and checks a cluster's tokens: JWTs that name a user, a role and an expiry.
@@ -34,17 +37,27 @@ public final class Tokens implements Doorman {
   private static final String ENCODED_HEADER = HEADER.toBase64URL() + ".";
   private static final TurnedDown NOT_OURS = new TurnedDown("the token is not one of this cluster");
 
+  /// Short, but longer than any two machines' clocks should differ by.
+  private static final Duration REQUEST_LIFETIME = Duration.ofMinutes(10);
+
   private final MACSigner signer;
   private final MACVerifier verifier;
   private final InstantSource clock;
   private final @Nullable Revocations revocations;
+  private final String nodeUrl;
 
   /// For those who only issue tokens, and so know of no revocation.
   public Tokens(ClusterSecret secret, InstantSource clock) {
-    this(secret, clock, null);
+    this(secret, clock, null, "");
   }
 
-  public Tokens(ClusterSecret secret, InstantSource clock, @Nullable Revocations revocations) {
+  /// For the node at `nodeUrl`.
+  public Tokens(
+      ClusterSecret secret,
+      InstantSource clock,
+      @Nullable Revocations revocations,
+      String nodeUrl) {
+    this.nodeUrl = nodeUrl;
     this.clock = clock;
     this.revocations = revocations;
     try {
@@ -65,10 +78,22 @@ public final class Tokens implements Doorman {
   }
 
   public String issue(String user, Role role, Duration lifetime) {
+    return issue(user, role, lifetime, null);
+  }
+
+  /// An admin's token that is good only for the node and the path in `url`. Without TLS anybody may
+  /// be listening on a dead node's port, and must gain next to nothing by it.
+  public String issueFor(URI url, String user) {
+    String audience = url.getScheme() + "://" + url.getRawAuthority() + url.getRawPath();
+    return issue(user, Role.ADMIN, REQUEST_LIFETIME, audience);
+  }
+
+  private String issue(String user, Role role, Duration lifetime, @Nullable String audience) {
     Instant now = clock.instant();
     var claims =
         new JWTClaimsSet.Builder()
             .subject(user)
+            .audience(audience)
             .claim("role", role.name().toLowerCase(Locale.ROOT))
             .issueTime(Date.from(now))
             .expirationTime(Date.from(now.plus(lifetime)))
@@ -92,6 +117,11 @@ public final class Tokens implements Doorman {
 
   @Override
   public Verdict check(String token) {
+    return check(token, Wire.SOCKET_PATH);
+  }
+
+  @Override
+  public Verdict check(String token, String path) {
     // Only our own header is parsed, so a stranger chooses neither the algorithm nor the JSON.
     if (token.length() > MAX_TOKEN_CHARS || !token.startsWith(ENCODED_HEADER)) {
       return NOT_OURS;
@@ -99,7 +129,7 @@ public final class Tokens implements Doorman {
     try {
       SignedJWT parsed = SignedJWT.parse(token);
       return parsed.verify(verifier) && isCanonical(parsed)
-          ? verdictOn(parsed.getJWTClaimsSet())
+          ? verdictOn(parsed.getJWTClaimsSet(), path)
           : NOT_OURS;
     } catch (ParseException | JOSEException | IllegalArgumentException _) {
       return NOT_OURS;
@@ -112,12 +142,16 @@ public final class Tokens implements Doorman {
     return Base64URL.encode(signature.decode()).equals(signature);
   }
 
-  private Verdict verdictOn(JWTClaimsSet claims) throws ParseException {
+  private Verdict verdictOn(JWTClaimsSet claims, String path) throws ParseException {
     String user = claims.getSubject();
     String role = claims.getStringClaim("role");
     Date expiry = claims.getExpirationTime();
     if (user == null || role == null || expiry == null || !isValidUser(user)) {
       return new TurnedDown("the token lacks a user, a role or an expiry");
+    }
+    List<String> audience = claims.getAudience();
+    if (!audience.isEmpty() && !audience.contains(nodeUrl + path)) {
+      return new TurnedDown("the token is for another node or another request");
     }
     Instant expiresAt = expiry.toInstant();
     if (!clock.instant().isBefore(expiresAt)) {

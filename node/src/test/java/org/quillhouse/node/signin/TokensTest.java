@@ -2,6 +2,7 @@ package org.quillhouse.node.signin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,19 @@ final class TokensTest {
 
     assertThat(tokens.check(other.issue("ana", Role.ADMIN, HOUR)))
         .isInstanceOf(Doorman.TurnedDown.class);
+  }
+
+  @Test
+  void aTokenForOneRequestIsGoodForNoOtherPathOrNode() {
+    var secret = ClusterSecret.generate();
+    var a = new Tokens(secret, () -> now, null, "http://a:7400");
+    var b = new Tokens(secret, () -> now, null, "http://b:7400");
+    String token = b.issueFor(URI.create("http://a:7400/api/status?full"), "operator");
+
+    assertThat(a.check(token, "/api/status")).isInstanceOf(Doorman.Pass.class);
+    assertThat(a.check(token, "/api/backup/shards/0")).isInstanceOf(Doorman.TurnedDown.class);
+    assertThat(a.check(token)).as("on a socket").isInstanceOf(Doorman.TurnedDown.class);
+    assertThat(b.check(token, "/api/status")).isInstanceOf(Doorman.TurnedDown.class);
   }
 
   @Test

@@ -11,4 +11,9 @@ public interface Doorman {
   record TurnedDown(String reason) implements Verdict {}
 
   Verdict check(String token);
+
+  /// The same for an HTTP request, which may also carry a token that is good for its `path` alone.
+  default Verdict check(String token, String path) {
+    return check(token);
+  }
 }
