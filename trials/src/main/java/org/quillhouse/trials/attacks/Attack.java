@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quillhouse.sync.wire.Request;
 import org.quillhouse.sync.wire.Wire;
@@ -22,16 +21,16 @@ import org.quillhouse.text.Version;
 /// The known ways to take more than one's share of a node. Each stays just within the rate at which
 /// a user may send, since an attacker who is cut off does no harm.
 public enum Attack {
-  EVERY_SEAT(Attack::takeEverySeat),
-  HALF_FRAMES(Attack::sendHalfFrames),
-  CROWDED_ROOM(Attack::crowdARoom),
-  EMPTY_STORIES(Attack::openEmptyStories),
-  LONG_PROOFS(Attack::askForLongProofs),
-  KEPT_VERSIONS(Attack::haveVersionsKept),
-  UNREAD_EDITS(Attack::leaveEditsUnread),
-  CHAINED_AUTHORS(Attack::chainAuthors),
-  REPEATED_DELETES(Attack::repeatDeletes),
-  TINY_CONTRADICTIONS(Attack::contradictLongFields);
+  EVERY_SEAT,
+  HALF_FRAMES,
+  CROWDED_ROOM,
+  EMPTY_STORIES,
+  LONG_PROOFS,
+  KEPT_VERSIONS,
+  UNREAD_EDITS,
+  CHAINED_AUTHORS,
+  REPEATED_DELETES,
+  TINY_CONTRADICTIONS;
 
   private static final int CROWD = 300;
 
@@ -40,15 +39,20 @@ public enum Attack {
 
   private static final int OPEN_GAP_MILLIS = 2;
 
-  private final Consumer<Attacker> steps;
-
-  Attack(Consumer<Attacker> steps) {
-    this.steps = steps;
-  }
-
   /// Returns with `attacker` holding all that it could get.
   public void carryOut(Attacker attacker) {
-    steps.accept(attacker);
+    switch (this) {
+      case EVERY_SEAT -> takeEverySeat(attacker);
+      case HALF_FRAMES -> sendHalfFrames(attacker);
+      case CROWDED_ROOM -> crowdARoom(attacker);
+      case EMPTY_STORIES -> openEmptyStories(attacker);
+      case LONG_PROOFS -> askForLongProofs(attacker);
+      case KEPT_VERSIONS -> haveVersionsKept(attacker);
+      case UNREAD_EDITS -> leaveEditsUnread(attacker);
+      case CHAINED_AUTHORS -> chainAuthors(attacker);
+      case REPEATED_DELETES -> repeatDeletes(attacker);
+      case TINY_CONTRADICTIONS -> contradictLongFields(attacker);
+    }
   }
 
   @Override
