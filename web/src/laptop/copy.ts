@@ -76,13 +76,18 @@ export class Copy {
 
   /** Keeps and sends the steps that `make` takes on the replica. */
   edit(make: (author: Author, epochSeconds: number) => void): void {
-    make(this.author, Math.max(0, Math.floor(this.#premises.clock.epochMillis() / 1000)));
+    make(this.author, this.#epochSeconds);
     this.ledger.onMade(this.author, this.replica.history.count(this.author));
     this.stored.onTyped();
     if (this.link) this.link.offers.offerSoon();
     else this.#owner.onLinkWanted();
     // Not at once: an editor that makes an edit has yet to show it.
     queueMicrotask(() => this.review());
+  }
+
+  /** Makes one transaction of the edits that `make` makes. None is kept or sent before it ends. */
+  transact(make: () => void): void {
+    this.replica.transact(this.author, this.#epochSeconds, make);
   }
 
   /** @param tellNode false if the node knows that the last link has ended */
@@ -133,6 +138,10 @@ export class Copy {
     if (live.length > 0) this.stored.onReceived();
     this.company.onTyping(live);
     this.review();
+  }
+
+  get #epochSeconds(): number {
+    return Math.max(0, Math.floor(this.#premises.clock.epochMillis() / 1000));
   }
 
   #onStored(): void {

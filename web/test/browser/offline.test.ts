@@ -198,3 +198,28 @@ test("a long catch-up shows its progress, and typing goes on meanwhile", async (
   await ana.says("Saved");
   expect((await ana.download()) === `Results: so far${results}`).toBe(true);
 });
+
+test("a paste over a selection that is cut off on its way up changes nothing, until all has come", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.type("He is not guilty.");
+  await ana.says("Saved");
+  const letter = () => String.fromCharCode(0x4e00 + Math.random() * 0x4000);
+  const paste = Array.from({ length: 2_000 }, () =>
+    Array.from({ length: 100 }, letter).join(""),
+  ).join("\n");
+  await ana.select("not ");
+
+  ana.line.bytesLeft = 200_000;
+  await ana.paste(paste);
+  await ana.says(/^Offline/);
+  await ben.caretAfter("guilty.");
+  await ben.type(" Ends");
+  await ben.says("Saved");
+  await ben.shows("He is not guilty. Ends");
+  expect(await savedText()).toBe("He is not guilty. Ends");
+
+  ana.line.mend();
+  await ana.says("Saved");
+  expect((await savedText()) === `He is ${paste}guilty. Ends`).toBe(true);
+  await expect.poll(() => ben.text()).not.toContain("not");
+});

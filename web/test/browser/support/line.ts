@@ -8,6 +8,8 @@ import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 export class Line {
   /** Where a connection to a port of this machine really goes; nowhere, if undefined. */
   route: (port: number) => number | undefined = (port) => port;
+  /** The line is cut once the browser has sent this many more bytes. */
+  bytesLeft = Infinity;
   readonly #server = createServer((socket) => this.#carry(socket).catch(() => socket.destroy()));
   readonly #sockets = new Set<Socket>();
   #cut = false;
@@ -25,6 +27,7 @@ export class Line {
 
   mend(): void {
     this.#cut = false;
+    this.bytesLeft = Infinity;
   }
 
   close(): void {
@@ -46,6 +49,10 @@ export class Line {
     await once(node, "connect");
     browser.write(Uint8Array.of(5, 0, 0, 1, 0, 0, 0, 0, 0, 0));
     browser.pipe(node).pipe(browser);
+    browser.on("data", ({ length }) => {
+      this.bytesLeft -= length;
+      if (this.bytesLeft <= 0) this.cut();
+    });
     node.on("close", () => browser.destroy());
     browser.on("close", () => node.destroy());
   }

@@ -114,6 +114,10 @@ class FallibleStorage extends IndexedDbStorage {
 /** A tab's way to the cluster. */
 export class Line {
   readonly dialled: string[] = [];
+  sentBytes = 0;
+  receivedBytes = 0;
+  /** The line is cut as soon as this is true after a message. */
+  cutWhen = () => false;
   readonly #open = new Set<{ silent: boolean; unheard: boolean; drop(): void }>();
 
   /** @param route where a dial really goes, or that it is "refused", or "lost" without a word */
@@ -135,12 +139,21 @@ export class Line {
     if (target === "refused") setTimeout(state.drop);
     const connection = target.startsWith("http")
       ? sockets(target, {
-          onMessage: (message) => state.silent || receiver.onMessage(message),
+          onMessage: (message) => {
+            if (state.silent) return;
+            receiver.onMessage(message);
+            this.receivedBytes += message.length;
+            if (this.cutWhen()) this.cut();
+          },
           onClosed: () => state.silent || state.drop(),
         })
       : undefined;
     return {
-      send: (message) => state.silent || state.unheard || connection?.send(message),
+      send: (message) => {
+        if (state.silent || state.unheard) return;
+        connection?.send(message);
+        this.sentBytes += message.length;
+      },
       close: () => {
         this.#open.delete(state);
         connection?.close();
@@ -154,6 +167,7 @@ export class Line {
   }
 
   mend(): void {
+    this.cutWhen = () => false;
     this.route = (url) => url;
   }
 

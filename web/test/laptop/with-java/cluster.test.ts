@@ -369,3 +369,52 @@ test("others see a selection, then the caret that follows typing, and then that 
   await tab.laptop.stop();
   await until(() => expect(company()).toEqual([]));
 });
+
+/** Text that takes over two bytes a character, however it is packed. */
+function noise(length: number): string {
+  return Array.from({ length }, () => String.fromCharCode(0x4e00 + Math.random() * 0x4000)).join(
+    "",
+  );
+}
+
+test("an upload that breaks off saves nothing, and goes on at the node that has its parts", async () => {
+  const paste = noise(1_000_000);
+  const { tab, editor } = await typing(machineOf("ana"));
+  const { line } = tab;
+  line.cutWhen = () => line.sentBytes > 1_600_000;
+
+  editor.type(paste);
+  await until(() => expect(tab.laptop.node).toBeUndefined());
+  expect(await savedText()).toBe("Markets");
+  const sentBefore = line.sentBytes;
+  line.mend();
+
+  await saved(editor);
+  expect((await savedText()) === `Markets${paste}`).toBe(true);
+  expect(line.sentBytes - sentBefore).toBeLessThan(1_600_000);
+});
+
+test("a download that breaks off shows none of a paste, in that tab, another, or after a reload", async () => {
+  const paste = noise(300_000);
+  const { editor: writer } = await typing(machineOf("ben"));
+  const machine = machineOf("ana");
+  const tab = await machine.tab();
+  const reader = await tab.open(id);
+  await until(() => expect(reader.shown).toBe("Markets"));
+  const other = await (await machine.offlineTab()).open(id);
+  tab.line.cut();
+  writer.type(paste);
+  await saved(writer);
+
+  tab.line.mend();
+  tab.line.cutWhen = () => tab.line.receivedBytes > 400_000;
+  await until(() => expect(tab.line.receivedBytes).toBeGreaterThan(400_000));
+  reader.type("!", 0);
+  await until(() => expect(other.shown).toBe("!Markets"));
+  expect(reader.shown).toBe("!Markets");
+  expect((await (await machine.offlineTab()).open(id)).shown).toBe("!Markets");
+
+  tab.line.mend();
+  await until(() => expect(other.shown.length).toBeGreaterThan("!Markets".length));
+  expect([reader, other].map(({ shown }) => shown === `!Markets${paste}`)).toEqual([true, true]);
+});

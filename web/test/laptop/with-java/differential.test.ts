@@ -18,6 +18,7 @@ import {
   AUTHORS,
   Carets,
   codePointsIn,
+  type Deed,
   lacking,
   type Move,
   moves,
@@ -65,6 +66,10 @@ class TwinDesk {
       await this.#same(move.who, { does: "set", text: move.text }, [edit]);
     } else {
       for (const deed of this.#carets.deeds(move, () => codePointsIn(replica, move.section))) {
+        if ("from" in deed && deed.to % 3 === 0) {
+          await this.#replace(move.who, deed, "né😀");
+          continue;
+        }
         const edits = perform(replica, author, deed, this.#seconds);
         await this.#same(move.who, { does: "text" in deed ? "insert" : "delete", ...deed }, edits);
       }
@@ -79,6 +84,23 @@ class TwinDesk {
       expect(replica.apply(edit).kind).toBe("applied");
     }
     await this.#same(to, { does: "take", bytes: toHex(packBatch(edits)) }, []);
+  }
+
+  /** A paste over a selection, as one transaction. */
+  async #replace(
+    who: number,
+    selection: Extract<Deed, { from: number }>,
+    text: string,
+  ): Promise<void> {
+    const [replica, author] = [this.replicas[who] as Replica, AUTHORS[who] as Author];
+    const { section, from } = selection;
+    const before = replica.history.version();
+    replica.transact(author, this.#seconds, () => {
+      perform(replica, author, selection, this.#seconds);
+      perform(replica, author, { section, at: from, text }, this.#seconds);
+    });
+    const edits = replica.history.lacking((each) => before.get(each) ?? 0, Infinity);
+    await this.#same(who, { does: "replace", ...selection, text }, edits);
   }
 
   /** Has Java do the same, which must give the same edits, stamps and all, and the same story. */

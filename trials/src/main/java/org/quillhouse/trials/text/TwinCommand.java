@@ -64,6 +64,15 @@ public final class TwinCommand implements Callable<Integer> {
           case "delete" ->
               replica.delete(
                   author, section, number(request, "from"), number(request, "to"), seconds);
+          case "replace" -> {
+            Version before = replica.history().version();
+            int from = number(request, "from");
+            int to = number(request, "to");
+            replica.beginTransaction(to - from + text.codePointCount(0, text.length()));
+            replica.delete(author, section, from, to, seconds);
+            replica.insert(author, section, from, text, seconds);
+            yield replica.history().lacking(before, Integer.MAX_VALUE);
+          }
           case "set" -> List.of(replica.setField(author, "slug", text, seconds));
           case "give" -> {
             Version have = Version.read(new ByteReader(bytes));

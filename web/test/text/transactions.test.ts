@@ -1,0 +1,82 @@
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import {
+  Author,
+  type Edit,
+  endsInsideTransaction,
+  Reassembler,
+  Replica,
+  raise,
+} from "../../src/text";
+
+const ANA = Author.of("ana", "0000000000000001");
+const BEN = Author.of("ben", "0000000000000001");
+
+const action = fc.record({
+  author: fc.constantFrom(ANA, BEN),
+  at: fc.nat(),
+  deleted: fc.oneof(fc.constant(0), fc.nat(60)),
+  inserted: fc.oneof(fc.constant(1), fc.integer({ min: 1, max: 200 })),
+});
+const fetching = fc.record({
+  download: fc.nat(1),
+  weight: fc.integer({ min: 1, max: 150 }),
+  restart: fc.constantFrom("no", "no", "no", "afresh", "resumed"),
+});
+
+test("downloads that overlap and break off never show part of an action", () => {
+  fc.assert(
+    fc.property(fc.array(fc.oneof(action, fetching, fetching), { size: "large" }), (turns) => {
+      const [source, reader] = [new Replica(), new Replica()];
+      const reassembler = new Reassembler(reader.history);
+      const ends = new Map([ANA, BEN].map((author) => [author, new Set([0])]));
+      const downloads = [new Map<Author, number>(), new Map<Author, number>()];
+      const take = (has: Map<Author, number>, weight: number): Edit[] => {
+        const page = source.history.lacking((author) => has.get(author) ?? 0, weight);
+        raise(has, page);
+        for (const edit of page) {
+          for (const part of reassembler.add(edit)) {
+            expect(["applied", "duplicate"]).toContain(reader.apply(part).kind);
+          }
+        }
+        for (const [author, counts] of ends) expect(counts).toContain(reader.history.count(author));
+        return page;
+      };
+
+      for (const turn of turns) {
+        if ("author" in turn) {
+          const from = turn.at % (source.length + 1);
+          const to = Math.min(source.length, from + turn.deleted);
+          const insert = () => source.insert(turn.author, from, "x".repeat(turn.inserted), 0);
+          if (from === to) insert();
+          else {
+            source.transact(turn.author, 0, () => {
+              source.delete(turn.author, from, to, 0);
+              insert();
+            });
+          }
+          ends.get(turn.author)?.add(source.history.count(turn.author));
+          continue;
+        }
+        if (turn.restart !== "no") {
+          const kept = turn.restart === "resumed" ? reassembler.lastParts : [];
+          downloads[turn.download] = raise(reader.history.version(), kept);
+        }
+        const wasEmpty = reassembler.isEmpty;
+        const page = take(downloads[turn.download] as Map<Author, number>, turn.weight);
+        if (wasEmpty && !endsInsideTransaction(page)) expect(reassembler.isEmpty).toBe(true);
+      }
+
+      take(reader.history.version(), Infinity);
+      expect([reader.text(), reassembler.isEmpty]).toEqual([source.text(), true]);
+    }),
+    { numRuns: 100 },
+  );
+});
+
+test("a key after a paste needs no stamp", () => {
+  const replica = new Replica();
+  replica.insert(ANA, 0, "Verdict: ", 0);
+
+  expect(replica.insert(ANA, 9, "g", 0).stamp).toBeUndefined();
+});
