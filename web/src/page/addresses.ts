@@ -3,12 +3,20 @@ import { recall, remember } from "./preferences";
 /** What a story's id may be, as an input's `pattern`. */
 export const STORY_ID = "[A-Za-z0-9][A-Za-z0-9._\\-]{0,127}";
 
-export function storyAddress(id: string): string {
-  return `/stories/${id}`;
+/** @param searched words at which the story is to open */
+export function storyAddress(id: string, searched = ""): string {
+  return `/stories/${id}${searched && `?${new URLSearchParams({ find: searched })}`}`;
+}
+
+/** The words at which to open. They leave the address, so that a reload keeps the reader's place. */
+export function takeSearchedWords(): string | undefined {
+  const words = new URLSearchParams(location.search).get("find") ?? undefined;
+  if (words !== undefined) history.replaceState(null, "", location.pathname);
+  return words;
 }
 
 export function storyIdIn(path: string): string | undefined {
-  return new RegExp(`^/stories/(${STORY_ID})$`).exec(path)?.[1];
+  return new RegExp(`^/stories/(${STORY_ID})/?$`).exec(path)?.[1];
 }
 
 /** Today's date and 50 random bits, so that it can be drawn with no node to ask. */

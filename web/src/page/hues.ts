@@ -1,16 +1,14 @@
-/** Degrees on the colour wheel. None is near the amber of the review marks. */
-const HUES = [255, 350, 160, 300, 30, 205, 130, 325, 230, 10];
+/** Degrees on the colour wheel that are left out, since they are near the amber of the review marks. */
+const AMBER = { from: 45, to: 120 };
 
-const given = new Map<string, number>();
-
-/** A user's colour. The first ten to appear on this page all differ. */
+/** A user's colour. It follows from the name alone, so it is the same on every screen. */
 export function hueOf(user: string): number {
-  let hue = given.get(user);
-  if (hue === undefined) {
-    hue = HUES[given.size % HUES.length] ?? 0;
-    given.set(user, hue);
-  }
-  return hue;
+  // FNV-1a, whose high bits differ most between names that are alike.
+  let hash = 0x811c9dc5;
+  for (const character of `${user}  `)
+    hash = Math.imul(hash ^ (character.codePointAt(0) as number), 0x01000193);
+  const span = 360 - (AMBER.to - AMBER.from);
+  return (AMBER.to + Math.floor(((hash >>> 0) / 2 ** 32) * span)) % 360;
 }
 
 /** Sets `--hue`, from which the style sheets mix a user's ink and tint. */

@@ -28,6 +28,8 @@ async function start(): Promise<void> {
   if (earlier !== undefined && earlier !== currentUser()) return;
   const token = currentToken() ?? (await askToSignIn());
   if (earlier === undefined) leaveWhenSignedOut(claimsOf(token).user, () => running);
+  const id = storyIdIn(location.pathname);
+  if (id === undefined && /^\/stories\/./.test(location.pathname)) return showBadAddress();
   if (location.pathname === "/cluster") return showCluster(token);
   const laptop = await Laptop.start({ token, servers: [location.origin] });
   running = laptop;
@@ -35,13 +37,29 @@ async function start(): Promise<void> {
   onNewToken((renewed) => renew(laptop, renewed));
   addEventListener("online", () => laptop.retryNow());
 
-  const id = storyIdIn(location.pathname);
   if (id === undefined) showHome(laptop);
   else await showStory(laptop, await laptop.open(id));
 
   // Both are missing on plain HTTP to another machine, where the page needs a network to load.
   await navigator.serviceWorker?.register("/service-worker.js").catch(console.warn);
   await navigator.storage?.persist().catch(console.warn);
+}
+
+function showBadAddress(): void {
+  document.body.replaceChildren(
+    masthead(),
+    element(
+      "main",
+      { class: "message" },
+      element("h1", {}, "No story has this address"),
+      element(
+        "p",
+        {},
+        "A story’s id has only letters, digits, dots, dashes and underscores. Check that the whole link was copied.",
+      ),
+      element("a", { class: "button primary", href: "/" }, "Look on the desk"),
+    ),
+  );
 }
 
 function showFailure(failure: unknown): void {

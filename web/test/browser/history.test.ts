@@ -23,7 +23,7 @@ test("a reporter steps back, sees who changed a verdict, and restores it, all of
   expect(
     await ana.page.getByRole("list", { name: "Revisions" }).getByRole("button").allTextContents(),
   ).toEqual([
-    expect.stringMatching(/^ben.*added 12, cut 13, set headline$/),
+    expect.stringMatching(/^ben.*added 12, cut 13, changed headline$/),
     expect.stringMatching(/^ana.*added 57$/),
   ]);
   await expectNothingFromAxe(ana);
@@ -38,6 +38,59 @@ test("a reporter steps back, sees who changed a verdict, and restores it, all of
 
   await ana.press("ControlOrMeta+z");
   await ben.shows("She was found to blame on Monday.\nSentencing is in June.");
+});
+
+test("restoring a version gives exactly its text and headline, and struck-out words never come back", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.paste("At least 12 people died");
+  await ben.shows("At least 12 people died");
+  await ben.select("12");
+  await ben.type("14");
+  await ben.headline.fill("14 dead");
+  await ana.shows("14 dead", ana.headline);
+  await ana.press("ControlOrMeta+Home");
+  await ana.type("DRAFT ");
+  await ana.press("ControlOrMeta+End");
+  await ana.type("\nMy last line");
+  await ana.headline.fill("Dozens dead");
+  const now = await ana.text();
+
+  await ana.button("History").click();
+  await ana.button("Earlier").click();
+  await ana.page.getByRole("textbox", { name: "The story as it was" }).focus();
+  await ana.press("ControlOrMeta+a");
+  await ana.button("Restore selection").click();
+  await ben.shows("At least 14 people died");
+  await ana.press("ControlOrMeta+z");
+  await ben.shows(now);
+
+  await ana.button("History").click();
+  await ana.page
+    .getByRole("list", { name: "Revisions" })
+    .getByRole("button", { name: /^ben/ })
+    .click();
+  await ana.button("Restore this version").click();
+  await ben.shows("At least 14 people died");
+  await ben.shows("14 dead", ben.headline);
+});
+
+test("restoring a passage asks before it cuts much that was typed there since", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.paste("Dead: 12");
+  await ben.shows("Dead: 12");
+  await ben.select("12");
+  await ben.paste(`14${"\nMore to come.".repeat(20)}`);
+  await ben.button("History").click();
+  await ben.button("Earlier").click();
+  await ben.page.getByRole("textbox", { name: "The story as it was" }).focus();
+  await ben.press("End");
+  await ben.press("Shift+ArrowLeft", 2);
+
+  await ben.button("Restore selection").click();
+  await ben.page.getByText("This cuts 282 characters").waitFor();
+  await ben.button("Restore selection").click();
+
+  await ben.shows("Dead: 12");
 });
 
 test("each change of a revision can be brought into view in a long story", async () => {

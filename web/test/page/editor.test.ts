@@ -5,7 +5,10 @@ import { composed } from "../../src/page/editor/binding";
 import { dividerIfDue, myHistory, redoMine, undoMine } from "../../src/page/editor/undo";
 import { wordCount } from "../../src/page/editor/word-count";
 
-const prose = fc.string({ unit: fc.constantFrom("a", "b", " ", "\n", "\r"), maxLength: 8 });
+const prose = fc.string({
+  unit: fc.constantFrom("a", "b", " ", "\n", "\r", "津", "。"),
+  maxLength: 8,
+});
 
 /** A text, some changes made to it in turn, and the text that they leave. */
 const histories = fc
@@ -29,7 +32,7 @@ test("others' changes, shown all at once, give the text and word count of each i
       const changed = state.update({ changes: composed(changes, before.length) }).state;
 
       expect(changed.doc.toString()).toBe(after);
-      expect(changed.field(wordCount)).toBe(after.match(/\S+/g)?.length ?? 0);
+      expect(changed.field(wordCount)).toBe(after.match(/津|[^\s津。]+/g)?.length ?? 0);
     }),
     { numRuns: 2_000 },
   );

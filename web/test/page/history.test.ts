@@ -1,8 +1,8 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { restoration } from "../../src/page/history/restoration";
+import { type Restoration, restoration } from "../../src/page/history/restoration";
 import { type Run, Timeline } from "../../src/page/history/timeline";
-import { Author, Replica } from "../../src/text";
+import { Author, Replica, type Section } from "../../src/text";
 
 const AUTHORS = ["ana", "ben"].map((user) => Author.of(user, "0000000000000001"));
 const place = fc.nat(1000);
@@ -38,6 +38,10 @@ function written(turns: { at: number; cut: number; text: string }[]) {
 
 function storyOf(replica: Replica) {
   return {
+    section: (name: Section) => ({
+      length: replica.lengthOf(name),
+      stretches: (from: number, to: number) => replica.stretches(from, to, name),
+    }),
     length: replica.length,
     stretches: replica.stretches.bind(replica),
     positionOf: replica.positionOf.bind(replica),
@@ -77,23 +81,60 @@ test("each put of a script is a revision, however soon the next follows", () => 
   ]);
 });
 
-test("a restored passage reads as it was selected, and nothing outside it changes", () => {
+function changed(text: string, { changes }: Restoration): string {
+  return changes.reduceRight(
+    (text, { from, to, insert }) => text.slice(0, from) + insert + text.slice(to),
+    text,
+  );
+}
+
+test("a restored version is exactly that version, also if it is restored as a selection", () => {
+  fc.assert(
+    fc.property(splices, place, (turns, revision) => {
+      const { story, drafts, timeline } = written(turns);
+      const runs = timeline.runsAt(revision % drafts.length);
+
+      for (const end of [undefined, textOf(runs).length]) {
+        expect(changed(drafts.at(-1) as string, restoration(story, runs, 0, end))).toBe(
+          drafts[revision % drafts.length],
+        );
+      }
+    }),
+    { numRuns: 1000 },
+  );
+});
+
+test("a restored passage reads as it did, without the struck-out words, and nothing else changes", () => {
   fc.assert(
     fc.property(splices, place, place, place, (turns, revision, one, other) => {
       const { story, drafts, timeline } = written(turns);
       const runs = timeline.runsAt(revision % drafts.length);
       const ends = [position(textOf(runs), one), position(textOf(runs), other)];
       const [start, end] = [Math.min(...ends), Math.max(...ends)];
+      const struckOut = runs.map(({ text, change }) =>
+        change === "cut" ? "#".repeat(text.length) : text,
+      );
+      const passage = struckOut.join("").slice(start, end).replaceAll("#", "");
 
-      const { changes, from, to } = restoration(story, runs, start, end);
+      const restored = restoration(story, runs, start, end);
 
       const now = drafts.at(-1) as string;
-      const restored = changes.reduceRight(
-        (text, change) => text.slice(0, change.from) + change.insert + text.slice(change.to),
-        now,
+      expect(changed(now, restored)).toBe(
+        now.slice(0, restored.from) + passage + now.slice(restored.to),
       );
-      expect(restored).toBe(now.slice(0, from) + textOf(runs).slice(start, end) + now.slice(to));
     }),
     { numRuns: 1000 },
   );
+});
+
+test("restoring a figure takes out the one that replaced it, and nothing else", () => {
+  const { story, drafts, timeline } = written([
+    { at: 0, cut: 0, text: "Dead: 12." },
+    { at: 6, cut: 2, text: "14" },
+    { at: 9, cut: 0, text: " More to come." },
+  ]);
+
+  const restored = restoration(story, timeline.runsAt(0), 6, 8);
+
+  expect(changed(drafts[2] as string, restored)).toBe("Dead: 12. More to come.");
 });

@@ -14,15 +14,32 @@ export const wordCount = StateField.define<number>({
   },
 });
 
+/** Chinese and Japanese have no spaces, so each character is a word, as word processors count. */
 export function wordsStartingIn(doc: Text, from: number, to: number): number {
   const text = doc.sliceString(Math.max(0, from - 1), to);
   let words = 0;
-  let afterSpace = from === 0;
+  let inWord = false;
   for (let index = 0; index < text.length; index++) {
     const code = text.charCodeAt(index);
-    const space = code <= 0x20 || code === 0xa0 || code === 0x3000;
-    if (afterSpace && !space) words++;
-    afterSpace = space;
+    const alone = code >= 0x3005 && isWordAlone(code);
+    const joins = !alone && code > 0x20 && code !== 0xa0 && !(code >= 0x3000 && isWideBreak(code));
+    if ((alone || (joins && !inWord)) && (index > 0 || from === 0)) words++;
+    inWord = joins;
   }
   return words;
+}
+
+/** Kana and ideographs. The rare ideographs that take two units count as letters. */
+function isWordAlone(code: number): boolean {
+  return (
+    (0x3005 <= code && code <= 0x3007) ||
+    (0x3041 <= code && code <= 0x30fa) ||
+    (0x3400 <= code && code <= 0x9fff) ||
+    (0xf900 <= code && code <= 0xfaff)
+  );
+}
+
+/** The wide space and wide punctuation. */
+function isWideBreak(code: number): boolean {
+  return code <= 0x30ff || (0xff01 <= code && code <= 0xff0f) || (0xff1a <= code && code <= 0xff20);
 }

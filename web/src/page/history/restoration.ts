@@ -8,25 +8,55 @@ export interface Restoration {
   readonly to: number;
 }
 
+type Source = Pick<Story, "length" | "stretches" | "positionOf">;
 type Character = Pick<Deed, "author" | "step">;
 
+/** The characters of a version that were selected, and those on either side of them. */
+interface Passage {
+  before: Character | undefined;
+  wanted: Character[];
+  after: Character | undefined;
+}
+
 /**
- * What makes a passage of `runs` read as it does there: its deleted characters are typed again, and
- * whatever has come between its ends is deleted. Characters that are still there are left alone, so
- * they keep their author, and others' edits to them still apply.
+ * What makes a passage of `runs` read as it did in that version: its deleted characters are typed
+ * again, and whatever has come between its ends is deleted. Characters that are still there are left
+ * alone, so they keep their author, and others' edits to them still apply. The words that the
+ * version struck out are shown in `runs`, but are no part of it.
+ *
+ * With all of the version selected, the result is exactly that version.
  */
 export function restoration(
-  story: Pick<Story, "stretches" | "positionOf">,
+  story: Source,
   runs: readonly Run[],
-  start: number,
-  end: number,
+  start = 0,
+  end = Infinity,
 ): Restoration {
-  const wanted = charactersBetween(runs, start, end);
-  const after = ({ author, step }: Character) =>
-    story.positionOf({ left: { author, number: step } }) as number;
+  const { before, wanted, after } = passageBetween(runs, start, end);
   const [first, last] = [wanted[0], wanted.at(-1)];
+  const isWhole = !before && !after && (first !== undefined || end === Infinity);
+  if (isWhole)
+    return { changes: changesBetween(story, 0, story.length, wanted), from: 0, to: story.length };
   if (!first || !last) return { changes: [], from: 0, to: 0 };
 
+  // Words typed in place of the passage's first or last ones stand just outside it. They must go, or
+  // a "12" that became "14" would come back as "1412". If the neighbour went too, they replaced more.
+  const reaches = (end: Character, neighbour?: Character) =>
+    isDeleted(story, end) && !(neighbour && isDeleted(story, neighbour));
+  let { from } = placeOf(story, first);
+  let { to } = placeOf(story, last);
+  if (reaches(first, before)) from = before ? placeOf(story, before).to : 0;
+  if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
+  return { changes: changesBetween(story, from, to, wanted), from, to };
+}
+
+/** What leaves just the `wanted` characters between two positions. */
+function changesBetween(
+  story: Source,
+  from: number,
+  to: number,
+  wanted: readonly Character[],
+): Restoration["changes"] {
   const changes: Restoration["changes"] = [];
   const change = (from: number, to: number, insert: string) => {
     const previous = changes.at(-1);
@@ -35,40 +65,59 @@ export function restoration(
   };
   // Characters never change their order, so one walk meets the wanted ones in turn.
   let met = 0;
-  let from = 0;
-  for (const stretch of story.stretches(after(first), after(last))) {
+  for (const stretch of story.stretches(from, to)) {
     let { at } = stretch;
     let { step } = stretch.typed;
     for (const character of stretch.text) {
       const next = wanted[met];
       const width = stretch.length > 0 ? character.length : 0;
       if (next?.author === stretch.typed.author && next.step === step) {
-        if (met++ === 0) from = at;
+        met++;
         if (width === 0) change(at, at, character);
-      } else if (next && met > 0 && width > 0) {
+      } else if (width > 0 && from <= at && at < to) {
         change(at, at + width, "");
       }
       at += width;
       step++;
     }
   }
-  return { changes, from, to: after(last) };
+  return changes;
 }
 
-function charactersBetween(runs: readonly Run[], start: number, end: number): Character[] {
-  const characters: Character[] = [];
-  let runStart = 0;
-  for (const { first, text } of runs) {
-    if (runStart < end && runStart + text.length > start) {
-      let at = runStart;
-      let { step } = first;
-      for (const character of text) {
-        if (start <= at && at < end) characters.push({ author: first.author, step });
-        at += character.length;
-        step++;
-      }
+/** Where a character stands now. A deleted one takes no room. */
+function placeOf(story: Source, { author, step }: Character): { from: number; to: number } {
+  const to = story.positionOf({ left: { author, number: step } }) as number;
+  const own = story
+    .stretches(to, to)
+    .find(
+      ({ typed, typedLast }) =>
+        typed.author === author && typed.step <= step && step <= typedLast.step,
+    );
+  const width = own ? own.length / (own.typedLast.step - own.typed.step + 1) : 0;
+  return { from: to - width, to };
+}
+
+function isDeleted(story: Source, character: Character): boolean {
+  const { from, to } = placeOf(story, character);
+  return from === to;
+}
+
+function passageBetween(runs: readonly Run[], start: number, end: number): Passage {
+  const passage: Passage = { before: undefined, wanted: [], after: undefined };
+  let at = 0;
+  for (const { first, text, change } of runs) {
+    if (change === "cut") {
+      at += text.length;
+      continue;
     }
-    runStart += text.length;
+    let { step } = first;
+    for (const { length } of text) {
+      const character = { author: first.author, step: step++ };
+      if (at >= end) return { ...passage, after: character };
+      if (at < start) passage.before = character;
+      else passage.wanted.push(character);
+      at += length;
+    }
   }
-  return characters;
+  return passage;
 }

@@ -1,4 +1,12 @@
-import type { Deed, FieldName, Story, Stretch } from "../../laptop";
+import {
+  type Deed,
+  type FieldName,
+  isSection,
+  SECTIONS,
+  type Section,
+  type Story,
+  type Stretch,
+} from "../../laptop";
 import { FIELD_LABELS } from "../fields";
 
 /** An author's bursts are one revision until a pause this long, or for this long in all. */
@@ -7,17 +15,22 @@ const LONGEST_MILLIS = 180_000;
 /** A burst that deletes this much begins a revision, so that what it deleted can be seen whole. */
 const LARGE_CUT = 20;
 
-export type Source = Pick<Story, "length" | "stretches" | "fieldChanges">;
+export interface Source extends Pick<Story, "fieldChanges"> {
+  section(name: Section): Pick<Story, "length" | "stretches">;
+}
 
 /** What one user did in one go. */
 export interface Revision {
   readonly user: string;
   /** By that user's clock. */
   readonly timeMillis: number;
-  /** In UTF-16 units. */
+  /** In UTF-16 units of the body. */
   added: number;
   cut: number;
+  /** The fields that it set, and their values. */
   readonly fields: Map<FieldName, string>;
+  /** Which of the headline and the note it changed. */
+  readonly sections: Set<Section>;
 }
 
 /** Consecutive characters of one author, as a revision shows them. */
@@ -28,6 +41,7 @@ export interface Run {
 }
 
 interface Life {
+  readonly section: Section;
   readonly stretch: Stretch;
   readonly text: string;
   /** The revisions in which it came and went. */
@@ -46,12 +60,15 @@ export class Timeline {
   readonly #lives: Life[];
 
   constructor(story: Source) {
-    const stretches = story
-      .stretches(0, story.length)
-      .map((stretch) => ({ stretch, text: stretch.text }));
+    const stretches = SECTIONS.flatMap((section) => {
+      const part = story.section(section);
+      return part
+        .stretches(0, part.length)
+        .map((stretch) => ({ section, stretch, text: stretch.text }));
+    });
     const fieldChanges = story
       .fieldChanges()
-      .filter(({ name }) => Object.hasOwn(FIELD_LABELS, name));
+      .filter(({ name }) => Object.hasOwn(FIELD_LABELS, name) && !isSection(name));
     const bursts = new Map<number, { deed: Deed; cut: number }>();
     const note = (deed: Deed, cut: number) =>
       bursts.set(deed.burst, { deed, cut: cut + (bursts.get(deed.burst)?.cut ?? 0) });
@@ -68,22 +85,28 @@ export class Timeline {
       revision(indexOf(set)).fields.set(name as FieldName, value);
     }
     this.#lives = stretches
-      .map(({ stretch, text }) => {
+      .map(({ section, stretch, text }) => {
         const died = Math.min(...stretch.deleted.map(indexOf));
-        return { stretch, text, born: indexOf(stretch.typed), died };
+        return { section, stretch, text, born: indexOf(stretch.typed), died };
       })
       // A slip that was typed and taken back in one revision is in none.
       .filter(({ born, died }) => born < died);
-    for (const { text, born, died } of this.#lives) {
-      revision(born).added += text.length;
-      if (died !== Infinity) revision(died).cut += text.length;
+    for (const { section, text, born, died } of this.#lives) {
+      const [came, went] = [revision(born), this.revisions[died]];
+      if (section === "body") {
+        came.added += text.length;
+        if (went) went.cut += text.length;
+      } else {
+        came.sections.add(section);
+        went?.sections.add(section);
+      }
     }
   }
 
   /** The text after a revision, together with what that revision cut. */
-  runsAt(index: number): Run[] {
+  runsAt(index: number, section: Section = "body"): Run[] {
     return this.#lives
-      .filter(({ born, died }) => born <= index && index <= died)
+      .filter((life) => life.section === section && life.born <= index && index <= life.died)
       .map(({ stretch, text, born, died }) => ({
         first: stretch.typed,
         text,
@@ -105,7 +128,14 @@ export class Timeline {
         Math.abs(timeMillis - previous.timeMillis) > PAUSE_MILLIS ||
         Math.abs(timeMillis - last.timeMillis) > LONGEST_MILLIS
       ) {
-        this.revisions.push({ user: author.user, timeMillis, added: 0, cut: 0, fields: new Map() });
+        this.revisions.push({
+          user: author.user,
+          timeMillis,
+          added: 0,
+          cut: 0,
+          fields: new Map(),
+          sections: new Set(),
+        });
       }
       previous = deed;
       indexes.set(deed.burst, this.revisions.length - 1);

@@ -1,9 +1,9 @@
 import type { Laptop, StorySummary } from "../../laptop";
 import { button, element, fill, say } from "../element";
 import { icon } from "../icons";
+import { termsOf } from "../search-terms";
 import { throttle } from "../throttle";
 import { DeskFeed, type Listing } from "./desk-feed";
-import { wordsOf } from "./marked";
 import { type Row, StoryList } from "./story-list";
 
 const VIEWS = { all: "All", mine: "Mine", laptop: "On this laptop" };
@@ -135,9 +135,9 @@ export class Desk {
   }
 
   #localRows(): Row[] {
-    const wanted = [...wordsOf(this.#words)];
+    const wanted = [...termsOf(this.#words)];
     const matches = ({ id, slug, headline, opening }: StorySummary) => {
-      const words = wordsOf([id, slug, headline, opening].join(" "));
+      const words = termsOf([id, slug, headline, opening].join(" "));
       return wanted.every((word) => words.has(word));
     };
     return (wanted.length > 0 ? this.#local.filter(matches) : this.#local)

@@ -2,9 +2,10 @@ import { storyAddress } from "../addresses";
 import { avatar } from "../avatar";
 import { type Child, element, fill } from "../element";
 import { count, moment } from "../phrases";
+import { termsOf } from "../search-terms";
 import { stateTags } from "../wire-state";
 import type { Card } from "./desk-feed";
-import { marked, wordsOf } from "./marked";
+import { marked } from "./marked";
 
 export interface Row extends Card {
   /** Edits on this laptop that the cluster lacks. */
@@ -61,11 +62,12 @@ export class StoryList {
 
   #draw(row: Row, searched: string): HTMLElement {
     const old = this.#drawn.get(row.id);
-    const link = old?.link ?? element("a", { href: storyAddress(row.id) });
+    const link = old?.link ?? element("a");
+    link.setAttribute("href", storyAddress(row.id, searched));
     const item = old?.item ?? element("li", {}, link);
     const when = ago(row.changedAtMillis);
     const shows = JSON.stringify([{ ...row, changedAtMillis: when }, searched]);
-    if (old?.shows !== shows) fill(link, ...contents(row, when, wordsOf(searched)));
+    if (old?.shows !== shows) fill(link, ...contents(row, when, termsOf(searched)));
     this.#drawn.set(row.id, { item, link, shows });
     return item;
   }

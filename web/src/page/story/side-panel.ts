@@ -14,6 +14,7 @@ export interface Pane {
 export class SidePanel {
   readonly element = element("aside", { class: "side-panel", tabindex: "-1", hidden: "" });
   #open: Pane | undefined;
+  #cameFrom: HTMLElement | undefined;
 
   constructor() {
     this.element.addEventListener("keydown", ({ key }) => {
@@ -25,6 +26,21 @@ export class SidePanel {
     pane.opener.setAttribute("aria-expanded", "false");
     pane.opener.addEventListener("click", () => {
       if (this.#open === pane) return this.#close();
+      this.show(pane);
+      this.element.focus();
+    });
+  }
+
+  /** Ctrl (or ⌘) and `key` lead to the pane from anywhere, and Escape then leads back. */
+  addShortcut(pane: Pane, key: string): void {
+    pane.opener.ariaKeyShortcuts = `Control+${key} Meta+${key}`;
+    pane.opener.title = `${pane.title} (${/Mac|iP/.test(navigator.platform) ? "⌘" : "Ctrl"}+${key})`;
+    addEventListener("keydown", (event) => {
+      const isIt = event.key === key && (event.ctrlKey || event.metaKey) && !event.altKey;
+      if (!isIt || document.querySelector("dialog[open]")) return;
+      event.preventDefault();
+      const from = event.composedPath()[0];
+      if (from instanceof HTMLElement && !this.element.contains(from)) this.#cameFrom = from;
       this.show(pane);
       this.element.focus();
     });
@@ -45,7 +61,8 @@ export class SidePanel {
 
   #close(): void {
     this.#open?.opener.setAttribute("aria-expanded", "false");
-    this.#open?.opener.focus();
+    (this.#cameFrom ?? this.#open?.opener)?.focus({ preventScroll: true });
+    this.#cameFrom = undefined;
     this.#open = undefined;
     this.element.hidden = true;
     fill(this.element);

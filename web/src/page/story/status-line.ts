@@ -44,7 +44,7 @@ export class StatusLine {
 function wordsIn(state: EditorState): string {
   const { from, to, empty } = state.selection.main;
   const all = count(state.field(wordCount), "word");
-  return empty ? all : `${figure(wordsStartingIn(state.doc, from, to))} of ${all}`;
+  return empty ? all : `${all} · ${figure(wordsStartingIn(state.doc, from, to))} selected`;
 }
 
 /** Says in words what the colours say, for those who cannot see them. */

@@ -17,6 +17,8 @@ import { WirePane } from "../wire/wire-pane";
 import { followIfArchived } from "./archived-story";
 import { download } from "./download";
 import { PeoplePane } from "./people-pane";
+import { printWhole } from "./print";
+import { keepReadingPlace } from "./reading-place";
 import { SaveIndicator } from "./save-indicator";
 import { askToSetAside } from "./set-aside-dialog";
 import { SidePanel } from "./side-panel";
@@ -59,6 +61,8 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   await firstCopy(story);
   keepNamed(story, title);
   warnUntilFetched(story, notices);
+  warnIfNew(story, readOnly, notices);
+  printWhole(story);
   fill(sheet, header);
   const optionsFor = (text: Story, ...extensions: Extension[]): EditorOptions => ({
     readOnly,
@@ -84,9 +88,11 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   tools.before(wire.tags);
   status.element.prepend(wire.narrowTags);
   panel.add(wire);
-  const history = iconButton("history", "History", () => showHistory(story, view));
+  const history = iconButton("history", "History", () => showHistory(story, views));
   fill(tools, ...toolbar(story, views), history, review.opener, wire.opener, people.opener);
   bar.prepend(skip);
+  panel.addShortcut(wire, "Enter");
+  keepReadingPlace(story, view);
   view.focus();
 }
 
@@ -113,6 +119,23 @@ function warnUntilFetched(story: Story, notices: Notices): void {
     actions: { Dismiss: dismiss },
   });
   story.onStatus(() => story.live && dismiss());
+}
+
+/** A mistyped id looks just like a new story. */
+function warnIfNew(story: Story, readOnly: boolean, notices: Notices): void {
+  if (!story.isBlank || wasBegunHere(story.id)) return;
+  const notice = {
+    alarm: false,
+    title: `There is no story “${story.id}”.`,
+    detail: readOnly ? "Check the address." : "Check the address, or start writing to make it.",
+    actions: { "Look on the desk": () => location.assign("/") },
+  };
+  const show = () => {
+    notices.set("new", story.isBlank && story.live ? notice : undefined);
+    if (!story.isBlank) for (const stop of stops) stop();
+  };
+  const stops = [story.onStatus(show), story.onFields(show), story.onChange(show)];
+  show();
 }
 
 function keepNamed(story: Story, heading: HTMLElement): void {

@@ -1,6 +1,7 @@
 package org.quillhouse.cli;
 
 import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.signin.RevocationRoutes;
 import org.quillhouse.node.signin.RevocationRoutes.Outcome;
 import org.quillhouse.node.signin.Tokens;
@@ -25,12 +26,27 @@ final class RevokeCommand implements Runnable {
     if (!Tokens.isValidUser(user)) {
       throw new ParameterException(spec.commandLine(), "a user's name is " + Tokens.USER_RULE);
     }
+    // The name is revoked even if it is in doubt: in an emergency that must not wait for an answer.
     Outcome outcome = revoke(dir.folder());
+    doubtIfUnknown(dir.folder());
     System.out.println("Tokens issued to " + user + " up to " + outcome.revokedAt() + " are void.");
     if (!outcome.unconfirmed().isEmpty()) {
       System.out.println(
           "Will hear of it when they are back: " + String.join(", ", outcome.unconfirmed()));
     }
+  }
+
+  private void doubtIfUnknown(ClusterFolder folder) {
+    if (folder.tokenHolders().all().contains(user)) {
+      return;
+    }
+    String doubt = "no token for " + user + " was issued from " + folder.path();
+    if (!folder.hasProvider()) {
+      throw new SetupException(
+          doubt
+              + "; check the name in its file `users`. Any that were issued elsewhere are now void");
+    }
+    System.err.println("Note: " + doubt + ". Check that the provider spells the name this way.");
   }
 
   private Outcome revoke(ClusterFolder folder) {

@@ -44,7 +44,9 @@ final class TokenCommand implements Runnable {
     if (!users.stream().allMatch(Tokens::isValidUser)) {
       throw new ParameterException(spec.commandLine(), "a user's name is " + Tokens.USER_RULE);
     }
-    var tokens = new Tokens(new ClusterFolder(dir).secret(), InstantSource.system());
+    var folder = new ClusterFolder(dir);
+    var tokens = new Tokens(folder.secret(), InstantSource.system());
+    folder.tokenHolders().add(users);
     System.out.println(
         users.stream()
             .map(user -> tokens.issue(user, role, lifetime))

@@ -156,10 +156,12 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private static String link(ClusterFolder folder, ClusterFile.Entry node) {
-    String user = System.getProperty("user.name", "");
+    String login = System.getProperty("user.name", "");
+    String user = Tokens.isValidUser(login) ? login : "admin";
+    folder.tokenHolders().add(List.of(user));
     String token =
         new Tokens(folder.secret(), InstantSource.system())
-            .issue(Tokens.isValidUser(user) ? user : "admin", Role.ADMIN, TokenCommand.LIFETIME);
+            .issue(user, Role.ADMIN, TokenCommand.LIFETIME);
     return node.url() + "/#token=" + token;
   }
 

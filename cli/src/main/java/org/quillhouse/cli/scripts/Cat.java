@@ -14,7 +14,8 @@ public final class Cat implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Target target = options.target();
-    var deadline = new Deadline(options.timeout, "no node could give the story's text in time");
+    var deadline =
+        new Deadline(target, options.timeout, "no node could give the story's text in time");
     Optional<Target.Answer> answer = target.ask("text");
     while (answer.isEmpty()) {
       deadline.pause(1000);

@@ -1,36 +1,80 @@
 package org.quillhouse.cli.scripts;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
 
 /// How long a command may still wait. After that, waiting fails with one line for its user.
+///
+/// A laptop never says why it is not connected. So once the wait has grown long, another thread
+/// asks the servers over HTTP. That gives the line its reason, and ends a wait that cannot succeed.
 final class Deadline {
+  private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(2);
+  private static final long POLL_MILLIS = 100;
+
+  private final Target target;
   private final long endNanos;
   private final String excuse;
+  private long nextCheckNanos;
+  private volatile boolean checking;
+  private volatile String trouble = "";
+  private volatile @Nullable SetupException hopeless;
 
-  Deadline(Duration timeout, String excuse) {
-    this.endNanos = System.nanoTime() + timeout.toNanos();
+  Deadline(Target target, Duration timeout, String excuse) {
+    long now = System.nanoTime();
+    this.target = target;
+    this.endNanos = now + timeout.toNanos();
     this.excuse = excuse;
+    nextCheckNanos = now + Math.min(BETWEEN_CHECKS.toNanos(), timeout.toNanos() / 4);
   }
 
   void pause(long millis) throws InterruptedException {
-    if (System.nanoTime() - endNanos > 0) {
-      throw new SetupException(excuse);
-    }
+    failIfOver();
     Thread.sleep(millis);
   }
 
   <T> T await(CompletableFuture<T> future) throws InterruptedException {
+    while (true) {
+      try {
+        return future.get(POLL_MILLIS, MILLISECONDS);
+      } catch (TimeoutException _) {
+        failIfOver();
+      } catch (ExecutionException _) {
+        throw new SetupException(String.valueOf(future.exceptionNow().getMessage()));
+      }
+    }
+  }
+
+  private void failIfOver() {
+    SetupException failure = hopeless;
+    if (failure != null) {
+      throw failure;
+    }
+    long now = System.nanoTime();
+    if (now - endNanos > 0) {
+      throw new SetupException(trouble.isEmpty() ? excuse : excuse + " (" + trouble + ")");
+    }
+    if (now - nextCheckNanos > 0 && !checking) {
+      nextCheckNanos = now + BETWEEN_CHECKS.toNanos();
+      checking = true;
+      Thread.startVirtualThread(this::check);
+    }
+  }
+
+  private void check() {
     try {
-      return future.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException _) {
-      throw new SetupException(excuse);
-    } catch (ExecutionException _) {
-      throw new SetupException(String.valueOf(future.exceptionNow().getMessage()));
+      trouble = target.trouble();
+    } catch (SetupException e) {
+      hopeless = e;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      checking = false;
     }
   }
 }

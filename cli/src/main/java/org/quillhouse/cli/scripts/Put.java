@@ -15,6 +15,7 @@ import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.laptop.OpenStory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /// Makes a story's text equal to the input, and can be repeated however the last try ended.
 ///
@@ -27,11 +28,20 @@ public final class Put implements Callable<Integer> {
 
   @Mixin TargetOptions options;
 
+  @Option(names = "--allow-empty", description = "Takes empty input, and empties the story.")
+  boolean allowEmpty;
+
   @Override
   public Integer call() throws InterruptedException, IOException {
     Target target = options.target();
     String user = TokenUser.of(target.options().token());
-    var attempt = new Attempt(user, readInput(), new SecureRandom(), InstantSource.system());
+    String input = readInput();
+    // A command that fails before a pipe gives no input, or just the end of a line.
+    if (input.isBlank() && !allowEmpty) {
+      throw new SetupException(
+          "the input is empty, so nothing was changed; --allow-empty empties the story");
+    }
+    var attempt = new Attempt(user, input, new SecureRandom(), InstantSource.system());
     try (var script = new ScriptLaptop(target, options.timeout)) {
       Laptop laptop = script.laptop();
       Story story = script.story();

@@ -14,7 +14,6 @@ import org.quillhouse.sync.laptop.LaptopListener;
 /// A laptop that lives for one command and edits one story. Where a person's laptop would keep its
 /// edits and wait, this one fails with a line for the user.
 public final class ScriptLaptop implements AutoCloseable {
-  private final Target target;
   private final Deadline deadline;
   private final Fleet fleet;
   private final Laptop laptop;
@@ -22,8 +21,7 @@ public final class ScriptLaptop implements AutoCloseable {
   private volatile @Nullable String refusal;
 
   ScriptLaptop(Target target, Duration timeout) throws InterruptedException, IOException {
-    this.target = target;
-    deadline = new Deadline(timeout, "not known to be saved; run it again");
+    deadline = new Deadline(target, timeout, "not known to be saved; run it again");
     fleet = target.newFleet();
     try {
       laptop = deadline.await(fleet.start(Scratch.folder(), target.options(), new Refusals()));
@@ -50,13 +48,10 @@ public final class ScriptLaptop implements AutoCloseable {
 
   /// Waits until the story is up to date, and none of this laptop's edits is unsaved.
   public void awaitSettled() throws InterruptedException {
-    for (int waits = 1; !story.isLive() || story.unsaved() > 0; waits++) {
+    while (!story.isLive() || story.unsaved() > 0) {
       String reason = story.whyClosed().orElse(refusal);
       if (reason != null) {
         throw new SetupException(reason);
-      }
-      if (waits % 500 == 0) {
-        target.failIfSignedOut();
       }
       deadline.pause(10);
     }

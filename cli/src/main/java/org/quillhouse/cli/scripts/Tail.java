@@ -28,7 +28,7 @@ public final class Tail implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, IOException {
     Target target = options.target();
-    var deadline = new Deadline(options.timeout, "no node could give the story in time");
+    var deadline = new Deadline(target, options.timeout, "no node could give the story in time");
     Path folder = Scratch.folder();
     Fleet fleet = target.newFleet();
     Laptop laptop = deadline.await(fleet.start(folder, target.options(), new LaptopListener() {}));

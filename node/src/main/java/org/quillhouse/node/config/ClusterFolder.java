@@ -16,6 +16,7 @@ import org.quillhouse.sync.Member;
 /// ```
 /// cluster.json      where everything is
 /// cluster.key       the secret, from which tokens are made
+/// users             who was given a token
 /// ca.pem, ca.key    with TLS: the authority that signs nodes' certificates
 /// nodes/NAME/       all that one node needs, to be copied to its machine:
 ///   node.json, cluster.key, data/, and with TLS node.pem, node.key, ca.pem
@@ -44,6 +45,17 @@ public final class ClusterFolder {
   public ClusterFile clusterFile() {
     requireFounded();
     return ClusterFile.read(dir);
+  }
+
+  public TokenHolders tokenHolders() {
+    return new TokenHolders(dir.resolve("users"));
+  }
+
+  /// Whether a node lets users sign in through a provider, which gives tokens that are not on
+  /// record.
+  public boolean hasProvider() {
+    return clusterFile().nodes().stream()
+        .anyMatch(node -> Files.exists(Path.of(node.config()).resolveSibling(ConfigFile.PROVIDER)));
   }
 
   public ClusterSecret secret() {

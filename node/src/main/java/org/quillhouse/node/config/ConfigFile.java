@@ -26,6 +26,7 @@ public record ConfigFile(
     List<Member> keepers,
     List<Member> members,
     List<Member> founders) {
+  static final String PROVIDER = "sign-in.json";
 
   public record Tls(String certificate, String key, String ca) {}
 
@@ -59,7 +60,7 @@ public record ConfigFile(
                   folder.resolve(tls.certificate()),
                   folder.resolve(tls.key()),
                   folder.resolve(tls.ca())),
-          folder.resolve("sign-in.json"),
+          folder.resolve(PROVIDER),
           Duration.ofSeconds(replaceAfterSeconds),
           restoresSnapshots,
           resolveLimits());

@@ -9,6 +9,8 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
+import org.apache.lucene.analysis.en.PorterStemFilter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -20,8 +22,9 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.util.QueryBuilder;
 
-/// What counts as a word, in a story and in a search. Case and accents do not matter. Nothing is
-/// stemmed, since an agency writes in many languages. Any thread may call it.
+/// What counts as a word, in a story and in a search. Case and accents do not matter. Nor do
+/// English endings: a query is stemmed as the stories are, so a word of another language still
+/// finds itself. The page's `search-terms.ts` does the same. Any thread may call it.
 final class Words {
   static final String FIELD = "words";
 
@@ -30,8 +33,9 @@ final class Words {
         @Override
         protected TokenStreamComponents createComponents(String field) {
           var tokens = new StandardTokenizer();
+          var plain = new ASCIIFoldingFilter(new LowerCaseFilter(tokens));
           return new TokenStreamComponents(
-              tokens, new ASCIIFoldingFilter(new LowerCaseFilter(tokens)));
+              tokens, new PorterStemFilter(new EnglishPossessiveFilter(plain)));
         }
 
         // A phrase must not run from the headline into the byline.

@@ -93,6 +93,7 @@ public class ClusterDirectory implements AutoCloseable {
   }
 
   public final String token(String user, String role) {
+    new ClusterFolder(dir).tokenHolders().add(List.of(user));
     return issuer.issue(user, Role.valueOf(role.toUpperCase(Locale.ROOT)), TOKEN_LIFETIME);
   }
 

@@ -20,7 +20,7 @@ import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.Launcher.Result;
 import org.quillhouse.trials.cluster.LocalCluster;
 
-/// `cat`, `put` and `tail`.
+/// `cat`, `put` and `tail`, and what commands say of a mistake.
 @Timeout(300)
 class ScriptsTest {
   private static final LocalCluster cluster = LocalCluster.brief(3).start();
@@ -82,6 +82,45 @@ class ScriptsTest {
         .forEach(result -> result.join().orThrow());
 
     assertThat(cat("tally").orThrow().equals("Declared: " + words + ".")).isTrue();
+  }
+
+  @Test
+  void emptyInputEmptiesAStoryOnlyIfThatIsAskedFor() throws IOException {
+    put("kept", "Guilty.", "ana", "reporter").orThrow();
+
+    Result refused = put("kept", "", "ana", "reporter");
+
+    assertThat(refused.status()).isEqualTo(1);
+    assertThat(refused.stderr()).contains("the input is empty");
+    assertThat(cat("kept").orThrow()).isEqualTo("Guilty.");
+    ProcessBuilder meant = put(cluster.urls().getFirst(), "kept", "", "ana", "reporter");
+    meant.command().add("--allow-empty");
+    Launcher.run(meant).orThrow();
+    assertThat(cat("kept").orThrow()).isEmpty();
+  }
+
+  @Test
+  void aServerThatCannotBeReachedIsNamedWithTheReason() throws IOException {
+    String https = cluster.urls().getFirst().replace("http:", "https:");
+    ProcessBuilder refused = put("http://127.0.0.1:1", "any", "Text", "ana", "reporter");
+    refused.command().add("--timeout=4s");
+
+    assertThat(Launcher.run(refused).stderr()).contains("127.0.0.1:1 refused the connection");
+    assertThat(Launcher.run(put(https, "any", "Text", "ana", "reporter")).stderr())
+        .contains(https + " does not speak TLS");
+  }
+
+  @Test
+  void revokingAMistypedNameFails() {
+    String dir = cluster.dir().toString();
+    Launcher.run("token", "--dir", dir, "--user", "mallory").orThrow();
+
+    Result mistyped = Launcher.run("revoke", "malory", "--dir", dir);
+
+    assertThat(mistyped.status()).isEqualTo(1);
+    assertThat(mistyped.stdout()).isEmpty();
+    assertThat(mistyped.stderr()).contains("no token for malory");
+    assertThat(Launcher.run("revoke", "mallory", "--dir", dir).orThrow()).contains("are void");
   }
 
   private Result put(String story, String text, String user, String role) throws IOException {

@@ -1,0 +1,59 @@
+import { stemmer } from "stemmer";
+
+const WORDS = new Intl.Segmenter(undefined, { granularity: "word" });
+
+/** A word or an ideograph. On a whole story this is far quicker than the segmenter. */
+const QUICK_WORD =
+  /[\p{sc=Han}\p{sc=Hiragana}]|(?:(?![\p{sc=Han}\p{sc=Hiragana}])[\p{L}\p{M}\p{N}])+/gu;
+
+/** How far apart the words of one hit may lie. */
+const HIT_LENGTH = 100;
+
+/** A word as the cluster's search takes it: without case, accents or an English ending. */
+export function termOf(word: string): string {
+  return stemmer(
+    word
+      .normalize("NFD")
+      .replace(/\p{M}/gu, "")
+      .toLowerCase()
+      .replace(/['’]s$/, "")
+      .replaceAll("’", "'"),
+  );
+}
+
+/** `text` cut into its words and what lies between them. */
+export function segmentsOf(text: string): string[] {
+  return Array.from(WORDS.segment(text), ({ segment }) => segment);
+}
+
+export function termsOf(text: string): Set<string> {
+  return new Set(
+    segmentsOf(text)
+      .filter((each) => /[\p{L}\p{N}]/u.test(each))
+      .map(termOf),
+  );
+}
+
+/** The first of the passages of `text` that have the most of the `searched` words. O(text). */
+export function bestHit(text: string, searched: string): { from: number; to: number } | undefined {
+  const wanted = new Set(searched.match(QUICK_WORD)?.map(termOf));
+  const terms = new Map<string, string>();
+  let near: { term: string; from: number }[] = [];
+  let best: { from: number; to: number } | undefined;
+  let most = 0;
+  for (const { 0: word, index: from } of text.matchAll(QUICK_WORD)) {
+    const term = terms.get(word) ?? termOf(word);
+    terms.set(word, term);
+    if (!wanted.has(term)) continue;
+    near = [
+      ...near.filter((hit) => hit.term !== term && hit.from > from - HIT_LENGTH),
+      { term, from },
+    ];
+    if (near.length > most) {
+      most = near.length;
+      best = { from: near[0]?.from ?? from, to: from + word.length };
+      if (most === wanted.size) break;
+    }
+  }
+  return best;
+}

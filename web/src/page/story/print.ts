@@ -1,0 +1,33 @@
+import type { Story } from "../../laptop";
+import { element } from "../element";
+import { FIELD_LABELS, inWords } from "../fields";
+
+const DETAILS = ["byline", "dateline", "urgency", "embargo", "note"] as const;
+
+/** Prints the whole story. The editor cannot be printed, since it draws only what is on screen. */
+export function printWhole(story: Story): void {
+  addEventListener("beforeprint", () => {
+    const copy = printCopy(story);
+    document.body.append(copy);
+    addEventListener("afterprint", () => copy.remove(), { once: true });
+  });
+}
+
+function printCopy(story: Story): HTMLElement {
+  const details = DETAILS.filter((name) => story.field(name) !== "").flatMap((name) => [
+    element("dt", {}, FIELD_LABELS[name]),
+    element("dd", { dir: "auto" }, inWords(name, story.field(name))),
+  ]);
+  const copy = element(
+    "article",
+    { class: "print-copy" },
+    element("header", {}, story.field("slug") || story.id),
+    element("h1", { dir: "auto" }, story.field("headline")),
+    details.length > 0 && element("dl", {}, ...details),
+  );
+  for (const paragraph of story.text().split("\n"))
+    copy.append(element("p", { dir: "auto" }, paragraph));
+  const printed = new Date().toLocaleString([], { dateStyle: "long", timeStyle: "long" });
+  copy.append(element("footer", {}, `Ends. Printed ${printed}, from this laptop’s copy.`));
+  return copy;
+}

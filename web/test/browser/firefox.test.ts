@@ -1,0 +1,97 @@
+import type { Browser } from "puppeteer-core";
+import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import { FirefoxTab, launchFirefox } from "./support/firefox-tab";
+import { Line } from "./support/line";
+import { arrive, cluster, savedText, story, tokenOf } from "./support/newsroom";
+
+const { FIREFOX = "" } = process.env;
+
+describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () => {
+  const line = new Line();
+  let firefox: Browser;
+
+  beforeAll(async () => {
+    firefox = await launchFirefox(FIREFOX, Number(new URL((await line.open()).server).port));
+  });
+
+  afterAll(async () => {
+    await firefox?.close();
+    line.close();
+  });
+
+  async function open(): Promise<FirefoxTab> {
+    const tab = new FirefoxTab(await firefox.newPage());
+    onTestFinished(async () => {
+      line.mend();
+      await tab.page.close();
+      expect(tab.errors).toEqual([]);
+    });
+    await tab.page.goto(`${cluster.node(0).url}/stories/${story}#token=${tokenOf("ana")}`);
+    await tab.says(/^Saved/);
+    await tab.focus("Story text");
+    return tab;
+  }
+
+  test("two people type at once in the body and the headline, and undo takes back only mine", async () => {
+    const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
+    await ana.focus("Headline");
+    await ana.type("Train derails, 12");
+    await ben.shows("Train derails, 12", ben.headline);
+    await ben.headline.focus();
+    await ben.press("Home");
+
+    await Promise.all([ana.type(" dead", 30), ben.type("URGENT: ", 30)]);
+    await ana.shows("URGENT: Train derails, 12 dead", "Headline");
+    await ana.press("Enter");
+    await ana.type("Twelve died");
+    await ben.shows("Twelve died");
+    await ben.editor.focus();
+    await ben.press("Home");
+    await ben.type("PORTO: ");
+    await ana.shows("PORTO: Twelve died");
+    await ana.press("Control+z");
+
+    await ben.shows("PORTO: ");
+    await ana.press("Control+Shift+Z");
+    await ben.shows("PORTO: Twelve died");
+    await ben.shows("URGENT: Train derails, 12 dead", ben.headline);
+  });
+
+  test("what is typed offline outlives a reload, and merges when the line returns", async () => {
+    const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
+    await ana.type("The jury is out.");
+    await ben.shows("The jury is out.");
+    await ana.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+
+    line.cut();
+    await ana.type(" It is back.");
+    await ben.type("LONDON: ");
+    await ana.says(/^Offline, 12 edits on this laptop/);
+    await ana.page.reload();
+    await ana.shows("The jury is out. It is back.");
+    line.mend();
+
+    await ana.shows("LONDON: The jury is out. It is back.");
+    await expect.poll(() => savedText()).toBe("LONDON: The jury is out. It is back.");
+  });
+
+  test("words are copied and pasted, an old version is restored, and it goes to the wire", async () => {
+    const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
+    await ana.type("Aye. ");
+    for (const chord of ["Control+a", "Control+c", "End", "Control+v"]) await ana.press(chord);
+    await ben.shows("Aye. Aye. ");
+    await ben.type("No. ");
+    await ana.shows("No. Aye. Aye. ");
+
+    await ana.click("History");
+    await ana.click("Earlier");
+    await ana.click("Restore this version");
+    await ben.shows("Aye. Aye. ");
+    await ana.says(/^Saved/);
+    await ana.press("Control+Enter");
+    await ana.click("Sign off…");
+    await ana.click("Send to the wire");
+
+    await ana.has("Released");
+  });
+});
