@@ -35,7 +35,13 @@ function work(batches: Uint8Array[]): Replica {
   }
   replica.insert(EVE, 0, "x", 0);
   replica.history.lostFields();
-  new Timeline(replica).runsAt(0);
+  new Timeline({
+    fieldChanges: () => replica.fieldChanges(),
+    section: (name) => ({
+      length: replica.lengthOf(name),
+      stretches: (from, to) => replica.stretches(from, to, name),
+    }),
+  }).runsAt(0);
   return replica;
 }
 

@@ -5,6 +5,7 @@
 import { IndexedDbStorage, type Laptop } from "../laptop";
 import { count } from "./phrases";
 import { ask } from "./question";
+import { forgetReadingPlaces } from "./story/reading-place";
 import { currentUser, keepToken, onTokenChange } from "./token";
 
 /** Signs out of every tab, after asking if there are unsent edits. */
@@ -43,6 +44,7 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     if (leaving || currentUser() === user || isOnlyCopy) return;
     leaving = true;
     document.body.inert = true;
+    forgetReadingPlaces();
     await laptop?.stop();
     await withStorage(user, (storage) => storage.eraseSaved());
     location.reload();

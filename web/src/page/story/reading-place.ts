@@ -6,6 +6,7 @@ import { takeSearchedWords } from "../addresses";
 import { SCROLL_MARGINS } from "../editor/editor";
 import { recall, remember } from "../preferences";
 import { bestHit } from "../search-terms";
+import { currentUser } from "../token";
 
 const PREFERENCE = "places";
 const MAX_STORIES = 100;
@@ -37,8 +38,10 @@ export function keepReadingPlace(story: Story, view: EditorView): void {
         goToHit(searched, view);
     });
   }
-  addEventListener("pagehide", () => leave(story, view));
-  document.addEventListener("visibilitychange", () => document.hidden && leave(story, view));
+  const user = currentUser();
+  const keep = () => currentUser() === user && leave(story, view);
+  addEventListener("pagehide", keep);
+  document.addEventListener("visibilitychange", () => document.hidden && keep());
 }
 
 /** Says whether the body has any of the words. */
@@ -51,6 +54,11 @@ function goToHit(searched: string, view: EditorView): boolean {
     effects: [EditorView.scrollIntoView(hit.from, { y: "center" }), showHit(hit)],
   });
   return true;
+}
+
+/** The places name stories and their authors, so they go when the user signs out. */
+export function forgetReadingPlaces(): void {
+  remember(PREFERENCE, undefined);
 }
 
 function goBack(story: Story, view: EditorView): void {
