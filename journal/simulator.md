@@ -9,7 +9,6 @@ network, so the code that we ship can run in a made-up world instead, on one thr
 ```
 ./quillhouse simulate                      2,000 seeds; --seeds N, --endless, --sightings
 ./quillhouse simulate --seed 7 --trace     one run again, message by message
-trials/planted/run-simulator               shows that it can fail
 ```
 
 A run is a storm of typing and troubles (the 38 kinds are in `Trouble`), a healing, five quiet seconds and an inquest. Most have 3 to 9 nodes and 2 to 8
@@ -28,13 +27,12 @@ retries at doubling intervals, so it stays dead long after the cut has healed, a
 just shown too. A theme is one thing to test (moves, lost disks, forgeries) with a few things that make it hard (cuts, crashes, slow disks). With themes, seeds 0 to 11,999 then had
 12 failures from at least four new bugs. That is no controlled comparison, since there were more seeds too; but nearly all of the failures had the forgery theme.
 
-**Limits are kept by the saboteur, not forgiven by the oracle,** where that can be done. A second disk is lost only when the cluster itself says that the first has been made
-good, and the oracle holds it to that word. What cannot be foreseen is detected and counted as `excused`. The summary prints each count, and a run fails
+**Limits are kept by the saboteur, not forgiven by the oracle,** where that can be done. A shard loses a disk in a second rack only when its three homes say that the first loss has been made
+good, and the oracle holds them to that word ([stale-words.md](stale-words.md) has why that is enough). What cannot be foreseen is detected and counted as `excused`. The summary prints each count, and a run fails
 if together they come to more than one seed in 500, plus five.
 
 | Excuse | Exactly when | What is still checked |
 | --- | --- | --- |
-| An old read | A rolled-back home has not been found out, and each missing step is on one disk alone, of a node that it could not hear. | Every other step of that read, and all else |
 | A second lost disk | A home was silent when it was replaced, had never been fit, and another home's disk is lost before its successor is fit. | The run ends |
 | A second vote on a forgery | A rolled-back home has not been found out, has taken other content for a forged step that it and another node had, and has restarted or gone without hearing a node. | The run ends |
 | A laptop that knows no living node | No list of members that reached it, and that it had time to store, names one. No seed has needed this yet, so `ReplacedNodesTest` stages it. | It is given one, and held to every promise |
@@ -90,7 +88,7 @@ One hole stayed for a long time. Homes A and B have X and Y, and C's disk is los
 
 ## Planted bugs
 
-Each is a patch in `trials/planted`. The seed is the first from 0 that fails, at commit 2c144f9.
+Each is a file in `trials/planted`, and the suite now runs them all ([testing.md](../docs/testing.md#planted-bugs)). The seed is the first from 0 that fails, at commit 2c144f9.
 
 | Bug | Seed | What fails |
 | --- | --: | --- |
@@ -121,4 +119,4 @@ among them. The rest is malformed input, roles, the limits on size and rate, a l
 Sign-offs were written later, and are not driven.
 
 Work takes no time here, so it says nothing about overload of the processor. RocksDB, Netty, TLS and Helix are not in it: a node's write is whole or absent, and a corrupt disk is one that reports it.
-Slow readers are mostly made by pretending that a queue is long. The stale vote in bugs.md was found by reading, and no seed has hit it.
+Slow readers are mostly made by pretending that a queue is long.

@@ -33,11 +33,10 @@ final class PlantedBugsTest {
   private static final String CLASS_PATH = System.getProperty("java.class.path");
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  /// No more than `SimulationTest` runs, so each of these seeds is known to pass without the bug.
   private static final int SEEDS = 2_000;
 
   private static final Pattern SIMULATOR = Pattern.compile("simulator(?: with (\\w+))?");
-  private static final String SEED_FAILS = "The first to fail: ";
+  private static final Pattern SEED_FAILS = Pattern.compile("The first to fail: Seed (\\d+) .*");
 
   /// Each runs the simulator on two threads.
   private final ExecutorService workers = Executors.newFixedThreadPool(Math.max(1, CORES / 2));
@@ -72,16 +71,29 @@ final class PlantedBugsTest {
       List<String> failures =
           output
               .lines()
-              .filter(line -> line.startsWith(SEED_FAILS) || line.startsWith(OneTestClass.FAILS))
+              .filter(
+                  line -> SEED_FAILS.matcher(line).matches() || line.startsWith(OneTestClass.FAILS))
               .toList();
       assertThat(failures)
           .as("%s is caught by %s, which says:%n%s", name, catcher, output)
           .isNotEmpty();
+      checkSeedPassesWithoutTheBug(failures.getFirst());
       verdicts.add(
           "%-26s %3.0f s  %.160s"
               .formatted(name, (System.nanoTime() - startNanos) / 1e9, failures.getFirst()));
     }
     return verdicts;
+  }
+
+  /// A test class needs no such check, since the suite runs it anyway.
+  private void checkSeedPassesWithoutTheBug(String failure)
+      throws IOException, InterruptedException {
+    Matcher seed = SEED_FAILS.matcher(failure);
+    if (seed.matches()) {
+      assertThat(run(scratch, List.of(Trials.class.getName(), "simulate", "--seed", seed.group(1))))
+          .contains("fingerprint")
+          .doesNotContain("fails at");
+    }
   }
 
   private Path compile(PlantedBug bug) throws IOException {
