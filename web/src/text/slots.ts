@@ -1,4 +1,5 @@
-const GAP = 32;
+/** Longer than people backspace, so that typed text has no gaps to search among. */
+const GAP = 128;
 /** A run of characters this long is listed, so that nothing scans its bits. */
 const LONG_RUN = 128;
 

@@ -12,7 +12,8 @@ import java.util.Arrays;
 ///
 /// Every question costs O(1), or a binary search among the gaps or the long runs.
 final class Slots {
-  private static final int GAP = 32;
+  /// Longer than people backspace, so that typed text has no gaps to search among.
+  static final int GAP = 128;
 
   /// A run of characters this long is listed, so that nothing scans its bits.
   private static final int LONG_RUN = 256;

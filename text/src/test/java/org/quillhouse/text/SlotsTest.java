@@ -16,7 +16,7 @@ class SlotsTest {
           var characters = new BitSet();
           int steps = 0;
           for (int run = 0; run < 30; run++) {
-            steps += random.nextInt(1 << random.nextInt(8));
+            steps += random.nextInt(1 << random.nextInt(10));
             int length = 1 + random.nextInt(1 << random.nextInt(11));
             assertThat(slots.add(steps, length)).isEqualTo(slots.slotOf(steps));
             characters.set(steps, steps + length);
