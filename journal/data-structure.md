@@ -25,7 +25,7 @@ comparison. So a tie gets a set only once a newcomer has had to step over eight 
 blocks, however often a paste is cut, and packs a piece in one `long`.
 
 **Characters are indexed by step**, a byte each until their author types something wider. Deletes leave
-holes in that array, about a tenth of it, and in return no piece needs an offset.
+holes in that array, about a tenth of it, and in return no piece needs an offset. Long rows of holes have since been left out: see [cost](cost.md).
 
 **The order lags.** An edit with no listener goes only into the history, and the next read places whole
 runs. Local typing and deleting remember the runs on both sides of the caret, and do not read.

@@ -16,7 +16,7 @@ copies 32 at once whatever their size. We found this by reading, not by a crash.
 | Over 1/2 | None is let in, pastes are refused retryably while typing goes on, and each second the largest guest copy is dropped. |
 | 3/4, with texts being built for HTTP | A read gets 503. |
 
-A story that alone takes over a quarter has its edits refused, retryably, until the node is given a larger heap. A read from disk gives up when it
+A story that alone takes over a quarter has its edits refused, retryably, until the node is given a larger heap. ([Story shares](story-shares.md) have since replaced that rule.) A read from disk gives up when it
 outgrows the room. A download knows its size, and takes all its room at the start.
 
 ## First come, first served deadlocks

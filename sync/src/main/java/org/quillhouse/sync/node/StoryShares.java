@@ -11,7 +11,7 @@ import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.History;
 
-/// Shares one story's bytes and authors among its users (R15), by one rule: **a user may have seven
+/// Shares one story's bytes and authors among its users (R17), by one rule: **a user may have seven
 /// eighths of what the others leave.** Reporters share seven eighths of each limit in that way, and
 /// editors the whole. So a feed robot can write nearly the largest story alone, nobody can fill
 /// one, and it is always the user with the most who is refused first.

@@ -18,7 +18,7 @@ import org.quillhouse.text.IdRange;
 import org.quillhouse.text.Side;
 import org.quillhouse.text.Stamp;
 
-/// R15: no user can fill a story or a node with valid edits, and honest use meets no limit.
+/// R17: no user can fill a story or a node with valid edits, and honest use meets no limit.
 class StorySharesTest {
   private static final String STORY = "verdict";
   private static final int MILLION = 1_000_000;
