@@ -1,5 +1,7 @@
 # Review after a merge
 
+This was the first review, by words, with checks kept in each browser. [Marking sentences](sentence-marks.md) replaced its rule and its checks; its survey and its review of fields remain.
+
 Copies that agree can still be wrong. Two people fix "gilty" and the story reads "guiltynot guilty", the same on every screen. No CRDT can
 choose between them, so the page has to find such places and make somebody look.
 
@@ -13,7 +15,7 @@ choose between them, so the page has to find such places and make somebody look.
 | **Concurrent changes that touch one word, or have only a space between them** | Worked out from the story alone, so every copy marks the same places, at no cost on the wire. |
 
 The space matters: Ana adds " not" after "is", Ben adds "not " before "guilty", and neither has touched the other's word. Three things are let
-pass: a new paragraph beside a change, the same deletion made twice, and deleting text that the other never had. `clashes.test.ts` is the list.
+pass: a new paragraph beside a change, the same deletion made twice, and deleting text that the other never had.
 
 ## Two misses that tests found
 
@@ -32,7 +34,7 @@ that author's later bursts. A run of backspaces was also dated by its first key,
 | **The first, and the page's stamps also name whoever changed the text within 32 characters** | Exact where it matters, in any crowd. Each neighbour is named once, until they type there again. No format changes. |
 
 Java's stamps are as they were, so a program that corrects the end of a burst can draw a mark that nobody needed. That is the safe way to be wrong.
-`clash-oracle.test.ts` plays three writers a key at a time, notes what each really had, and tries the rule on every pair of characters. The old code failed
+A test played three writers a key at a time, noted what each really had, and tried the rule on every pair of characters. The old code failed
 its 102nd script. The new passed 60,000, with no clash missed and no mark where there was none.
 
 **A change that changes nothing.** Ana replaces a word and Ben cuts it. His delete finds only markers on her laptop, so her page heard of no

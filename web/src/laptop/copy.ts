@@ -1,4 +1,4 @@
-import { type Author, Replica, type SectionChange } from "../text";
+import { type Author, type Edit, Replica, type Section, type SectionChange } from "../text";
 import { Company } from "./company";
 import { Inbox, type Slice } from "./inbox";
 import { Ledger } from "./ledger";
@@ -9,8 +9,14 @@ import type { Session } from "./session";
 import { StoredStory } from "./stored-story";
 import type { Archived } from "./wire/reply";
 
-/** Changes further apart than this are never a clash, so stamps need say nothing of them. */
-const REVIEW_REACH = 32;
+/** Longer than nearly any sentence. A stamp names whoever changed the text this near to its edit. */
+const REVIEW_REACH = 400;
+
+/** Keeps edits from elsewhere out of a part of the text for a moment. */
+export interface Guard {
+  isActive(): boolean;
+  wouldDisturb(from: number, to: number): boolean;
+}
 
 /** What a copy needs from its laptop. */
 export interface CopyOwner {
@@ -34,6 +40,8 @@ export class Copy {
   readonly changeListeners = new Listeners<readonly SectionChange[]>();
   readonly fieldListeners = new Listeners();
   readonly signOffListeners = new Listeners();
+  readonly arrivalListeners = new Listeners<readonly Edit[]>();
+  readonly guards = new Map<Guard, Section>();
   readonly statusListeners = new Listeners();
   /** Resolves once what storage has of the story is in the replica. */
   readonly loading: Promise<void>;
@@ -45,12 +53,17 @@ export class Copy {
   readonly #owner: CopyOwner;
   #status = "";
 
-  /** @param author drawn by this tab, and never read from storage (R8) */
+  /**
+   * @param author drawn by this tab, and never read from storage (R8)
+   * @param privilegedAuthor the same, for privileged annotations alone. Nothing builds on those, so
+   *   if the user has stopped being an editor they can be left unsent, and hold nothing up.
+   */
   constructor(
     premises: Premises,
     owner: CopyOwner,
     readonly story: string,
     readonly author: Author,
+    readonly privilegedAuthor: Author,
   ) {
     this.#premises = premises;
     this.#owner = owner;
@@ -58,6 +71,7 @@ export class Copy {
     this.company = new Company(this.replica, author, premises.clock);
     this.inbox = new Inbox(this.replica, premises.clock, {
       isWatched: () => !this.changeListeners.isEmpty,
+      mustWait: (edit) => this.#mustWait(edit),
       onSlice: (slice) => this.#onSlice(slice),
     });
     this.stored = new StoredStory(premises, story, this, {
@@ -75,9 +89,9 @@ export class Copy {
   }
 
   /** Keeps and sends the steps that `make` takes on the replica. */
-  edit(make: (author: Author, epochSeconds: number) => void): void {
-    make(this.author, this.#epochSeconds);
-    this.ledger.onMade(this.author, this.replica.history.count(this.author));
+  edit(make: (author: Author, epochSeconds: number) => void, author = this.author): void {
+    make(author, this.#epochSeconds);
+    this.ledger.onMade(author, this.replica.history.count(author));
     this.stored.onTyped();
     if (this.link) this.link.offers.offerSoon();
     else this.#owner.onLinkWanted();
@@ -107,6 +121,7 @@ export class Copy {
   /** Tells whoever needs to know, if the state of saving or of catching up has changed. */
   review(): void {
     const { ledger, link } = this;
+    if (link) this.#giveUpPrivileged();
     const facts = [
       ledger.unsaved,
       ledger.unstored,
@@ -131,17 +146,35 @@ export class Copy {
     return this.stored.close();
   }
 
+  /** They count as done with, though `Offers` sends them after all if the role comes back. */
+  #giveUpPrivileged(): void {
+    const { history } = this.replica;
+    for (const [author] of [...this.ledger.unacknowledged()]) {
+      if (!this.#premises.isEditor() && history.isPrivileged(author))
+        this.onAcknowledged(author, history.count(author));
+    }
+  }
+
+  #mustWait(edit: Edit): boolean {
+    for (const [guard, section] of this.guards) {
+      const aim = guard.isActive() ? this.replica.aimOf(edit) : undefined;
+      if (aim?.section === section && guard.wouldDisturb(aim.from, aim.to)) return true;
+    }
+    return false;
+  }
+
   #onSlice({ changes, live, changedFields }: Slice): void {
     if (changes && changes.length > 0) this.changeListeners.tell(changes);
     if (changedFields || changes?.some(({ section }) => section !== "body"))
       this.fieldListeners.tell();
     if (live.length > 0) this.stored.onReceived();
     this.company.onTyping(live);
+    this.arrivalListeners.tell(live);
     this.review();
   }
 
   get #epochSeconds(): number {
-    return Math.max(0, Math.floor(this.#premises.clock.epochMillis() / 1000));
+    return Math.max(0, this.#premises.clock.epochMillis() / 1000);
   }
 
   #onStored(): void {

@@ -32,6 +32,8 @@ export interface Slice {
 
 export interface InboxOwner {
   isWatched(): boolean;
+  /** If so it is tried again shortly, and nothing behind it is applied meanwhile. */
+  mustWait(edit: Edit): boolean;
   /** Called in the same turn as the slice, so that an editor never differs from the replica. */
   onSlice(slice: Slice): void;
 }
@@ -85,10 +87,11 @@ export class Inbox {
     const endMillis =
       this.#slicedAtMillis + (changes ? WATCHED_SLICE_MILLIS : UNWATCHED_SLICE_MILLIS);
     let failure: (() => void) | undefined;
+    let isHeldUp = false;
     try {
       while (this.#hasWork && (changes?.length ?? 0) < MAX_SLICE_CHANGES) {
-        this.#step(slice);
-        if (this.#clock.nowMillis() >= endMillis) break;
+        isHeldUp = !this.#step(slice);
+        if (isHeldUp || this.#clock.nowMillis() >= endMillis) break;
       }
     } catch (cause) {
       if (!(cause instanceof MalformedError)) throw cause;
@@ -98,26 +101,29 @@ export class Inbox {
     }
     this.#owner.onSlice(slice);
     failure?.();
-    if (this.#hasWork) this.#working.ringWithin(0);
+    if (this.#hasWork) this.#working.ringWithin(isHeldUp ? LIVE_GAP_MILLIS : 0);
   }
 
   get #hasWork(): boolean {
     return this.#done < this.#edits.length || this.#waiting.length > 0;
   }
 
-  #step(slice: Slice): void {
+  /** False if the next edit must wait. */
+  #step(slice: Slice): boolean {
     if (this.#done >= this.#edits.length) {
       this.#current = this.#waiting.shift() as Delivery;
       this.#edits = this.#current.open();
       this.#done = 0;
-      return;
+      return true;
     }
     const end = Math.min(this.#edits.length, this.#done + EDITS_BETWEEN_LOOKS_AT_CLOCK);
     while (this.#done < end) {
+      if (this.#owner.mustWait(this.#edits[this.#done] as Edit)) return false;
       for (const edit of this.reassembler.add(this.#edits[this.#done++] as Edit)) {
         this.#apply(edit, slice);
       }
     }
+    return true;
   }
 
   #apply(edit: Edit, slice: Slice): void {

@@ -1,10 +1,14 @@
 /** A laptop, for a browser or for Node: the twin of the Java package `sync.laptop`. */
 
 export type {
+  Annotation,
   Caret,
   Change,
   Deed,
+  Edit,
   FieldChange,
+  IdRange,
+  Run,
   Section,
   Stretch,
 } from "../text";

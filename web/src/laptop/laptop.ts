@@ -65,6 +65,7 @@ export class Laptop {
     this.#role = role;
     this.#premises = {
       user,
+      isEditor: () => this.isEditor,
       clock: new WakefulClock(clock),
       network: network ?? knockingFirst(webSockets(WebSocket)),
       storage: storage ?? new IndexedDbStorage(user),
@@ -100,6 +101,10 @@ export class Laptop {
 
   get role(): Role {
     return this.#role;
+  }
+
+  get isEditor(): boolean {
+    return this.#role === "editor" || this.#role === "admin";
   }
 
   /** The node that it is connected to. */
@@ -210,7 +215,8 @@ export class Laptop {
 
   #load(id: string): Copy {
     // Always a new author: storage may have lost steps of the last, whose ids would be used again.
-    const copy = new Copy(this.#premises, this.#copyOwner, id, Author.of(this.user, drawNonce()));
+    const drawAuthor = () => Author.of(this.user, drawNonce());
+    const copy = new Copy(this.#premises, this.#copyOwner, id, drawAuthor(), drawAuthor());
     this.#copies.set(id, copy);
     void copy.loading.then(() => {
       if (this.#copies.get(id) === copy) copy.relink(this.#uplink.current, false);

@@ -220,6 +220,7 @@ export class Offers {
   #nextStep(author: Author): number {
     const start = this.#starts.get(author);
     if (start === undefined) return Infinity;
+    if (!this.#premises.isEditor() && this.#history.isPrivileged(author)) return Infinity;
     // The node may have got some from an earlier connection, or from another tab.
     return Math.max(start, this.#offered.get(author) ?? 0, this.#acknowledged.get(author) ?? 0);
   }

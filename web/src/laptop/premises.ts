@@ -5,6 +5,8 @@ import type { WakefulClock } from "./wakeful-clock";
 /** What all the parts of one laptop are handed. */
 export interface Premises {
   readonly user: string;
+  /** Whether the user may make privileged annotations, by the token that is in use. */
+  readonly isEditor: () => boolean;
   readonly clock: WakefulClock;
   readonly network: Network;
   readonly storage: Storage;

@@ -1,7 +1,7 @@
 import { NO_BURST } from "./author-log";
 import type { Bursts } from "./bursts";
 
-/** With more authors than this unseen at once, the later ones are taken to have been seen. */
+/** With more authors than this unseen at once, all that came after them is taken for unseen too. */
 const MAX_UNSEEN_AUTHORS = 512;
 
 const WORKED_AT_ONCE = 32;
@@ -23,6 +23,8 @@ const NOTHING: readonly number[] = [];
 export class BlindSpots {
   readonly #bursts: Bursts;
   readonly #unseen: (readonly number[])[] = [];
+  /** For each burst, the first of which its blind spot says nothing: as a rule, the next. */
+  readonly #horizons: number[] = [];
   /** For each burst, the earliest in its blind spot: it has seen all before that. */
   readonly #earliest: number[] = [];
   /** For each burst, the same author's next one, as far as is worked out. */
@@ -59,9 +61,14 @@ export class BlindSpots {
     if (earlier >= later) return earlier === later;
     while (this.#unseen.length <= later) this.#workOut(this.#unseen.length);
     if (earlier < (this.#earliest[later] as number)) return true;
-    const author = this.#bursts.authorOf(earlier);
+    const bursts = this.#bursts;
+    const author = bursts.authorOf(earlier);
+    if (earlier >= (this.#horizons[later] as number)) {
+      const isOn = (burst: number) => burst >= earlier && bursts.authorOf(burst) === author;
+      return isOn(later) || bursts.named(later).some(({ burst }) => isOn(burst));
+    }
     for (const first of this.#unseen[later] as number[]) {
-      if (this.#bursts.authorOf(first) === author) return earlier < first;
+      if (bursts.authorOf(first) === author) return earlier < first;
     }
     return true;
   }
@@ -69,43 +76,49 @@ export class BlindSpots {
   /** A burst is blind to what every one of the bursts that it follows is blind to. */
   #workOut(burst: number): void {
     const previous = this.#bursts.previous(burst);
-    const parents = [previous];
+    const parents = previous === NO_BURST ? [] : [previous];
     for (const { burst: parent, step } of this.#bursts.named(burst)) {
       if (parent === NO_BURST) continue;
       parents.push(parent);
       this.#mentions[parent] ??= [];
       this.#mentions[parent].push({ by: burst, step });
     }
-    const latest = Math.max(...parents);
+    const horizonOf = (parent: number) => this.#horizons[parent] ?? 0;
+    const furthest = parents.reduce((a, b) => (horizonOf(b) > horizonOf(a) ? b : a), NO_BURST);
     while (this.#spread.length <= this.#bursts.authorOf(burst)) this.#spread.push(NO_BURST);
 
-    const inherited = this.#unseenBy(latest, burst);
+    const { unseen: inherited, horizon } = this.#unseenBy(furthest, burst);
     const narrowed = inherited.slice();
     let changed = false;
     for (const parent of parents) {
-      if (parent !== latest && parent !== NO_BURST && this.#narrow(narrowed, parent))
-        changed = true;
+      const isAllKnown = parent === furthest && horizonOf(parent) > parent;
+      if (!isAllKnown && this.#narrow(narrowed, parent)) changed = true;
     }
     const unseen = !changed ? inherited : narrowed.length === 0 ? NOTHING : narrowed.slice();
     this.#unseen.push(unseen);
-    this.#earliest.push(Math.min(burst, ...unseen));
+    this.#horizons.push(horizon);
+    this.#earliest.push(Math.min(burst, horizon, ...unseen));
     this.#following.push(NO_BURST);
     this.#mentions.push(undefined);
     if (previous !== NO_BURST) this.#following[previous] = burst;
   }
 
-  /** Takes out of `unseen` all that `parent` had seen, and says if that was anything. */
+  /** Takes out of `unseen` all that `parent` is known to have seen, and says if that was anything. */
   #narrow(unseen: number[], parent: number): boolean {
     const bursts = this.#bursts;
     const spread = this.#spread;
     const its = this.#unseen[parent] as number[];
+    const horizon = this.#horizons[parent] as number;
     for (const first of its) spread[bursts.authorOf(first)] = first;
     let kept = 0;
     let changed = false;
     for (const old of unseen) {
-      let first = Math.max(old, spread[bursts.authorOf(old)] as number);
-      if (spread[bursts.authorOf(old)] === NO_BURST) {
-        while (first !== NO_BURST && first <= parent) first = this.#following[first] as number;
+      const author = bursts.authorOf(old);
+      const isOwn = author === bursts.authorOf(parent);
+      let first = Math.max(old, spread[author] as number);
+      if (spread[author] === NO_BURST || isOwn) {
+        const end = isOwn ? parent + 1 : horizon;
+        while (first !== NO_BURST && first < end) first = this.#following[first] as number;
       }
       changed ||= first !== old;
       if (first !== NO_BURST) unseen[kept++] = first;
@@ -115,19 +128,21 @@ export class BlindSpots {
     return changed;
   }
 
-  /** The blind spot of `parent`, widened by all that arrived after it and before `end`. */
-  #unseenBy(parent: number, end: number): readonly number[] {
+  /** The blind spot of `parent`, widened by all from its horizon up to `end` that there is room for. */
+  #unseenBy(parent: number, end: number): { unseen: readonly number[]; horizon: number } {
     const before = this.#unseen[parent] ?? NOTHING;
-    if (parent + 1 === end) return before;
+    let burst = this.#horizons[parent] ?? 0;
+    if (burst === end) return { unseen: before, horizon: end + 1 };
     const authors = new Set(before.map((first) => this.#bursts.authorOf(first)));
     const more: number[] = [];
-    for (let burst = parent + 1; burst < end && authors.size < MAX_UNSEEN_AUTHORS; burst++) {
+    for (; burst < end; burst++) {
       const author = this.#bursts.authorOf(burst);
-      if (!authors.has(author)) {
-        authors.add(author);
-        more.push(burst);
-      }
+      if (authors.has(author)) continue;
+      if (authors.size === MAX_UNSEEN_AUTHORS) break;
+      authors.add(author);
+      more.push(burst);
     }
-    return more.length === 0 ? before : before.concat(more);
+    const unseen = more.length === 0 ? before : before.concat(more);
+    return { unseen, horizon: burst === end ? end + 1 : burst };
   }
 }

@@ -11,6 +11,11 @@ const LONGEST_SECONDS = 10;
 const PAUSE_SECONDS = 3;
 /** A frontier that is too long for a stamp cannot be told exactly, so it is told cheaply. */
 const SAW_IN_A_CROWD = 4;
+/** A stamp looks for steps that none has named among this many of the newest authors. */
+const AUTHORS_SEARCHED = 1024;
+
+/** Whether an edit goes on from its author's last, and if so whether there was time to read. */
+export type Continuity = "elsewhere" | "after-a-pause" | "at-once";
 
 /**
  * One story's stamps, and the Lamport times that follow from them. Bursts are numbered in the
@@ -30,6 +35,8 @@ export class Bursts {
   /** Pairs of an author's index and a step. */
   readonly #saw: number[] = [];
   readonly #frontier = new Frontier();
+  /** By author's index, how many of their steps any stamp has named. */
+  readonly #namedCounts = new Map<number, number>();
   /** For each author who stamps here, the latest step that they have named of each other. */
   readonly #namedBy = new Map<Author, Map<Author, number>>();
 
@@ -47,6 +54,8 @@ export class Bursts {
     for (const { author, number } of stamp.saw) {
       const other = this.#logs.of(author);
       this.#saw.push(other.index, number);
+      if (number >= (this.#namedCounts.get(other.index) ?? 0))
+        this.#namedCounts.set(other.index, number + 1);
       lamport = Math.max(lamport, this.lamport(other.burstOf(number)));
       if (other.lastBurstStart <= number) this.#frontier.remove(other);
     }
@@ -99,28 +108,34 @@ export class Bursts {
    * The stamp for `author`'s next edit, unless that can stay in the present burst.
    *
    * @param isNeeded whether it must have one, because it begins a transaction
-   * @param nearby steps that the author has, and that their stamps must show that they had
+   * @param nearby steps that the author has, and that their stamps must show that they had. If
+   *   there are too many, the first count most.
    */
   stampIfDue(
     author: Author,
     epochSeconds: number,
-    continuesLastEdit: boolean,
+    continuity: Continuity,
     isNeeded: boolean,
     nearby: () => readonly Id[],
   ): Stamp | undefined {
     const burst = this.#logs.find(author)?.lastBurst ?? NO_BURST;
     const age = burst === NO_BURST ? Infinity : Math.abs(epochSeconds - this.epochSeconds(burst));
-    if (!isNeeded && continuesLastEdit && age < LONGEST_SECONDS) return undefined;
+    const mayGoOn = !isNeeded && continuity !== "elsewhere" && age < LONGEST_SECONDS;
+    if (mayGoOn && continuity === "at-once") return undefined;
     const named = this.#namedBy.get(author);
     const unnamed = nearby()
       .filter((step) => step.author !== author && step.number > (named?.get(step.author) ?? -1))
       .map((step) => step.author);
+    if (mayGoOn && unnamed.length === 0) return undefined;
     const nothingSince = unnamed.length === 0 && burst === this.#authors.length - 1;
     if (!isNeeded && nothingSince && age < PAUSE_SECONDS) return undefined;
     return this.newStamp(author, epochSeconds, unnamed);
   }
 
-  /** A stamp that names the latest steps of the authors in `first`, and then of the frontier. */
+  /**
+   * A stamp that names the latest steps of the authors in `first`, then of the frontier, and then
+   * the ends of bursts that were named only in part.
+   */
   newStamp(author: Author, epochSeconds: number, first: readonly Author[]): Stamp {
     const others = new Set(first);
     const room = Math.min(MAX_SAW, Math.max(SAW_IN_A_CROWD, others.size));
@@ -130,10 +145,28 @@ export class Bursts {
     const saw = [...others]
       .slice(0, others.size > MAX_SAW ? room : MAX_SAW)
       .map((other) => id(other, this.#logs.of(other).count - 1));
+    this.#addUnnamedSteps(saw, author, epochSeconds);
     const named = this.#namedBy.get(author) ?? new Map<Author, number>();
     for (const step of saw) named.set(step.author, step.number);
     this.#namedBy.set(author, named);
     return { epochSeconds, saw, transactionSteps: 0 };
+  }
+
+  /**
+   * A burst leaves the frontier once any of it is named, and may go on. Unless its end is named
+   * too, a review takes it for unseen. In a crowd that waits until the burst is over.
+   */
+  #addUnnamedSteps(saw: Id[], author: Author, epochSeconds: number): void {
+    const recent: Id[] = [];
+    for (const other of this.#logs.all.slice(-AUTHORS_SEARCHED)) {
+      if (other.lastBurst === NO_BURST || other.author === author) continue;
+      if (other.count === this.#namedCounts.get(other.index)) continue;
+      const isOver = Math.abs(epochSeconds - this.epochSeconds(other.lastBurst)) >= LONGEST_SECONDS;
+      const hasRoom = isOver ? saw.length < MAX_SAW : recent.length <= SAW_IN_A_CROWD;
+      if (hasRoom && !saw.some((step) => step.author === other.author))
+        (isOver ? saw : recent).push(id(other.author, other.count - 1));
+    }
+    if (saw.length + recent.length <= SAW_IN_A_CROWD) saw.push(...recent);
   }
 
   #mapSaw<T>(burst: number, map: (log: AuthorLog, step: number) => T): T[] {

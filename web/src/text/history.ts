@@ -72,6 +72,18 @@ export class History {
     return this.#notes.all;
   }
 
+  /** In the order of their arrival. */
+  get annotations(): readonly Annotation[] {
+    return this.#notes.annotations;
+  }
+
+  /** Whether `author` began with a privileged annotation. A laptop makes nothing else under it. */
+  isPrivileged(author: Author): boolean {
+    const first = this.logs.find(author)?.spans[0];
+    const note = first?.kind === "note" ? this.#notes.all[first.targetStep] : undefined;
+    return note?.kind === "annotation" && note.privileged;
+  }
+
   /** The change that gave a field its present value. */
   field(name: string): Field | undefined {
     return this.#notes.winner(name);

@@ -5,11 +5,17 @@ export { decodeBatch, encodeBatch, packBatch } from "./batch";
 export { ByteReader } from "./byte-reader";
 export { ByteWriter } from "./byte-writer";
 export { MalformedError } from "./checks";
-export { type Edit, endsInsideTransaction, totalWeight, transactionEnd } from "./edit";
+export {
+  type Annotation,
+  type Edit,
+  endsInsideTransaction,
+  totalWeight,
+  transactionEnd,
+} from "./edit";
 export type { History } from "./history";
-export type { Id } from "./id";
+export type { Id, IdRange } from "./id";
 export { Reassembler } from "./reassembler";
-export { type Caret, type FieldChange, Replica } from "./replica";
+export { type Caret, type FieldChange, Replica, type Run } from "./replica";
 export { SECTIONS, type Section } from "./section";
 export type { Deed, Stretch } from "./stretch";
 export type { Change, SectionChange } from "./text-order";

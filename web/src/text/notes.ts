@@ -19,10 +19,12 @@ interface Settings {
  */
 export class Notes {
   readonly all: (Field | SignOff | Annotation)[] = [];
+  readonly annotations: Annotation[] = [];
   readonly #fields = new Map<string, Settings>();
 
   add(edit: Field | SignOff | Annotation, lamport: number): void {
     this.all.push(edit);
+    if (edit.kind === "annotation") this.annotations.push(edit);
     if (edit.kind !== "field") return;
     const setting = { field: edit, lamport };
     const settings: Settings = this.#fields.get(edit.name) ?? {

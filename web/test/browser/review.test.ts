@@ -28,38 +28,32 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   await ana.says(/^Offline/);
   ana.line.mend();
 
-  for (const tab of [ana, ben]) {
-    await expect
-      .poll(() => tab.editor.locator(".clash").allTextContents())
-      .toEqual(["guiltyinnocent", expect.stringContaining("not not")]);
-  }
+  const marked = ["She was found guiltyinnocent on Monday.", "The judge said it is not not over."];
+  for (const tab of [ana, ben]) await tab.marks(marked);
   await ana.page.getByText("ben changed 3 places").waitFor();
-  await ana.button("Review changes").click();
-  const clashes = ana.page.getByRole("region", { name: "Same words changed" });
+  await ana.button("Show changes").click();
+  const clashes = ana.page.getByRole("region", { name: "Marks to check" });
   expect(await clashes.getByRole("listitem").allTextContents()).toEqual([
     expect.stringMatching(/^ana.*deleted “gilty”, typed “guilty”$/),
     expect.stringMatching(/^ben.*deleted “gilty”, typed “innocent”$/),
   ]);
-  await ana.button("Next clash").click();
+  await ana.button("Next mark").click();
   expect(await clashes.textContent()).toContain("2 of 2");
   await ana.button("Previous change").click();
   const missed = ana.page.getByRole("region", { name: "While you were away" });
   expect(await missed.textContent()).toContain("deleted “May”, typed “June”");
 
-  await ana.button("Mark as checked").click();
+  await ana.button("Checked").click();
+  await ana.says("Saved");
   await ana.page.reload();
-  await expect
-    .poll(() => ana.editor.locator(".clash").allTextContents())
-    .toEqual(["guiltyinnocent"]);
-  await ana.press("F8");
-  await ana.button("Mark all").click();
-  await expect.poll(() => ana.editor.locator(".clash").count()).toBe(0);
-  expect(await ben.editor.locator(".clash").count()).toBe(2);
+  for (const tab of [ana, ben]) await tab.marks(marked.slice(0, 1));
 });
 
 test("of two bylines written at once, the one that lost is shown, and can be chosen", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   const byline = (tab: typeof ana) => tab.page.getByRole("textbox", { name: "Byline" });
+  await ana.type("Markets fall.");
+  await ana.says("Saved");
   await ana.readyForOffline();
   ana.line.cut();
   await byline(ana).fill("Ana Silva");
@@ -76,9 +70,9 @@ test("of two bylines written at once, the one that lost is shown, and can be cho
   await byline(ben).pressSequentially(" in Lagos");
   await ben.button("Wire").click();
   await ben.button("Sign off…").click();
-  await ben.page.getByText("1 merge mark not checked").waitFor();
+  await ben.page.getByText("1 mark not checked").waitFor();
   await ben.button("Review first").click();
-  const clash = ben.page.getByRole("group", { name: "Clash in the byline" });
+  const clash = ben.page.getByRole("group", { name: "Mark on the byline" });
   expect(await clash.getByRole("listitem").allTextContents()).toEqual([
     expect.stringMatching(/^benKept.*Ben Okri in Lagos/),
     expect.stringMatching(/^anaLost.*Ana Silva/),

@@ -32,7 +32,7 @@ test("the wire gets the excerpt that the editor read, whatever is typed meanwhil
   await expect.poll(() => ben.text()).toContain("Still typing. ");
 });
 
-test("an unchecked merge mark must be reviewed or accepted first", async () => {
+test("an unchecked mark must be reviewed or accepted first", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   ana.line.cut();
   await ana.type("Aye");
@@ -43,13 +43,13 @@ test("an unchecked merge mark must be reviewed or accepted first", async () => {
 
   await ben.button("Wire").click();
   await ben.button("Sign off…").click();
-  await ben.page.getByText("1 merge mark not checked").waitFor();
+  await ben.page.getByText("1 mark not checked").waitFor();
   await expectNothingFromAxe(ben);
   await ben.button("Send to the wire").click();
   await ben.button("Review first").click();
   expect(await onTheWire()).toEqual([]);
 
-  await ben.button("Mark as checked").click();
+  await ben.button("Checked").click();
   await ben.button("Wire").click();
   await ben.button("Sign off…").click();
   await ben.button("Send to the wire").click();

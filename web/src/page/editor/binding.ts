@@ -1,6 +1,10 @@
-import { ChangeSet, EditorSelection, type Text, Transaction } from "@codemirror/state";
+import { ChangeSet, Facet, type Text, Transaction } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
-import type { Caret, Change, Story } from "../../laptop";
+import type { Change, Story } from "../../laptop";
+import { PinnedSelection } from "./pinned-selection";
+
+/** Those that hear of each of the user's edits just before the story does. */
+export const beforeEdit = Facet.define<(transaction: Transaction) => void>();
 
 /**
  * Keeps an editor and a story equal. A change reaches the story first and the editor in the same
@@ -9,12 +13,12 @@ import type { Caret, Change, Story } from "../../laptop";
 export class Binding {
   readonly #story: Story;
   readonly #onRefused: (reason: string) => void;
-  #selection: { anchor: Caret; head: Caret };
+  #selection: PinnedSelection;
 
   constructor(story: Story, onRefused: (reason: string) => void) {
     this.#story = story;
     this.#onRefused = onRefused;
-    this.#selection = { anchor: story.caretAt(0), head: story.caretAt(0) };
+    this.#selection = new PinnedSelection(story, 0, 0);
   }
 
   /** Takes every transaction on its way to the editor. */
@@ -25,6 +29,8 @@ export class Binding {
       this.#onRefused(problem);
       return;
     }
+    const [edit] = mine.filter(({ docChanged }) => docChanged);
+    if (edit) for (const listener of view.state.facet(beforeEdit)) listener(edit);
     this.#edit(mine);
     view.update(transactions);
     if (mine.some((each) => each.docChanged || each.selection)) this.#moved(view);
@@ -34,13 +40,12 @@ export class Binding {
   receive(received: readonly Change[], view: EditorView): void {
     const changes = composed(received, view.state.doc.length);
     const mapped = view.state.selection.main.map(changes);
-    const anchor = this.#story.positionOf(this.#selection.anchor) ?? mapped.anchor;
-    const head = this.#story.positionOf(this.#selection.head) ?? mapped.head;
-    // Setting a selection disturbs an input method, so it is done only to put a caret right.
-    const strayed = anchor === head && (mapped.anchor !== anchor || mapped.head !== head);
+    const pinned = this.#selection.now();
+    // Setting a selection disturbs an input method, so it is done only to put one right.
+    const strayed = mapped.anchor !== pinned.anchor || mapped.head !== pinned.head;
     view.dispatch({
       changes,
-      selection: strayed ? EditorSelection.cursor(head) : undefined,
+      selection: strayed ? pinned : undefined,
       annotations: [Transaction.remote.of(true), Transaction.addToHistory.of(false)],
       filter: false,
     });
@@ -76,7 +81,7 @@ export class Binding {
 
   #moved(view: EditorView): void {
     const { anchor, head } = view.state.selection.main;
-    this.#selection = { anchor: this.#story.caretAt(anchor), head: this.#story.caretAt(head) };
+    this.#selection = new PinnedSelection(this.#story, anchor, head);
     this.#story.here(anchor, head);
   }
 }

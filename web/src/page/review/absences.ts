@@ -1,5 +1,4 @@
 import type { Deed, Story, StoryVersion } from "../../laptop";
-import type { Finding } from "./survey";
 
 /** A move to another node is over sooner than this, and is not worth a word. */
 const MIN_ABSENCE_MILLIS = 2_000;
@@ -26,6 +25,10 @@ export class Absences {
     });
   }
 
+  get isEmpty(): boolean {
+    return this.#ended.length === 0;
+  }
+
   forget(): void {
     this.#ended = [];
   }
@@ -36,20 +39,6 @@ export class Absences {
       deed.author.user !== this.#user &&
       this.#ended.some(({ before, after }) => !before.has(deed) && after.has(deed))
     );
-  }
-
-  find(from: number, to: number): Finding[] {
-    const findings: Finding[] = [];
-    if (this.#ended.length === 0) return findings;
-    for (const { at, length, typed, typedLast, deleted } of this.#story.stretches(from, to)) {
-      // Text that came and went while the user was away changed nothing for them.
-      const fleeting = this.missed(typed);
-      const deeds = length > 0 ? [fleeting ? typed : typedLast] : fleeting ? [] : deleted;
-      if (deeds.length > 0 && deeds.every((deed) => this.missed(deed))) {
-        findings.push({ at: Math.max(at, from), from: at, to: at + length, deeds });
-      }
-    }
-    return findings;
   }
 
   #leave(sinceMillis: number): void {

@@ -1,137 +1,141 @@
-import type { Text } from "@codemirror/state";
-import type { Deed, Story, Stretch } from "../../laptop";
-import type { Finding } from "./survey";
+import type { Author, Deed } from "../../laptop";
+import type { Checker, ReviewAnnotations, UnseenReason } from "./annotations";
+import { type Causality, type Effect, firstWhere, groupBy, had } from "./effects";
 
-/** Longer than a word; it bounds the search in scripts and tallies that have no spaces. */
-const WORD_LENGTH = 24;
-/** How much of the two changes is marked on each side of where they meet. */
-const MARK_LENGTH = 48;
-const MAX_NEARBY = 64;
+/** A sentence that takes more comparisons than this, some milliseconds' worth, is just marked. */
+const MAX_COMPARISONS = 100_000;
 
-type Authorship = Pick<Story, "stretches" | "concurrent">;
-
-/** One author's effect on a stretch: it is there because they typed it, or gone by their delete. */
-interface Effect {
-  deed: Deed;
-  stretch: Stretch;
+/** Two effects on one sentence, whose authors did not know of each other's. */
+export interface Clash {
+  /** With a reason other than "concurrent", this is the one that came second. */
+  readonly one: Effect;
+  readonly other: Effect;
+  readonly reason: "concurrent" | UnseenReason;
 }
+
+/** Nobody has checked it; somebody has, but no editor; an editor has. */
+export type Standing = "unchecked" | "checked" | "cleared";
 
 /**
- * Finds where two authors changed the same words, neither having seen the other's change.
+ * The one rule of the review: a sentence is marked while two of the effects on it were made
+ * unaware of each other, and nobody has checked it with both.
  *
- * Two changes meet if they touch one word, or have only a space between them. Adding a paragraph
- * beside somebody's change is not a clash. Nor is making the same deletion, or deleting text that
- * the other author never had.
+ * Stamps say who was aware of what. The other cases are brought to this rule from outside: an edit
+ * can say that it was unaware of what had arrived (`UnseenClaim`), and a moved passage brings
+ * with it the effects on its old place (`Moves`).
  */
-export function findClashes(story: Authorship, doc: Text, from: number, to: number): Finding[] {
-  const text = new Excerpt(doc, from - 3 * MARK_LENGTH, to + 3 * MARK_LENGTH);
-  const findings: Finding[] = [];
-  let nearby: Effect[] = [];
-  for (const stretch of story.stretches(Math.max(0, from - WORD_LENGTH - 1), to)) {
-    const visible = stretch.length > 0;
-    const reach = text.reachBack(stretch.at);
-    const opensParagraph = visible && text.at(stretch.at) === "\n";
-    nearby = opensParagraph ? [] : nearby.filter((effect) => endOf(effect.stretch) >= reach);
-    if (stretch.at >= from) findings.push(...clashesWith(story, text, nearby, stretch));
-    const endsParagraph = visible && text.at(endOf(stretch) - 1) === "\n";
-    const deeds = visible ? [stretch.typedLast] : stretch.deleted;
-    nearby = endsParagraph ? [] : nearby.concat(deeds.map((deed) => ({ deed, stretch })));
-    // Markers take no room, so only this bounds how many are within reach.
-    let surplus = nearby.length - MAX_NEARBY;
-    if (surplus > 0)
-      nearby = nearby.filter((effect) => effect.stretch.length > 0 || surplus-- <= 0);
-  }
-  return findings;
-}
+export class Clashes {
+  readonly #story: Causality;
+  readonly #annotations: ReviewAnnotations;
+  readonly #effects: readonly Effect[];
 
-/** The other author may have seen the start of a run, so what counts is its last key that they meet. */
-function clashesWith(
-  story: Authorship,
-  text: Excerpt,
-  nearby: Effect[],
-  stretch: Stretch,
-): Finding[] {
-  const findings: Finding[] = [];
-  for (const deleter of stretch.length > 0 ? [undefined] : stretch.deleted) {
-    for (let index = nearby.length - 1; index >= 0; index--) {
-      const left = nearby[index] as Effect;
-      if (left.deed.author === (deleter ?? stretch.typed).author) continue;
-      const right = {
-        deed: deleter ?? stretch.typedAt(text.reachOn(endOf(left.stretch))),
-        stretch,
-      };
-      if (!clash(story, left, right)) continue;
-      findings.push(finding(text, left, right));
-      break;
+  constructor(story: Causality, annotations: ReviewAnnotations, effects: readonly Effect[]) {
+    this.#story = story;
+    this.#annotations = annotations;
+    this.#effects = effects;
+  }
+
+  /** Whether there is any, checked or not. If people took turns, it costs only a sort. */
+  get exist(): boolean {
+    const effects = this.#effects;
+    if (effects.every(({ author }) => author === effects[0]?.author)) return false;
+    const isClaimed = effects.some((effect) => this.#annotations.claimOn(effect));
+    return (
+      (isClaimed || !tookTurns(this.#story, effects)) && !this.#unchecked(() => false).next().done
+    );
+  }
+
+  /** For a sentence in which some `exist`. */
+  standing(): Standing {
+    if (this.#unchecked(({ isEditor }) => isEditor).next().done) return "cleared";
+    return this.#unchecked(() => true).next().done ? "checked" : "unchecked";
+  }
+
+  /** The first few that keep a sentence at this standing; any, if it is cleared. */
+  some(standing: Standing, most: number): Clash[] {
+    const counts = (checker: Checker) =>
+      standing === "unchecked" || (standing === "checked" && checker.isEditor);
+    const clashes: Clash[] = [];
+    for (const clash of this.#unchecked(counts)) {
+      if (clash === "too-many" || clashes.push(clash) === most) break;
+    }
+    return clashes;
+  }
+
+  /** Those who have checked both sides of some clash. */
+  checkers(): Checker[] {
+    const both = ({ one, other }: Clash) =>
+      this.#annotations.checkersOf(one).filter((checker) => checker.covers(other));
+    return [...new Set(this.some("cleared", 64).flatMap(both))];
+  }
+
+  *#unchecked(counts: (checker: Checker) => boolean): Generator<Clash | "too-many"> {
+    const effects = this.#effects.toSorted(inOrder);
+    const checkersOf = (effect: Effect) => this.#annotations.checkersOf(effect).filter(counts);
+    // An unchecked clash has a side outside any one check, so one that covers much saves much.
+    const latest = checkersOf(effects.at(-1) as Effect)[0];
+    const outside = new Set(effects.filter((effect) => !latest?.covers(effect)));
+    if (outside.size === 0) return;
+    const lists = groupBy(effects, ({ author }) => author);
+    let comparisons = 0;
+    for (const one of effects.toReversed()) {
+      const clashes = this.#claimedBy(one, lists);
+      if (outside.has(one)) {
+        for (const clash of this.#concurrentWith(one, lists)) clashes.push(clash);
+        comparisons += lists.size;
+      }
+      const checkers = clashes.length > 0 ? checkersOf(one) : [];
+      for (const clash of clashes) {
+        const isHarm = clash.reason !== "concurrent" || !isHarmless(this.#story, one, clash.other);
+        if (isHarm && !checkers.some((checker) => checker.covers(clash.other))) yield clash;
+      }
+      comparisons += clashes.length + checkers.length;
+      if (comparisons > MAX_COMPARISONS) return yield "too-many";
     }
   }
-  return findings;
+
+  #claimedBy(one: Effect, lists: Map<Author, Effect[]>): Clash[] {
+    const claim = this.#annotations.claimOn(one);
+    if (!claim) return [];
+    return claim.ranges.flatMap(({ author, from, to }) => {
+      const list = author === one.author ? [] : (lists.get(author) ?? []);
+      const start = firstWhere(list, ({ step }) => step >= from);
+      const end = firstWhere(list, ({ first }) => first >= to);
+      return list.slice(start, end).map((other) => ({ one, other, reason: claim.reason }));
+    });
+  }
+
+  /** Of each other author's effects, `one` had the first few, and the last few had `one`. */
+  *#concurrentWith(one: Effect, lists: Map<Author, Effect[]>): Generator<Clash> {
+    for (const [author, list] of lists) {
+      if (author === one.author) continue;
+      for (let at = firstWhere(list, (other) => !had(this.#story, one, other)); ; at++) {
+        const other = list[at];
+        if (!other || had(this.#story, other, one)) break;
+        yield { one, other, reason: "concurrent" };
+      }
+    }
+  }
 }
 
-function clash(story: Authorship, a: Effect, b: Effect): boolean {
-  const alsoDeleted = (stretch: Stretch, { author }: Deed) =>
-    stretch.deleted.some((deed) => deed.author.key === author.key);
-  const bothDelete = a.stretch.length === 0 && b.stretch.length === 0;
-  if (bothDelete && (alsoDeleted(a.stretch, b.deed) || alsoDeleted(b.stretch, a.deed)))
-    return false;
-  const unnoticed = (effect: Effect, by: Effect) =>
-    effect.stretch.length === 0 && story.concurrent(effect.stretch.typed, by.deed);
-  return story.concurrent(a.deed, b.deed) && !unnoticed(a, b) && !unnoticed(b, a);
+/** Whether each of these was done with all the earlier ones in hand. */
+export function tookTurns(story: Causality, deeds: readonly Deed[]): boolean {
+  return deeds
+    .toSorted(inOrder)
+    .every((deed, index, all) => index === 0 || had(story, deed, all[index - 1] as Deed));
 }
 
-function finding(text: Excerpt, left: Effect, right: Effect): Finding {
-  const { at } = right.stretch;
-  return {
-    at,
-    from: text.wordStart(Math.max(left.stretch.at, at - MARK_LENGTH)),
-    to: text.wordEnd(Math.min(endOf(right.stretch), at + MARK_LENGTH)),
-    deeds: [left.deed, right.deed],
-  };
+/** An order in which nothing comes before what its author had. */
+function inOrder(a: Deed, b: Deed): number {
+  return a.burst - b.burst || a.step - b.step;
 }
 
-function endOf(stretch: Stretch): number {
-  return stretch.at + stretch.length;
-}
-
-/** Some of the text, read by the story's positions. Beyond it there is nothing. */
-class Excerpt {
-  readonly #from: number;
-  readonly #text: string;
-
-  constructor(doc: Text, from: number, to: number) {
-    this.#from = Math.max(0, from);
-    this.#text = doc.sliceString(this.#from, to);
-  }
-
-  at(position: number): string | undefined {
-    return this.#text[position - this.#from];
-  }
-
-  /** Where an earlier change must end, at the earliest, to meet one at this position. */
-  reachBack(position: number): number {
-    const start = this.wordStart(position);
-    return this.at(start - 1) === " " ? start - 1 : start;
-  }
-
-  /** The last character that meets a change which ends at this position. */
-  reachOn(position: number): number {
-    const end = this.wordEnd(this.at(position) === " " ? position + 1 : position);
-    return this.at(end) === "\n" ? end - 1 : end;
-  }
-
-  wordStart(position: number): number {
-    let start = position;
-    while (start > position - WORD_LENGTH && this.#inWord(start - 1)) start--;
-    return start;
-  }
-
-  wordEnd(position: number): number {
-    let end = position;
-    while (end < position + WORD_LENGTH && this.#inWord(end)) end++;
-    return end;
-  }
-
-  #inWord(position: number): boolean {
-    return this.#text.charCodeAt(position - this.#from) > 0x20;
-  }
+/** Neither the same cut made twice, nor taking back what the other never had, makes new wording. */
+function isHarmless(story: Causality, a: Effect, b: Effect): boolean {
+  const alsoCut = ({ stretch }: Effect, { author }: Effect) =>
+    stretch.deleted.some((deed) => deed.author === author);
+  const neverHad = (cut: Effect, by: Effect) =>
+    cut.kind === "deleted" && story.concurrent(cut.stretch.typed, by);
+  const bothCut = a.kind === "deleted" && b.kind === "deleted";
+  return (bothCut && (alsoCut(a, b) || alsoCut(b, a))) || neverHad(a, b) || neverHad(b, a);
 }

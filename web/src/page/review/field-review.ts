@@ -1,36 +1,38 @@
-import type { FieldChange, FieldName, Section, Story } from "../../laptop";
+import type { FieldChange, FieldName, Laptop, Section, Story } from "../../laptop";
 import { avatar } from "../avatar";
 import { button, element, fill } from "../element";
 import { FIELD_LABELS, inWords, REPLACED_FIELDS } from "../fields";
-import { moment } from "../phrases";
-import type { Absences } from "./absences";
-import type { Reviewed } from "./reviewed";
+import { moment, names } from "../phrases";
+import type { ReviewAnnotations } from "./annotations";
 
 /** A field whose values were lost to a change by somebody who had not seen them. */
-interface FieldClash {
+interface FieldMark {
   name: Exclude<FieldName, Section>;
   lost: FieldChange[];
+  standing: "unchecked" | "checked";
+  checkedBy: string[];
 }
 
 export interface FieldReviewOptions {
   /** Holds the fields' controls, which get the marks. */
   header: HTMLElement;
-  readOnly: boolean;
-  reviewed: Reviewed;
-  absences: Absences;
+  laptop: Laptop;
+  annotations: ReviewAnnotations;
+  /** The values that the user did not see being set. */
+  missed(): readonly FieldChange[];
   onChecked(): void;
 }
 
 /**
  * The review of a story's fields. A field is replaced whole, so where the text keeps both sides of
- * a clash, a field keeps one. The other is shown here until the user has chosen between them.
+ * a clash, a field keeps one. The other is shown here until an editor has chosen between them.
  */
 export class FieldReview {
   readonly #cards = element("div");
   readonly element = element(
     "section",
-    { class: "stepper", "aria-label": "Same field changed", hidden: "" },
-    element("h3", { class: "eyebrow" }, "Same field changed"),
+    { class: "stepper", "aria-label": "Marked fields", hidden: "" },
+    element("h3", { class: "eyebrow" }, "Marked fields"),
     element(
       "p",
       { class: "remark" },
@@ -47,53 +49,53 @@ export class FieldReview {
     this.#options = options;
   }
 
-  /** Those that this user has not checked. */
-  clashes(): FieldClash[] {
-    const unchecked = this.#story
+  /** Those that no editor has checked. */
+  marks(): FieldMark[] {
+    const checkersOf = (change: FieldChange) =>
+      this.#options.annotations.checkersOf(stepOf(change));
+    const all = this.#story
       .lostFieldValues()
-      .filter(({ set }) => !this.#options.reviewed.hasOne({ deeds: [set] }));
-    return REPLACED_FIELDS.map((name) => ({
-      name,
-      lost: unchecked.filter((change) => change.name === name),
-    })).filter(({ lost }) => lost.length > 0);
-  }
-
-  /** The fields that got their values from somebody else while the user was away. */
-  missed(): (FieldChange & { name: FieldName })[] {
+      .filter((change) => !checkersOf(change).some(({ isEditor }) => isEditor));
     return REPLACED_FIELDS.flatMap((name) => {
-      const change = this.#story.fieldChange(name);
-      return change && this.#options.absences.missed(change.set) ? { ...change, name } : [];
+      const lost = all.filter((change) => change.name === name);
+      if (lost.length === 0) return [];
+      const checkers = lost.map(checkersOf);
+      const isChecked = checkers.every(({ length }) => length > 0);
+      const checkedBy = isChecked ? [...new Set(checkers.flat().map(({ user }) => user))] : [];
+      return { name, lost, standing: isChecked ? "checked" : "unchecked", checkedBy };
     });
   }
 
   refresh(): void {
-    const clashes = this.clashes();
-    const missed = this.missed();
+    const marks = this.marks();
+    const missed = this.#options.missed();
     for (const control of this.#options.header.querySelectorAll("[name]")) {
       const isIt = ({ name }: { name: string }) => name === control.getAttribute("name");
-      const isClash = clashes.some(isIt);
-      control.classList.toggle("clash", isClash);
-      control.classList.toggle("missed", !isClash && missed.some(isIt));
-      control.ariaDescription = isClash ? "Two people changed this at once. See Review." : null;
+      const isMarked = marks.some((mark) => isIt(mark) && mark.standing === "unchecked");
+      control.classList.toggle("clash", isMarked);
+      control.classList.toggle("missed", !isMarked && missed.some(isIt));
+      control.ariaDescription = isMarked ? "Two people changed this at once. See Review." : null;
     }
-    this.element.hidden = clashes.length === 0;
+    this.element.hidden = marks.length === 0;
     // Drawing them again would take the focus from their buttons.
     const shown = JSON.stringify(
-      clashes.map(({ name, lost }) => [
+      marks.map(({ name, lost, checkedBy }) => [
         name,
         this.#story.field(name),
-        lost.map(({ value }) => value),
+        lost.map(({ value, set }) => [value, set.step]),
+        checkedBy,
       ]),
     );
-    if (shown !== this.#shown) fill(this.#cards, ...clashes.map((clash) => this.#card(clash)));
+    if (shown !== this.#shown) fill(this.#cards, ...marks.map((mark) => this.#card(mark)));
     this.#shown = shown;
   }
 
-  #card({ name, lost }: FieldClash): HTMLElement {
+  #card({ name, lost, standing, checkedBy }: FieldMark): HTMLElement {
+    const { laptop, annotations, onChecked } = this.#options;
     const choose = (value?: string) => () => {
       if (value !== undefined) this.#story.setField(name, value);
-      this.#options.reviewed.add(lost.map(({ set }) => ({ deeds: [set] })));
-      this.#options.onChecked();
+      annotations.check(lost.map(stepOf), laptop.isEditor);
+      onChecked();
     };
     // Each key is a change, so two people typing at once lose many. Their last says it all.
     const lastLost = new Map(lost.map((change) => [change.set.author.user, change]));
@@ -108,15 +110,15 @@ export class FieldReview {
         action,
       );
     const kept = this.#story.fieldChange(name) as FieldChange;
-    const mayChoose = !this.#options.readOnly;
+    const mayChoose = standing === "checked" ? laptop.isEditor : laptop.role !== "reader";
     return element(
       "div",
-      { class: "card choice", role: "group", "aria-label": `Clash in the ${name}` },
+      { class: "card choice", role: "group", "aria-label": `Mark on the ${name}` },
       element("h4", { class: "card-head" }, FIELD_LABELS[name]),
       element(
         "ul",
         { class: "deeds" },
-        row("Kept", kept, button({ class: "button primary" }, choose(), "Keep this")),
+        row("Kept", kept, mayChoose && button({ class: "button primary" }, choose(), "Keep this")),
         ...[...lastLost.values()].map((change) =>
           row(
             "Lost",
@@ -125,6 +127,16 @@ export class FieldReview {
           ),
         ),
       ),
+      standing === "checked" &&
+        element(
+          "p",
+          { class: "remark why" },
+          `Checked by ${names(checkedBy)}, but not by an editor.`,
+        ),
     );
   }
+}
+
+function stepOf({ set: { author, step } }: FieldChange) {
+  return { author, first: step, step };
 }

@@ -1,19 +1,153 @@
-import type { Range } from "@codemirror/state";
-import { Decoration, type EditorView } from "@codemirror/view";
-import type { Place } from "./survey";
+import type { Author } from "../../laptop";
+import type { ReviewAnnotations } from "./annotations";
+import { Clashes, type Standing } from "./clashes";
+import { type Effect, effectsOn } from "./effects";
+import { type Movable, type Move, Moves } from "./moves";
+import { LINE_BREAK, type Range, type Readable, type Sentence, sentencesAround } from "./sentences";
+import { type Anchoring, type Findings, Place, Survey } from "./survey";
 
-export const CLASH = Decoration.mark({ class: "clash" });
-export const MISSED = Decoration.mark({ class: "missed" });
-export const CURRENT = Decoration.mark({ class: "current" });
+/** This many marked sentences in a line, each near the last, are one mark. That is a live tally. */
+const MIN_CROWD = 6;
+const NEAR = 400;
 
-/** Marks places in the text. Where only a deletion is left, the characters beside it are marked. */
-export function marks(view: EditorView, places: Place[], mark: Decoration): Range<Decoration>[] {
-  const { doc } = view.state;
-  const width = (text: string) => (text.length === 2 && [...text].length === 1 ? 2 : 1);
-  return places.flatMap(({ from, to }) => {
-    if (from < to) return mark.range(from, to);
-    const before = Math.max(0, from - width(doc.sliceString(Math.max(0, from - 2), from)));
-    const after = Math.min(doc.length, to + width(doc.sliceString(to, to + 2)));
-    return before < after ? mark.range(before, after) : [];
-  });
+export type Markable = Anchoring & Readable & Movable;
+
+/** What is remembered of a sentence that has a clash. */
+export interface Marked {
+  readonly standing: Standing;
+  readonly authors: readonly Author[];
+  /** The burst that pasted it, if it was moved. */
+  readonly pasted: number | undefined;
+}
+
+/** What a person is asked to check: a sentence, or several that belong together. */
+export type Mark = Place<readonly Place<Marked>[]>;
+
+/** All that is known of a sentence. It holds until the text next changes. */
+export interface Examination {
+  readonly sentence: Sentence;
+  readonly own: readonly Effect[];
+  readonly moves: readonly Move[];
+  /** Its own, and those that came with the moves. */
+  readonly effects: readonly Effect[];
+  readonly clashes: Clashes;
+}
+
+type Link = "apart" | "near" | "same-move";
+
+/**
+ * The marks of one of a story's texts. They follow from the history alone, so every copy that has
+ * the same edits has the same marks, whenever it was opened.
+ */
+export class Marks {
+  readonly survey: Survey<Marked>;
+  readonly #text: Markable;
+  readonly #annotations: ReviewAnnotations;
+  readonly #moves: Moves;
+  readonly #gathered = new Map<Standing, { revision: number; marks: Mark[] }>();
+  readonly #links = new WeakMap<Place, { previous: Place; link: Link }>();
+
+  constructor(text: Markable, annotations: ReviewAnnotations) {
+    this.#text = text;
+    this.#annotations = annotations;
+    this.survey = new Survey(text, (range) => this.#find(range));
+    this.#moves = new Moves(text, annotations, (start, end) => this.survey.revisit(start, end));
+    this.survey.sweep();
+  }
+
+  /** Takes note of what does not show as a change to the text. */
+  catchUp(checkedAuthors: ReadonlySet<Author>): void {
+    this.#moves.noticePastes();
+    if (checkedAuthors.size === 0) return;
+    for (const { start, end, finding } of this.survey.places) {
+      if (
+        finding.standing !== "cleared" &&
+        finding.authors.some((each) => checkedAuthors.has(each))
+      )
+        this.survey.revisit(start, end);
+    }
+  }
+
+  /** In the order of the text. O(marks) after a change. */
+  all(standing: Standing): readonly Mark[] {
+    const { revision, places } = this.survey;
+    let gathered = this.#gathered.get(standing);
+    if (gathered?.revision !== revision) {
+      const sentences = places.filter(({ finding }) => finding.standing === standing);
+      gathered = { revision, marks: this.#gather(sentences) };
+      this.#gathered.set(standing, gathered);
+    }
+    return gathered.marks;
+  }
+
+  /** The sentences that overlap a range and have a clash, as they are now. */
+  examine({ from, to }: Range): Examination[] {
+    const sentences = sentencesAround(this.#text, { from, to });
+    return this.#examine(sentences.filter((each) => each.from < to && each.to > from));
+  }
+
+  #find(range: Range): Findings<Marked> {
+    // A change can move the ends of its sentence, and decide whether the next was split from it.
+    const sentences = sentencesAround(this.#text, range, 1, 2);
+    const searched = {
+      from: sentences[0]?.previous?.to ?? 0,
+      to: sentences.at(-1)?.next?.from ?? this.#text.length,
+    };
+    const settled = Math.max(range.to, sentences.findLast(({ from }) => from <= range.to)?.to ?? 0);
+    const found = this.#examine(sentences).map(({ sentence, effects, moves, own, clashes }) => {
+      const finding = {
+        standing: clashes.standing(),
+        authors: [...new Set(effects.map(({ author }) => author))],
+        pasted: moves[0] && own.find((effect) => this.#moves.behind(effect).length > 0)?.burst,
+      };
+      return { from: sentence.from, to: sentence.to, finding };
+    });
+    return { searched, settled, found };
+  }
+
+  #examine(sentences: readonly Sentence[]): Examination[] {
+    const [first, last] = [sentences[0], sentences.at(-1)];
+    if (!first || !last) return [];
+    const text = this.#text;
+    const around = { from: first.previous?.from ?? 0, to: last.next?.to ?? text.length };
+    const stretches = text.stretches(around.from, around.to);
+    this.#moves.follow(stretches, around);
+    return sentences.flatMap((sentence) => {
+      const own = effectsOn(text, sentence, stretches);
+      const moves = [...new Set(own.flatMap((effect) => this.#moves.behind(effect)))];
+      const effects = own.concat(moves.flatMap((move) => move.effects));
+      const clashes = new Clashes(text, this.#annotations, effects);
+      return clashes.exist ? { sentence, own, moves, effects, clashes } : [];
+    });
+  }
+
+  #gather(sentences: readonly Place<Marked>[]): Mark[] {
+    const runs = (places: readonly Place<Marked>[], joins: (link: Link) => boolean) => {
+      const all: Place<Marked>[][] = [];
+      for (const place of places) {
+        const run = all.at(-1);
+        if (run && joins(this.#link(run.at(-1) as Place<Marked>, place))) run.push(place);
+        else all.push([place]);
+      }
+      return all;
+    };
+    return runs(sentences, (link) => link !== "apart")
+      .flatMap((run) =>
+        run.length >= MIN_CROWD ? [run] : runs(run, (link) => link === "same-move"),
+      )
+      .map((run) => new Place(this.#text, (run[0] as Place).start, (run.at(-1) as Place).end, run));
+  }
+
+  #link(previous: Place<Marked>, place: Place<Marked>): Link {
+    const known = this.#links.get(place);
+    if (known?.previous === previous) return known.link;
+    const [from, to] = [previous.to, place.from];
+    const gap = to - from <= NEAR ? this.#text.slice(Math.min(from, to), to) : undefined;
+    const { pasted } = place.finding;
+    let link: Link = gap === undefined || LINE_BREAK.test(gap) ? "apart" : "near";
+    if (pasted !== undefined && pasted === previous.finding.pasted && gap?.trim() === "")
+      link = "same-move";
+    this.#links.set(place, { previous, link });
+    return link;
+  }
 }

@@ -3,10 +3,9 @@ import { avatar } from "../avatar";
 import { element } from "../element";
 import { inColourOf } from "../hues";
 import { moment } from "../phrases";
-import type { Place } from "./survey";
+import type { Range } from "./sentences";
 
-const CONTEXT_LENGTH = 56;
-const MAX_SHOWN_LENGTH = 400;
+const MAX_SHOWN_LENGTH = 600;
 const MAX_QUOTED_LENGTH = 80;
 const MAX_PEOPLE = 8;
 
@@ -18,14 +17,21 @@ interface Part {
 }
 
 /** A place shown as tracked changes, then in words: who typed and who deleted what. */
-export function passage(story: Story, place: Place, concerns: (deed: Deed) => boolean): Node[] {
-  const from = Math.max(0, place.from - CONTEXT_LENGTH);
-  const to = Math.min(story.length, place.to + CONTEXT_LENGTH, from + MAX_SHOWN_LENGTH);
+export function passage(
+  story: Story,
+  place: Range,
+  contextLength: number,
+  concerns: (deed: Deed) => boolean,
+): Node[] {
+  const range = { from: place.from, to: place.to };
+  const from = Math.max(0, range.from - contextLength);
+  const to = Math.min(story.length, range.to + contextLength, from + MAX_SHOWN_LENGTH);
   const parts = partsOf(story, from, to, (stretch, deed) => {
-    const inPlace = stretch.at <= place.to && stretch.at + stretch.length >= place.from;
+    const inPlace = stretch.at <= range.to && stretch.at + stretch.length >= range.from;
     return inPlace && concerns(deed);
   });
-  trimToWords(parts, from > 0, to < story.length);
+  if (contextLength > 0) trimToWords(parts, from > 0, to < story.length);
+  else if (to < range.to) parts.push({ text: " …", verb: undefined, deeds: [] });
   return [
     element("blockquote", { dir: "auto" }, ...parts.map(tracked)),
     element("ul", { class: "deeds" }, ...whoDidWhat(parts)),
@@ -94,18 +100,23 @@ function whoDidWhat(parts: Part[]): HTMLElement[] {
   return [...byUser].slice(0, MAX_PEOPLE).map(([user, done]) => {
     const said = (["deleted", "typed"] as const)
       .filter((verb) => done[verb].length > 0)
-      .map((verb) => `${verb} “${shortened(done[verb].join(" … "), MAX_QUOTED_LENGTH)}”`);
-    return element(
-      "li",
-      {},
-      avatar(user),
-      element("strong", {}, user),
-      element("span", { class: "when" }, moment(done.timeMillis)),
-      element("span", { class: "deed" }, said.join(", ")),
-    );
+      .map((verb) => `${verb} “${shortened(done[verb].join(" … "))}”`);
+    return deedRow(user, done.timeMillis, said.join(", "));
   });
 }
 
-function shortened(text: string, length: number): string {
+/** An item of a list of who did what. */
+export function deedRow(user: string, timeMillis: number, said: string): HTMLElement {
+  return element(
+    "li",
+    {},
+    avatar(user),
+    element("strong", {}, user),
+    element("span", { class: "when" }, moment(timeMillis)),
+    element("span", { class: "deed" }, said),
+  );
+}
+
+export function shortened(text: string, length = MAX_QUOTED_LENGTH): string {
   return text.length > length ? `${text.slice(0, length).toWellFormed()}…` : text;
 }

@@ -1,39 +1,41 @@
-import type { Caret, Deed, Story } from "../../laptop";
+import type { Section } from "../../laptop";
 import { type Child, element, fill, say } from "../element";
 import { iconButton } from "../icons";
 import { figure } from "../phrases";
-import { passage } from "./passage";
-import type { Place, Survey } from "./survey";
+import { firstWhere } from "./effects";
+import type { Place } from "./survey";
 
-export interface StepperOptions {
+/** As they stand on the page. */
+export const SECTIONS_IN_ORDER = ["headline", "note", "body"] as const satisfies Section[];
+
+const WHERE = { headline: " · in the headline", note: " · in the note", body: "" };
+
+export interface StepperOptions<Finding> {
   title: string;
   /** Follows "Next" and "Previous" on the buttons. */
   noun: string;
-  explanation: string;
-  whenEmpty: string;
-  actions: Child[];
-  concerns(place: Place, deed: Deed): boolean;
-  onStep(place: Place): void;
+  /** In the order of the page. */
+  places(): readonly Place<Finding>[];
+  remark(): string;
+  /** The card for a place. Its buttons must look the place up when pressed, since they are kept. */
+  draw(place: Place<Finding>): { passage: Child[]; actions: Child[] };
+  onStep(place: Place<Finding>): void;
 }
 
-/** A section of the review pane that goes through a survey's places one at a time. */
-export class Stepper {
+/** A section of the review pane that goes through some places one at a time. */
+export class Stepper<Finding> {
   readonly element: HTMLElement;
-  readonly #story: Story;
-  readonly #survey: Survey;
-  readonly #options: StepperOptions;
+  readonly #options: StepperOptions<Finding>;
   readonly #remark = element("p", { class: "remark" });
   readonly #counter = element("span");
   readonly #passage = element("div", { "aria-live": "polite" });
+  readonly #actions = element("div");
   readonly #card: HTMLElement;
   /** Places come and go, so the one in hand is remembered by where it is. */
-  #inHand: Caret;
+  #inHand: Place | undefined;
 
-  constructor(story: Story, survey: Survey, options: StepperOptions) {
-    this.#story = story;
-    this.#survey = survey;
+  constructor(options: StepperOptions<Finding>) {
     this.#options = options;
-    this.#inHand = story.caretAt(0);
     this.#card = element(
       "div",
       { class: "card" },
@@ -45,7 +47,7 @@ export class Stepper {
         iconButton("next", `Next ${options.noun}`, () => this.step(1)),
       ),
       this.#passage,
-      element("div", { class: "card-actions" }, ...options.actions),
+      this.#actions,
     );
     this.element = element(
       "section",
@@ -56,38 +58,64 @@ export class Stepper {
     );
   }
 
-  get place(): Place | undefined {
-    return this.#survey.place(this.#index());
+  get size(): number {
+    return this.#options.places().length;
+  }
+
+  get place(): Place<Finding> | undefined {
+    const places = this.#options.places();
+    return places[this.#indexIn(places)];
   }
 
   /** Goes forward or back, round the end of the story; by 0, to the place in hand. */
   step(by: number): void {
-    const { size } = this.#survey;
-    const place = this.#survey.place((this.#index() + by + size) % size);
+    const places = this.#options.places();
+    const place = places[(this.#indexIn(places) + by + places.length) % places.length];
     if (!place) return;
     this.take(place);
     this.#options.onStep(place);
   }
 
   take(place: Place): void {
-    this.#inHand = this.#story.caretAt(place.to);
+    this.#inHand = place;
   }
 
   refresh(): void {
-    const { place } = this;
-    const { explanation, whenEmpty, concerns } = this.#options;
+    const places = this.#options.places();
+    const index = this.#indexIn(places);
+    const place = places[index];
+    const remark = this.#options.remark();
+    this.element.hidden = !place && remark === "";
     this.#card.hidden = !place;
-    say(this.#remark, place ? explanation : this.#survey.finished ? whenEmpty : "Looking…");
+    say(this.#remark, remark);
     if (!place) return;
-    say(this.#counter, `${figure(this.#index() + 1)} of ${figure(this.#survey.size)}`);
-    const drawn = element("div");
-    fill(drawn, ...passage(this.#story, place, (deed) => concerns(place, deed)));
-    // A screen reader reads the passage out each time that it is replaced.
-    if (!drawn.isEqualNode(this.#passage.firstChild)) fill(this.#passage, drawn);
+    // A mark that arrives further up must not take the place of the one that is being read.
+    this.take(place);
+    say(
+      this.#counter,
+      `${figure(index + 1)} of ${figure(places.length)}${WHERE[place.text.sectionName]}`,
+    );
+    const { passage, actions } = this.#options.draw(place);
+    redraw(this.#passage, passage);
+    redraw(this.#actions, actions);
   }
 
-  #index(): number {
-    const index = this.#survey.indexFrom(this.#story.positionOf(this.#inHand) ?? 0);
-    return index < this.#survey.size ? index : 0;
+  #indexIn(places: readonly Place[]): number {
+    if (!this.#inHand) return 0;
+    const rank = ({ text }: Place) => SECTIONS_IN_ORDER.indexOf(text.sectionName);
+    const { from, to } = this.#inHand;
+    const own = rank(this.#inHand);
+    const reach = Math.min(from + 1, to);
+    const index = firstWhere(places, (place) => (rank(place) - own || place.to - reach) >= 0);
+    return index < places.length ? index : 0;
   }
 }
+
+/** A screen reader reads out whatever is replaced, and a button that is replaced loses the focus. */
+function redraw(host: HTMLElement, children: Child[]): void {
+  const drawn = element("div", {}, ...children);
+  if (!drawn.isEqualNode(host.firstChild)) fill(host, drawn);
+}
+
+/** A stepper, whatever its places hold. */
+export type Stepping = Pick<Stepper<unknown>, "element" | "size" | "place" | "step" | "refresh">;

@@ -1,84 +1,98 @@
-import type { Text } from "@codemirror/state";
-import type { Caret, Change, Deed, Story } from "../../laptop";
+import type { Caret, Change, Story } from "../../laptop";
+import { firstWhere } from "./effects";
+import type { Range } from "./sentences";
 
-/** Something worth a look, found at `at`, about the text from `from` to `to`. */
-export interface Finding {
-  at: number;
-  from: number;
-  to: number;
-  deeds: readonly Deed[];
+export type Anchoring = Pick<Story, "length" | "caretAt" | "positionOf" | "sectionName">;
+
+/** A range of one of a story's texts, pinned to characters so that it follows them. */
+export class Place<Finding = unknown> implements Range {
+  constructor(
+    readonly text: Anchoring,
+    readonly start: Caret,
+    readonly end: Caret,
+    readonly finding: Finding,
+  ) {}
+
+  get from(): number {
+    return this.text.positionOf(this.start) ?? 0;
+  }
+
+  get to(): number {
+    return this.text.positionOf(this.end) ?? 0;
+  }
 }
 
-/** Reports, in the order of the text, the findings whose `at` is from `from` to `to` inclusive. */
-export type Finder = (doc: Text, from: number, to: number) => Finding[];
-
-/** Findings that touch, as they lie in the text now. */
-export interface Place {
-  from: number;
-  to: number;
-  findings: readonly Finding[];
+export interface Findings<Finding> {
+  /** The range that was asked for, and as much around it as a change there can affect. */
+  searched: Range;
+  /** Asking for a range that went on to here would have searched no more. */
+  settled: number;
+  /** In order, and not overlapping. */
+  found: (Range & { finding: Finding })[];
 }
 
-type Anchoring = Pick<Story, "caretAt" | "positionOf">;
+export type Finder<Finding> = (range: Range) => Findings<Finding>;
 
-interface PinnedPlace {
-  start: Caret;
-  end: Caret;
-  findings: readonly Finding[];
-}
-
-const SWEEP_LENGTH = 2_048;
-/** How far from a change a finding can come or go. */
-const REACH = 48;
-const MAX_PLACE_LENGTH = 400;
-/** Beyond this it is cheaper to sweep the whole story again. */
+const START: Caret = { left: undefined };
+const SWEEP_LENGTH = 4_096;
+/** Beyond this it is cheaper to sweep the whole text again. */
 const MAX_WAITING = 4_096;
 
 /**
- * The places in a story where a finder finds something, in order and never overlapping.
+ * The places in one text where a finder finds something, in order and never overlapping.
  *
  * Places are pinned to characters and not to positions, so a change elsewhere costs nothing and
- * the places on screen are found in O(log² n). The story is swept once, and after that only what
+ * the places on screen are found in O(log² n). The text is swept once, and after that only what
  * changed, all in steps small enough to fit between two frames.
  */
-export class Survey {
-  readonly #story: Anchoring;
-  readonly #finder: Finder;
-  #places: PinnedPlace[] = [];
-  #waiting: { start: Caret; end: Caret }[] = [];
-  #sweep: { from: Caret } | undefined;
+export class Survey<Finding> {
+  readonly text: Anchoring;
+  /** Rises whenever `places` may have changed. */
+  revision = 0;
+  readonly #finder: Finder<Finding>;
+  #places: Place<Finding>[] = [];
+  #waiting: Place[] = [];
+  /** In order, the waiting ranges that are being worked through. */
+  #due: Place[] = [];
+  #sweep: Caret | undefined;
   #sweepAgain = false;
 
-  constructor(story: Anchoring, finder: Finder) {
-    this.#story = story;
+  constructor(text: Anchoring, finder: Finder<Finding>) {
+    this.text = text;
     this.#finder = finder;
   }
 
-  get size(): number {
-    return this.#places.length;
+  /** A place is replaced by a new object whenever it, or the text before it, is looked at again. */
+  get places(): readonly Place<Finding>[] {
+    return this.#places;
   }
 
   get finished(): boolean {
-    return this.#sweep === undefined && this.#waiting.length === 0;
+    return this.#sweep === undefined && this.#waiting.length + this.#due.length === 0;
   }
 
-  /** Has the whole story looked at. A sweep under way ends first, or a busy one never would. */
+  /** Has the whole text looked at. A sweep under way ends first, or a busy one never would. */
   sweep(): void {
     this.#waiting = [];
     if (this.#sweep) this.#sweepAgain = true;
-    else this.#sweep = { from: this.#story.caretAt(0) };
+    else this.#sweep = START;
   }
 
   clear(): void {
     this.#places = [];
+    this.revision++;
   }
 
   changed(from: number, to: number): void {
-    if (this.#waiting.length >= MAX_WAITING || to - from > 8 * SWEEP_LENGTH) this.sweep();
-    else this.#waiting.push({ start: this.#story.caretAt(from), end: this.#story.caretAt(to) });
+    this.revisit(this.text.caretAt(from), this.text.caretAt(to));
   }
 
-  /** Notes changes that the story has just made in turn, even those that came to nothing. */
+  revisit(start: Caret, end: Caret): void {
+    if (this.#waiting.length >= MAX_WAITING) this.sweep();
+    else this.#waiting.push(new Place(this.text, start, end, undefined));
+  }
+
+  /** Notes changes that the text has just made in turn, even those that came to nothing. */
   received(changes: readonly Change[]): void {
     if (changes.length > MAX_WAITING / 4) {
       this.sweep();
@@ -97,91 +111,64 @@ export class Survey {
   }
 
   /** Does one small piece of what is left to do. */
-  step(doc: Text): void {
-    const changed = this.#waiting.pop();
-    if (changed) {
-      this.look(doc, this.#at(changed.start) - REACH, this.#at(changed.end) + REACH);
-    } else if (this.#sweep) {
-      const from = this.#at(this.#sweep.from);
-      const to = from + SWEEP_LENGTH;
-      this.look(doc, from, to);
-      this.#sweep = to < doc.length ? { from: this.#story.caretAt(to) } : undefined;
+  step(): void {
+    if (this.#due.length === 0 && this.#waiting.length > 0) {
+      const waiting = this.#waiting.splice(0).map((place) => ({ place, from: place.from }));
+      this.#due = waiting.sort((a, b) => b.from - a.from).map(({ place }) => place);
+    }
+    const due = this.#due.pop();
+    if (due) this.#lookAgain(due);
+    // Also while changes keep coming, or a busy story would never be swept.
+    if (this.#sweep && this.#due.length === 0) {
+      const from = this.text.positionOf(this.#sweep) ?? 0;
+      const { to } = this.#look(from, from + SWEEP_LENGTH).searched;
+      this.#sweep = to < this.text.length ? this.text.caretAt(to) : undefined;
       if (!this.#sweep && this.#sweepAgain) {
         this.#sweepAgain = false;
-        this.sweep();
+        this.#sweep = START;
       }
     }
   }
 
-  /** Replaces the places that touch a range with what the finder finds there now. */
-  look(doc: Text, rangeFrom: number, rangeTo: number): void {
-    const first = this.indexFrom(rangeFrom);
-    const old = this.#placesFrom(first, rangeTo);
-    const from = Math.max(0, Math.min(rangeFrom, old[0]?.from ?? rangeFrom));
-    const to = Math.min(doc.length, Math.max(rangeTo, old.at(-1)?.to ?? rangeTo));
-    const found = gather(this.#finder(doc, from, to)).map((place) => ({
-      start: this.#story.caretAt(Math.max(place.from, this.place(first - 1)?.to ?? 0)),
-      end: this.#story.caretAt(
-        Math.min(place.to, this.place(first + old.length)?.from ?? doc.length),
-      ),
-      findings: place.findings,
-    }));
-    this.#places.splice(first, old.length, ...found);
+  /** The places that touch a range. */
+  between(from: number, to: number): Place<Finding>[] {
+    const first = firstWhere(this.#places, (place) => place.to >= from);
+    let end = first;
+    while ((this.#places[end]?.from ?? Infinity) <= to) end++;
+    return this.#places.slice(first, end);
   }
 
-  place(index: number): Place | undefined {
-    const pinned = this.#places[index];
-    if (!pinned) return undefined;
-    return { from: this.#at(pinned.start), to: this.#at(pinned.end), findings: pinned.findings };
+  /** One look does for all the changes that it settles: a hundred keys in one line cost one. */
+  #lookAgain({ from, to }: Place): void {
+    const { text } = this;
+    const { settled } = this.#look(from, Math.min(to, from + SWEEP_LENGTH));
+    while ((this.#due.at(-1)?.to ?? Infinity) <= settled && (this.#due.at(-1)?.from ?? 0) >= from)
+      this.#due.pop();
+    if (to > settled)
+      this.#due.push(new Place(text, text.caretAt(settled), text.caretAt(to), undefined));
   }
 
-  /** The index of the first place that ends at or after a position. */
-  indexFrom(position: number): number {
-    let low = 0;
-    let high = this.#places.length;
-    while (low < high) {
-      const middle = (low + high) >> 1;
-      if (this.#at((this.#places[middle] as PinnedPlace).end) < position) low = middle + 1;
-      else high = middle;
+  /** Replaces the places in a range with what the finder finds there now. */
+  #look(from: number, to: number): Findings<Finding> {
+    const { text } = this;
+    const findings = this.#finder({ from, to: Math.min(to, text.length) });
+    const { searched, found } = findings;
+    const first = firstWhere(
+      this.#places,
+      (old) => old.to > searched.from || old.from >= searched.from,
+    );
+    let end = first;
+    for (let old = this.#places[end]; old; old = this.#places[++end]) {
+      if (old.from >= searched.to && old.to > searched.to) break;
+      if (old.from < searched.from || old.to > searched.to) this.revisit(old.start, old.end);
     }
-    return low;
+    const places = found.map(
+      (each) => new Place(text, text.caretAt(each.from), text.caretAt(each.to), each.finding),
+    );
+    const next = this.#places[end];
+    if (next) places.push(new Place(text, next.start, next.end, next.finding));
+    this.#places.splice(first, end + 1 - first, ...places);
+    this.revision++;
+    return findings;
   }
-
-  between(from: number, to: number): Place[] {
-    return this.#placesFrom(this.indexFrom(from), to);
-  }
-
-  *findings(): Iterable<Finding> {
-    for (const place of this.#places) yield* place.findings;
-  }
-
-  #placesFrom(first: number, to: number): Place[] {
-    const places: Place[] = [];
-    for (let index = first; ; index++) {
-      const place = this.place(index);
-      if (!place || place.from > to) return places;
-      places.push(place);
-    }
-  }
-
-  #at(anchor: Caret): number {
-    return this.#story.positionOf(anchor) ?? 0;
-  }
-}
-
-function gather(findings: Finding[]): Place[] {
-  const places: (Place & { findings: Finding[] })[] = [];
-  for (const finding of findings) {
-    const last = places.at(-1);
-    const touches = last !== undefined && finding.from <= last.to + 1;
-    if (touches && (finding.at <= last.to || finding.to - last.from <= MAX_PLACE_LENGTH)) {
-      last.from = Math.max(Math.min(last.from, finding.from), places.at(-2)?.to ?? 0);
-      last.to = Math.max(last.to, finding.at, Math.min(finding.to, last.from + MAX_PLACE_LENGTH));
-      last.findings.push(finding);
-    } else {
-      const from = Math.max(finding.from, last?.to ?? 0);
-      places.push({ from, to: finding.to, findings: [finding] });
-    }
-  }
-  return places;
 }

@@ -13,6 +13,7 @@ import { masthead } from "../masthead";
 import { Notices } from "../notices";
 import { sentence } from "../phrases";
 import { Review } from "../review/review";
+import { reportWipes } from "../review/wipes";
 import { WirePane } from "../wire/wire-pane";
 import { followIfArchived } from "./archived-story";
 import { download } from "./download";
@@ -66,7 +67,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   fill(sheet, header);
   const optionsFor = (text: Story, ...extensions: Extension[]): EditorOptions => ({
     readOnly,
-    extensions: [carets(text), authorship(text), extensions],
+    extensions: [carets(text), authorship(text), review.extensionFor(text.sectionName), extensions],
     onRefused: (detail) =>
       notices.set("edit", {
         alarm: true,
@@ -76,7 +77,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
       }),
   });
   const [headline, note] = [story.section("headline"), story.section("note")];
-  const view = mountEditor(sheet, story, optionsFor(story, review.extension, status.extension));
+  const view = mountEditor(sheet, story, optionsFor(story, status.extension));
   const views: SectionViews = {
     body: view,
     headline: mountHeadline(hosts.headline, headline, optionsFor(headline), () => view.focus()),
@@ -88,7 +89,9 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   tools.before(wire.tags);
   status.element.prepend(wire.narrowTags);
   panel.add(wire);
-  const history = iconButton("history", "History", () => showHistory(story, views));
+  const openHistory = () => showHistory(story, views);
+  reportWipes(laptop.user, story, notices, openHistory);
+  const history = iconButton("history", "History", openHistory);
   fill(tools, ...toolbar(story, views), history, review.opener, wire.opener, people.opener);
   bar.prepend(skip);
   panel.addShortcut(wire, "Enter");

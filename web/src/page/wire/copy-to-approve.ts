@@ -210,9 +210,9 @@ export class CopyToApprove {
     const unchecked = clashes.length + review.fieldClashes;
     if (unchecked === 0) return undefined;
     return warning(
-      `${count(unchecked, "merge mark")} not checked.`,
+      `${count(unchecked, "mark")} not checked by an editor.`,
       [
-        first && "Two people changed the same words here, and both changes were kept.",
+        first && "Changes were merged here that their authors had not seen together.",
         review.fieldClashes > 0 && "Two people changed the same field, and one change was lost.",
       ]
         .filter(Boolean)

@@ -48,6 +48,7 @@ export default async function start(project: TestProject): Promise<() => Promise
   const users = ["ana", "ben", "cleo"];
   const issued = [...cluster.tokens(users), ...cluster.tokens(["rui"], "--role", "reader")];
   const tokens = Object.fromEntries([...users, "rui"].map((user, i) => [user, String(issued[i])]));
+  tokens.dev = String(cluster.tokens(["dev"], "--role", "reporter")[0]);
   tokens.customer = String(cluster.tokens(["customer"], "--role", "wire")[0]);
   await cluster.ready();
   project.provide("cluster", { dir, link: first.value, tokens });

@@ -36,6 +36,21 @@ export class Tab {
     await (typeof state === "string" ? words.toBe(state) : words.toMatch(state));
   }
 
+  /** The figure on the Review button. */
+  async markCount(): Promise<number> {
+    const badge = this.button(/^Review/)
+      .first()
+      .locator(".badge");
+    return (await badge.isVisible()) ? Number(await badge.textContent()) : 0;
+  }
+
+  /** Waits until these are the sentences that are marked, the body's first, and the count agrees. */
+  async marks(sentences: unknown[]): Promise<void> {
+    const marked = () => this.page.locator(".cm-line .clash").allTextContents();
+    await expect.poll(marked).toEqual(sentences);
+    await expect.poll(() => this.markCount()).toBe(sentences.length);
+  }
+
   async type(text: string, delay = 0): Promise<void> {
     await this.page.keyboard.type(text, { delay });
   }

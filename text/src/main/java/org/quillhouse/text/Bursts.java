@@ -28,12 +28,17 @@ final class Bursts {
   /// A frontier that is too long for a stamp cannot be told exactly, so it is told cheaply.
   private static final int SAW_IN_A_CROWD = 4;
 
-  // What is kept for each author: the latest burst, and the links of the frontier.
+  /// A stamp looks for steps that none has named among this many of the newest authors.
+  private static final int AUTHORS_SEARCHED = 1024;
+
+  // What is kept for each author: the latest burst, the links of the frontier, and how many steps
+  // stamps have named.
   private static final int START = 0;
   private static final int LAMPORT = 1;
   private static final int OLDER = 2;
   private static final int NEWER = 3;
-  private static final int STRIDE = 4;
+  private static final int NAMED = 4;
+  private static final int STRIDE = 5;
   private static final int END = -1;
   private static final int OUTSIDE = -2;
 
@@ -134,7 +139,8 @@ final class Bursts {
     return continuesLastEdit ? age >= LONGEST_SECONDS : !nothingSince || age >= PAUSE_SECONDS;
   }
 
-  /// A stamp that names `rival`'s latest burst, if there is a rival, and then the frontier.
+  /// A stamp that names `rival`'s latest burst, if there is a rival, then the frontier, and then
+  /// the ends of bursts that were named only in part.
   Stamp newStamp(Author author, long epochSeconds, @Nullable Author rival) {
     var saw = new ArrayList<Id>(2);
     if (rival != null && !rival.equals(author)) {
@@ -146,8 +152,32 @@ final class Bursts {
         saw.add(new Id(other.author, other.count() - 1));
       }
     }
-    return new Stamp(
-        epochSeconds, saw.size() > Stamp.MAX_SAW ? saw.subList(0, SAW_IN_A_CROWD) : saw);
+    if (saw.size() > Stamp.MAX_SAW) {
+      saw.subList(SAW_IN_A_CROWD, saw.size()).clear();
+    }
+    addUnnamedSteps(saw, author, epochSeconds);
+    return new Stamp(epochSeconds, saw);
+  }
+
+  /// A burst leaves the frontier once any of it is named, and may go on. Unless its end is named
+  /// too, the editor's review takes it for unseen. In a crowd that waits until the burst is over.
+  private void addUnnamedSteps(List<Id> saw, Author author, long epochSeconds) {
+    var recent = new ArrayList<Id>(0);
+    int end = Math.min(logs.size(), latestSeconds.length);
+    for (int i = Math.max(0, logs.size() - AUTHORS_SEARCHED); i < end; i++) {
+      AuthorLog other = logs.get(i);
+      boolean isOver = Math.abs(epochSeconds - latestSeconds[i]) >= LONGEST_SECONDS;
+      boolean hasRoom = isOver ? saw.size() < Stamp.MAX_SAW : recent.size() <= SAW_IN_A_CROWD;
+      if (hasRoom && latest[i * STRIDE + NAMED] < other.count() && other.lastBurst() != NONE) {
+        var last = new Id(other.author, other.count() - 1);
+        if (!other.author.equals(author) && !saw.contains(last)) {
+          (isOver ? saw : recent).add(last);
+        }
+      }
+    }
+    if (saw.size() + recent.size() <= SAW_IN_A_CROWD) {
+      saw.addAll(recent);
+    }
   }
 
   /// Whether stamps lead from the burst of `later` back to the burst of `earlier`. It costs O(spans
@@ -179,6 +209,7 @@ final class Bursts {
 
   /// A new stamp names `author`'s `step`. Returns the Lamport time of its burst.
   private int see(int author, int step) {
+    latest[author * STRIDE + NAMED] = Math.max(latest[author * STRIDE + NAMED], step + 1);
     if (latest[author * STRIDE + START] <= step) {
       leaveFrontier(author);
       return latest[author * STRIDE + LAMPORT];

@@ -33,6 +33,17 @@ class BurstsTest {
   }
 
   @Test
+  void theEndOfABurstIsNamedThoughItsStartAlreadyWas() {
+    ana.typeKeys(11, " Then");
+    ben.receive(ana).type(0, "“");
+    ana.typeKeys(16, " yes");
+
+    Stamp stamp = requireNonNull(cy.receive(ana).receive(ben).type(0, "x").stamp());
+
+    assertThat(stamp.saw()).containsExactly(new Id(ben.author, 0), new Id(ana.author, 8));
+  }
+
+  @Test
   void aHeadlineSetAfterSeeingAnotherWinsWhateverTheClocksSay() {
     ben.clock += 1000;
     ben.setField("headline", "Minister resigns");

@@ -254,6 +254,21 @@ final class HostileInputTest {
   }
 
   @Test
+  void onlyAnEditorMayMakeAPrivilegedAnnotation() throws IOException {
+    for (Role role : List.of(Role.REPORTER, Role.EDITOR)) {
+      var check = new Edit.Annotation(new Author("eve", 1), 0, null, true, "{}");
+      try (var raw = RawSocket.reading(target, token("eve", role), STORY)) {
+        raw.send(new Request.Offer(LINK, true, Batch.encode(List.of(check))));
+        if (role == Role.EDITOR) {
+          raw.await(Reply.Saved.class);
+        } else {
+          assertThat(raw.await(Reply.Refused.class).reason()).contains("only an editor");
+        }
+      }
+    }
+  }
+
+  @Test
   void aLaptopCannotPassForANode() throws IOException {
     var greet =
         new Request.Greet(

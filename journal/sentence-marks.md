@@ -1,0 +1,88 @@
+# Marking sentences that nobody has read
+
+A sentence is marked while two of the changes that make its wording were made unaware of each other, and nobody has checked it with both.
+Every other case (a change that came too soon, an undo, a moved passage) is turned into such a pair, and a check is a replicated list of steps.
+
+## The problem
+
+The [first review](merge-review.md) marked concurrent changes to one word, or to two words side by side. Two editors, trying it as new users would, saved all of these with a count of 0:
+
+| What they did | What was saved | Why it was missed |
+| --- | --- | --- |
+| One changed "said" to "denied", the other added "not" | The minister denied he would not resign | The changes were two words apart. |
+| Both selected "12" and typed "14", a second apart | At least 1414 people died. | The first had arrived, so they were not concurrent. |
+| One deleted three words offline, the other moved the paragraph | The three words, still there | A move makes new characters. |
+| Both moved one paragraph | The paragraph, twice | The same. |
+| One fixed a word, the other rewrote it, the first pressed undo | giltyinnocent | Not concurrent. |
+
+"Checked" also stayed in one browser, so every colleague was warned again and would have learned to ignore it.
+
+## The rule
+
+The *effects* on a sentence are the typing of its characters and the deletes within it. A delete at its edge counts if, in the text that its author had, it took words of this sentence.
+
+| Option | Why, or why not | Built |
+| --- | --- | --- |
+| Mark a sentence until some author has had all of it on screen while typing | The nearest to the promise's words, and it needs no checks. But when two people type at once, the slower one's last key has seen everything, so the first row above would clear itself. | No |
+| Mark every sentence that two people changed within a minute | Marks people who take turns, and misses an offline afternoon. | No |
+| **Mark it if two effects were unaware of each other** | Stamps already say that, the same on every copy. | Yes |
+
+Two pairs are let pass, as before: the same cut made twice, and deleting what the other never had.
+
+The sentence rule is our own, about 40 lines. `Intl.Segmenter` differs between browsers and breaks after "Mr.". In doubt it does not break, since a long sentence can only add a mark.
+
+### Changes that had arrived
+
+| Option | Why, or why not | Built |
+| --- | --- | --- |
+| Compare the stamps' times | Works for programs too. But a laptop whose clock is four seconds out is never, or always, too soon; and a time is that of a burst, up to 10 s old. It cannot see an undo. | No |
+| Leave recent arrivals out of the stamp | A stamp also names third parties, who had seen them. | No |
+| **The later author's page says so, in an annotation before the edit** | It alone knows when the change reached the screen, and that the edit is an undo. One form serves both. | Yes |
+
+Three seconds alone would cry wolf: fixing a word that a colleague has just written is a reaction, not a collision. So the colleague's change must have revised words that were there, or have landed at a caret that the user had
+already placed. A program reads nothing, so its edits make no such claim.
+
+The doubled "14" is mended apart from the mark. A selection whose words a colleague replaces now holds the new words.
+
+### Moves
+
+| Option | Why, or why not | Built |
+| --- | --- | --- |
+| The page records each paste's source in an annotation | Exact, but blind to `put`, to Java laptops, and to a paste after a reload. | No |
+| Mark the old place of any cut that holds a concurrent change | Marks a plain deletion, whose result somebody did see; and the wrong words are at the new place, which an excerpt may send. | No |
+| Index every cut by its sentences | Pays for every cut in two million characters, though few matter. | No |
+| **Look for a copy only of cut sentences in which people did not take turns** | The copy inherits the effects at the old place, and the ordinary rule does the rest. A mark also follows its sentence when that is moved, or cut and brought back by undo. | Yes |
+
+## Checks
+
+| Option | Why, or why not | Built |
+| --- | --- | --- |
+| A range of characters and the annotation's stamp | A stamp puts its author in the frontier, so later edits would wait for the check (see below). In a crowd a stamp is not exact. | No |
+| A range and a version | Covers too much once a neighbouring sentence is joined to it, and stays behind in a move. | No |
+| **The list of steps that were checked** | Covers exactly what the card showed, wherever it goes. A check that lists a step which does not exist counts for nothing. | Yes |
+
+An editor's check is privileged, and a node refuses it from anybody else. But an author's steps apply in order, so an editor who lost the role while offline would have had every later word stuck behind her check.
+The node cannot take the bit off, since the same id would then have two contents. So privileged annotations are made under a second author, with no stamp, on which nothing can depend; a laptop
+without the role leaves them unsent. Each is also made as an ordinary check, which stands.
+
+## Stamps had to say more
+
+With words as the unit, a stamp that under-reported cost a rare mark. With sentences it would mark people who take turns.
+
+- A run was not stamped again for 10 s. So if Ben put "URGENT: " before Ana's headline and she then typed on, she seemed not to have seen it. The page now stamps such a key if there is an unnamed change within 400 characters,
+  unless it follows her last key within 250 ms, which is too quick to have read anything.
+- Once any of a burst was named, no Java laptop ever named its end. Stamps in both languages now add such ends: at once among up to five people, and in a crowd when the burst is over.
+- Past 512 unseen authors, the rest were taken as *seen*. They are now taken as unseen.
+
+A Java laptop that types single characters on the end of its own run is still not stamped for 10 s, so it can draw a mark that nobody needed.
+
+## What the tests found
+
+`marks-model.test.ts` plays three writers and records what each really had, without reading stamps. It tries every pair of characters in every sentence; it checks that a wording which was on nobody's screen
+is marked; and it compares screens that followed the edits with one that opens the story later.
+
+- **A deleted sentence passed its clash to the next.** Deletes at a sentence's edge were grouped by author, so one word deleted from a sentence that somebody else then cut looked like the first word of the sentence after. Each delete is now read in the text that its author had.
+- **A late paste was missed.** If the colleague's delete arrived between the cut and the paste, the paste had seen it, though the clipboard had not. The cut now stands for the copy.
+- **Screens disagreed**, in about one random history of a thousand. A look at a few sentences could see half of a cut, and what it learned was never taken back. A cut is now always read whole, and its moves are replaced.
+- **A wrong model.** At first it required each *sentence* to have been a sentence on somebody's screen. Typing a letter before "Mr." ends a sentence there without changing a word of the next, so it now asks only that the wording was on a screen.
+

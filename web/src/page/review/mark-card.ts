@@ -1,0 +1,122 @@
+import type { Deed, Story } from "../../laptop";
+import { button, type Child, element } from "../element";
+import { listed } from "../phrases";
+import type { Checker } from "./annotations";
+import type { Clash, Standing } from "./clashes";
+import { type Effect, groupBy, had } from "./effects";
+import type { Examination } from "./marks";
+import { deedRow, passage, shortened } from "./passage";
+import type { Range } from "./sentences";
+import type { Wording } from "./wordings";
+
+/** A card tells of the start of a long mark, and of a few of the people in it. */
+const MAX_SENTENCES_TOLD = 8;
+const MAX_CLASHES_TOLD = 32;
+const MAX_ROWS = 4;
+
+/** Why some sentences are marked, how they came to read as they do, and who has checked them. */
+export function describeMark(
+  text: Story,
+  range: Range,
+  all: readonly Examination[],
+  standing: Standing,
+): Child[] {
+  const sentences = all.slice(0, MAX_SENTENCES_TOLD);
+  const clashes = sentences.flatMap((each) => each.clashes.some(standing, MAX_CLASHES_TOLD));
+  const own = new Set(sentences.flatMap((each) => each.own));
+  const here = clashes.filter(({ one, other }) => own.has(one) && own.has(other));
+  const sides = here.flatMap(({ one, other }) => [one, other]);
+  const concerns = (deed: Deed) =>
+    sides.some((side) => isPartOf(deed, side) || text.concurrent(deed, side));
+  const checkers =
+    standing === "unchecked" ? [] : sentences.flatMap((each) => each.clashes.checkers());
+  return [
+    ...passage(text, range, 0, concerns),
+    element(
+      "ul",
+      { class: "deeds" },
+      ...(here.length === 0 ? whatMoved(text, sentences, clashes, own) : []),
+      ...whoChecked(checkers),
+    ),
+    standing === "unchecked" &&
+      element("p", { class: "remark why" }, why(here[0], clashes.length > 0)),
+  ];
+}
+
+/** Each wording, with a button that keeps it. */
+export function offerWordings(
+  wordings: readonly Wording[],
+  onKeep: (text: string) => void,
+): Child[] {
+  return wordings.map(({ users, text }) => {
+    const label =
+      text === "" && wordings.length === 1
+        ? "Remove this copy"
+        : users.length > 1 && wordings.length === 1
+          ? "Keep one copy"
+          : `Keep ${listed(users.map((user) => `${user}’s`))} wording`;
+    return element(
+      "div",
+      { class: "wording" },
+      text !== "" && element("blockquote", { dir: "auto" }, text),
+      button({ class: "button" }, () => onKeep(text), label),
+    );
+  });
+}
+
+function why(clash: Clash | undefined, isMoved: boolean): string {
+  if (!clash) {
+    return isMoved
+      ? "This was moved, and what was done to it at its old place may not have come with it."
+      : "So many people changed this at once that nobody can have seen all of it.";
+  }
+  const [one, other] = [clash.one.author.user, clash.other.author.user];
+  switch (clash.reason) {
+    case "concurrent":
+      return "Neither had seen the other’s change, so both were kept.";
+    case "too-soon":
+      return `${one} changed these words a moment after ${other} did.`;
+    case "undo":
+      return `${one} undid an edit after ${other} had changed the same words.`;
+  }
+}
+
+function whatMoved(
+  text: Story,
+  sentences: readonly Examination[],
+  clashes: Clash[],
+  own: Set<Effect>,
+): HTMLElement[] {
+  const cut = sentences.flatMap(({ moves }) => moves)[0]?.cut;
+  if (!cut) return [];
+  const left = new Set(
+    clashes
+      .flatMap(({ one, other }) => [one, other])
+      .filter((side) => !own.has(side) && side.burst !== cut.burst),
+  );
+  const rows = [...groupBy(left, ({ author }) => author.user)]
+    .slice(0, MAX_ROWS)
+    .map(([user, effects]) => {
+      const said = [...groupBy(effects, ({ kind }) => kind)].map(([kind, same]) => {
+        const stretches = new Map(
+          same.toSorted((a, b) => a.step - b.step).map(({ step, stretch }) => [step, stretch.text]),
+        );
+        return `${kind} “${shortened([...stretches.values()].join("").replaceAll("\n", "¶"))}”`;
+      });
+      const first = effects[0] as Effect;
+      const when = had(text, cut, first) ? "before it was moved" : "at its old place";
+      return deedRow(user, first.timeMillis, `${said.join(", ")} ${when}`);
+    });
+  return [deedRow(cut.author.user, cut.timeMillis, "moved it here"), ...rows];
+}
+
+function whoChecked(checkers: Checker[]): HTMLElement[] {
+  return [...groupBy(checkers, ({ user }) => user)].slice(0, MAX_ROWS).map(([user, same]) => {
+    const said = same.some(({ isEditor }) => isEditor) ? "checked it, as an editor" : "checked it";
+    return deedRow(user, Math.max(...same.map(({ timeMillis }) => timeMillis)), said);
+  });
+}
+
+function isPartOf({ author, step }: Deed, effect: Effect): boolean {
+  return author === effect.author && effect.first <= step && step <= effect.step;
+}

@@ -1,0 +1,157 @@
+import type { EditorView } from "@codemirror/view";
+import type { Laptop, Section, Story } from "../../laptop";
+import { button, type Child, element } from "../element";
+import type { ReviewAnnotations } from "./annotations";
+import type { Standing } from "./clashes";
+import { describeMark, offerWordings } from "./mark-card";
+import type { Examination, Mark, Marks } from "./marks";
+import { SECTIONS_IN_ORDER, Stepper } from "./stepper";
+import { RESOLVE } from "./unseen-edits";
+import { wordingsOf } from "./wordings";
+
+const HEADINGS: Record<Standing, { title: string; noun: string; remark: string }> = {
+  unchecked: {
+    title: "Marks to check",
+    noun: "mark",
+    remark: "Nobody has read how these sentences came out. Your check counts for everybody.",
+  },
+  checked: {
+    title: "Waiting for an editor",
+    noun: "mark that waits",
+    remark: "These have been checked. A sign-off warns of them until an editor has checked them.",
+  },
+  cleared: {
+    title: "Checked by an editor",
+    noun: "cleared mark",
+    remark: "These are marked again if a change arrives that the editor had not seen.",
+  },
+};
+
+export interface MarkListOptions {
+  laptop: Laptop;
+  story: Story;
+  annotations: ReviewAnnotations;
+  marks: Record<Section, Marks>;
+  views: ReadonlyMap<Section, EditorView>;
+  /** Whether the whole story has been looked at. */
+  isFinished(): boolean;
+  finish(): void;
+  onStep(mark: Mark): void;
+  onChecked(): void;
+}
+
+/** The section of the review pane for the marks of one standing, and what can be done about them. */
+export class MarkList {
+  readonly stepper: Stepper<Mark["finding"]>;
+  readonly #standing: Standing;
+  readonly #options: MarkListOptions;
+  /** What the card shows. A check covers that, and not what has arrived since it was drawn. */
+  #shown: Examination[] = [];
+
+  constructor(standing: Standing, options: MarkListOptions) {
+    const { title, noun, remark } = HEADINGS[standing];
+    this.#standing = standing;
+    this.#options = options;
+    const whenEmpty = () =>
+      options.isFinished()
+        ? "Nothing to check. A sentence is marked here when two people change it at once."
+        : "Looking…";
+    this.stepper = new Stepper({
+      title,
+      noun,
+      places: () => this.all(),
+      remark: () => (this.stepper.size > 0 ? remark : standing === "unchecked" ? whenEmpty() : ""),
+      draw: (mark) => this.#draw(mark),
+      onStep: options.onStep,
+    });
+  }
+
+  /** In the order of the page. */
+  all(): Mark[] {
+    const lists = SECTIONS_IN_ORDER.map((section) =>
+      this.#options.marks[section].all(this.#standing),
+    );
+    return ([] as Mark[]).concat(...lists);
+  }
+
+  #draw(mark: Mark): { passage: Child[]; actions: Child[] } {
+    const { laptop, story } = this.#options;
+    const standing = this.#standing;
+    const text = story.section(mark.text.sectionName);
+    this.#shown = this.#examine(mark);
+    const passage = describeMark(text, mark, this.#shown, standing);
+    const mayCheck =
+      standing === "unchecked"
+        ? laptop.role !== "reader"
+        : standing === "checked" && laptop.isEditor;
+    if (!mayCheck) return { passage, actions: [] };
+    const wordings = standing === "unchecked" ? wordingsOf(text, this.#shown, standing) : [];
+    const buttons = element(
+      "div",
+      { class: "card-actions" },
+      button({ class: "button primary" }, () => this.#check(this.#shown), "Checked"),
+      button({ class: "button" }, () => this.#edit(), "Edit"),
+      this.stepper.size > 1 && button({ class: "tool" }, () => this.#checkAll(), "Check all"),
+    );
+    return {
+      passage,
+      actions: [buttons, ...offerWordings(wordings, (words) => this.#keep(words))],
+    };
+  }
+
+  /** Sentences of other standings may lie between those of a mark. */
+  #examine(mark: Mark): Examination[] {
+    const sentences = this.#options.marks[mark.text.sectionName].examine(mark);
+    return sentences.filter(({ clashes }) => clashes.standing() === this.#standing);
+  }
+
+  #check(sentences: readonly Examination[]): void {
+    const { annotations, laptop, onChecked } = this.#options;
+    annotations.check(
+      sentences.flatMap(({ effects }) => effects),
+      laptop.isEditor,
+    );
+    onChecked();
+  }
+
+  #checkAll(): void {
+    this.#options.finish();
+    this.#check(this.all().flatMap((mark) => this.#examine(mark)));
+  }
+
+  #edit(): void {
+    const section = this.stepper.place?.text.sectionName;
+    this.stepper.step(0);
+    if (section) this.#options.views.get(section)?.focus();
+  }
+
+  /** Gives the mark in hand this wording and checks it, unless it has changed meanwhile. */
+  #keep(words: string): void {
+    const { story, marks, views, finish } = this.#options;
+    finish();
+    const mark = this.stepper.place;
+    const section = mark?.text.sectionName ?? "body";
+    const view = views.get(section);
+    const text = story.section(section);
+    const wordings = mark ? wordingsOf(text, this.#examine(mark), this.#standing) : [];
+    const wording = wordings.find((each) => each.text === words);
+    if (!mark || !view || !wording) {
+      this.stepper.refresh();
+      return;
+    }
+    const before = text.slice(mark.from, mark.to);
+    const changes = view.state.changes(wording.splices);
+    const range = { from: changes.mapPos(mark.from, -1), to: changes.mapPos(mark.to, 1) };
+    // Of a passage that was moved twice, the copy that stays has just been read too.
+    const twins = this.all().filter(
+      (each) =>
+        words === "" &&
+        each !== mark &&
+        each.text === mark.text &&
+        text.slice(each.from, each.to) === before,
+    );
+    view.dispatch({ changes, userEvent: RESOLVE });
+    const kept = words === "" ? [] : marks[section].examine(range);
+    this.#check([...kept, ...twins.flatMap((twin) => this.#examine(twin))]);
+  }
+}

@@ -1,0 +1,205 @@
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import { sentencesOf } from "../../src/page/review/sentences";
+import { Reviewer } from "./support/reviewer";
+
+const RUNS = { numRuns: Number(process.env.RUNS ?? 1_000) };
+const DRAFT = "Mr. A is in. He won! So be it\nIt is 9.";
+
+/** An inserted or deleted character, with every key that its author really had by then. */
+interface Key {
+  who: number;
+  had: ReadonlySet<Key>;
+}
+
+interface Character {
+  text: string;
+  typed: Key;
+  deleted: Key[];
+}
+
+function scripts(...actions: string[]) {
+  const turn = fc.record({
+    who: fc.nat(2),
+    does: fc.constantFrom(...actions),
+    text: fc.constantFrom("a", "b", "No ", " ", ". ", ".", "\n", "Go on. "),
+    any: fc.nat(),
+  });
+  return fc.array(turn, { maxLength: 40, size: "max" });
+}
+
+type Script = ReturnType<typeof scripts> extends fc.Arbitrary<infer T> ? T : never;
+
+/** Plays a script on real replicas, and notes beside them what everybody really had and saw. */
+function play(script: Script, reach: number, takingTurns = false) {
+  const people = ["ana", "ben", "cleo"].map((user) => new Reviewer(user, reach));
+  const knows = people.map(() => new Set<Key>());
+  const characters = new Map<string, Character>();
+  /** For each check, the keys of one sentence. */
+  const checks: Set<Key>[] = [];
+  const screens: string[] = [];
+  const inOrder = ({ replica }: Reviewer) =>
+    replica
+      .stretches(0, replica.length)
+      .flatMap(({ text, typed }) =>
+        [...text].map((_, i) => characters.get(typed.author.user + (typed.step + i)) as Character),
+      );
+  const hear = (who: number, from: number) => {
+    people[who]?.receive(people[from] as Reviewer);
+    for (const key of knows[from] ?? []) knows[who]?.add(key);
+  };
+  const splice = (who: number, at: number, deleted: number, text: string) => {
+    const person = people[who] as Reviewer;
+    const key = { who, had: new Set(knows[who]) };
+    knows[who]?.add(key);
+    for (const edit of person.splice(at, deleted, text)) {
+      for (let i = 0; i < edit.end - edit.number; i++) {
+        if (edit.kind === "insert")
+          characters.set(edit.author.user + (edit.number + i), {
+            text: text.charAt(i),
+            typed: key,
+            deleted: [],
+          });
+        else if (edit.kind === "delete")
+          characters.get(edit.target.author.user + (edit.target.from + i))?.deleted.push(key);
+      }
+    }
+    screens.push(person.text);
+  };
+
+  splice(0, 0, 0, DRAFT);
+  for (const who of [1, 2]) hear(who, 0);
+  for (const { who, does, text, any } of script) {
+    const person = people[who] as Reviewer;
+    if (takingTurns) for (const from of [0, 1, 2]) hear(who, from);
+    person.seconds += 1 + (any % 7 === 0 ? 12 : 0);
+    const { length } = person.replica;
+    const at = any % (length + 1);
+    const size = Math.min(length - at, 1 + ((any >> 8) % (does === "move" ? 16 : 5)));
+    if (does === "hear") hear(who, any % 3);
+    else if (does === "look") person.marked();
+    else if (does === "type") splice(who, at, 0, text);
+    else if (does === "delete" && size > 0) splice(who, at, size, "");
+    else if (does === "move" && size > 0) {
+      const words = person.text.slice(at, at + size);
+      splice(who, at, size, "");
+      splice(who, (any >> 16) % (length - size + 1), 0, words);
+    } else if (does === "check") {
+      person.check(any % 2 === 0);
+      checks.push(new Set(knows[who]));
+    }
+  }
+  const late = new Reviewer("late").receive(...people);
+  return { people, late, characters: inOrder(late), checks, screens };
+}
+
+/** Whether two keys on these characters were made unaware of each other, by trying every pair. */
+function haveClash(characters: Character[], checks: Set<Key>[] = []): boolean {
+  const unaware = (a: Key, b: Key) => a.who !== b.who && !a.had.has(b) && !b.had.has(a);
+  const keysOf = (c: Character) => (c.deleted[0] ? c.deleted : [c.typed]);
+  const deletes = (key: Key, c: Character) => c.deleted.some(({ who }) => who === key.who);
+  const neverHad = (key: Key, c: Character) => c.deleted.length > 0 && unaware(key, c.typed);
+  return characters.some((x) =>
+    characters.some((y) =>
+      keysOf(x).some((a) =>
+        keysOf(y).some(
+          (b) =>
+            unaware(a, b) &&
+            !(x.deleted[0] && y.deleted[0] && (deletes(b, x) || deletes(a, y))) &&
+            !neverHad(b, x) &&
+            !neverHad(a, y) &&
+            !checks.some((check) => check.has(a) && check.has(b)),
+        ),
+      ),
+    ),
+  );
+}
+
+/** Each sentence: its characters, deleted ones too; and those with all that borders on it. */
+function sentencesIn(characters: Character[]) {
+  const visible = characters.flatMap((each, index) => (each.deleted[0] ? [] : index));
+  const text = visible.map((index) => characters[index]?.text).join("");
+  return sentencesOf(text).map(({ from, to }, index, all) => ({
+    from,
+    text: text.slice(from, to),
+    inside: characters.slice(visible[from], (visible[to - 1] as number) + 1),
+    bordering: characters.slice(
+      visible[(all[index - 1]?.to ?? 0) - 1] ?? 0,
+      visible[all[index + 1]?.from ?? Infinity],
+    ),
+  }));
+}
+
+const EDITS = ["type", "type", "delete", "hear", "look"];
+
+test("a sentence is marked if there is a clash inside it, and only if one at least borders on it", () => {
+  fc.assert(
+    fc.property(scripts(...EDITS), (script) => {
+      const { late, characters } = play(script, 400);
+      const standings = late.standings();
+
+      for (const { from, text, inside, bordering } of sentencesIn(characters)) {
+        if (haveClash(inside)) expect(standings[from], `missed: ${text}`).toBe("unchecked");
+        if (!haveClash(bordering)) expect(standings[from], `false: ${text}`).toBeUndefined();
+      }
+    }),
+    RUNS,
+  );
+});
+
+test("the stamps of Java laptops miss no clash, and no check covers what its checker lacked", () => {
+  fc.assert(
+    fc.property(scripts(...EDITS, "check"), fc.constantFrom(0, 400), (script, reach) => {
+      const { late, characters, checks } = play(script, reach);
+      const standings = late.standings();
+
+      for (const { from, text, inside } of sentencesIn(characters)) {
+        if (haveClash(inside, checks)) expect(standings[from], text).toBe("unchecked");
+      }
+      expect(late.check(true).marked()).toEqual([]);
+    }),
+    RUNS,
+  );
+});
+
+test("a wording that was on nobody's screen when they typed is marked", () => {
+  fc.assert(
+    fc.property(scripts(...EDITS), (script) => {
+      const { late, characters, screens } = play(script, 400);
+      const standings = late.standings();
+
+      const unseen = sentencesIn(characters).filter(
+        ({ text }) => !screens.some((screen) => screen.includes(text)),
+      );
+
+      expect(
+        unseen.filter(({ from }) => !standings[from]).map(({ text }) => text),
+        JSON.stringify(late.text),
+      ).toEqual([]);
+    }),
+    RUNS,
+  );
+});
+
+test("people who take turns get no mark, whatever they type, cut or move", () => {
+  fc.assert(
+    fc.property(scripts("type", "delete", "move"), (script) => {
+      expect(play(script, 400, true).late.standings()).toEqual({});
+    }),
+    RUNS,
+  );
+});
+
+test("screens that followed the edits have the marks of one that opens the story later", () => {
+  fc.assert(
+    fc.property(scripts(...EDITS, "move", "check"), (script) => {
+      const { people, late } = play(script, 400);
+
+      for (const person of people) {
+        expect(person.receive(late).standings()).toEqual(late.standings());
+        expect(person.marked()).toEqual(late.marked());
+      }
+    }),
+    RUNS,
+  );
+});

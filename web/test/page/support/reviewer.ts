@@ -1,0 +1,114 @@
+import { ReviewAnnotations } from "../../../src/page/review/annotations";
+import type { Standing } from "../../../src/page/review/clashes";
+import { type Markable, Marks } from "../../../src/page/review/marks";
+import { type Wording, wordingsOf } from "../../../src/page/review/wordings";
+import { Author, type Edit, Replica, type SectionChange } from "../../../src/text";
+import { lacking } from "../../text/support/writers";
+
+/** One person's copy of a story, with the marks that their page would keep of it. */
+export class Reviewer {
+  readonly replica: Replica;
+  readonly author: Author;
+  readonly annotations: ReviewAnnotations;
+  readonly marks: Marks;
+  readonly story: Markable;
+  seconds = 1_000;
+
+  /** @param reach 0 gives the stamps of a Java laptop */
+  constructor(user: string, reach = 400, nonce = "0000000000000001") {
+    const replica = new Replica(reach);
+    const privileged = Author.of(user, "00000000000000ff");
+    this.replica = replica;
+    this.author = Author.of(user, nonce);
+    this.story = {
+      sectionName: "body",
+      get length() {
+        return replica.length;
+      },
+      slice: (from, to) => replica.text(from, to),
+      caretAt: (position) => replica.caretAt(position),
+      positionOf: (caret) => replica.positionOf(caret),
+      stretches: (from, to) => replica.stretches(from, to),
+      concurrent: (a, b) => replica.wereUnaware(a, b),
+      counts: () => replica.history.version(),
+      runs: (author, step) => replica.runs(author, step),
+    };
+    this.annotations = new ReviewAnnotations({
+      annotations: replica.history.annotations,
+      annotate: (body, isPrivileged) =>
+        void replica.annotate(isPrivileged ? privileged : this.author, isPrivileged, body),
+      count: (author) => replica.history.count(author),
+    });
+    this.marks = new Marks(this.story, this.annotations);
+  }
+
+  get text(): string {
+    return this.replica.text();
+  }
+
+  splice(at: number, deleted: number, inserted: string): Edit[] {
+    const edits: Edit[] = [];
+    if (deleted > 0)
+      edits.push(...this.replica.delete(this.author, at, at + deleted, this.seconds));
+    if (inserted !== "") edits.push(this.replica.insert(this.author, at, inserted, this.seconds));
+    this.marks.survey.changed(at, at + inserted.length);
+    return edits;
+  }
+
+  /** Makes edits, each written as the text before it and then [what goes|what comes]. */
+  rewrite(...edits: string[]): this {
+    for (const edit of edits) {
+      const [, before = "", old = "", wanted = ""] = /^(.*)\[(.*)\|(.*)\]$/s.exec(edit) ?? [];
+      const at = this.text.indexOf(before + old);
+      if (at < 0) throw new Error(`${edit} is not in ${this.text}`);
+      this.seconds++;
+      this.splice(at + before.length, old.length, wanted);
+    }
+    return this;
+  }
+
+  receive(...others: Reviewer[]): this {
+    for (const { replica } of others) {
+      const changes: SectionChange[] = [];
+      for (const edit of lacking(this.replica, replica)) this.replica.apply(edit, changes);
+      this.marks.survey.received(changes);
+    }
+    return this;
+  }
+
+  marked(standing: Standing = "unchecked"): string[] {
+    this.#finish();
+    return this.marks.all(standing).map(({ from, to }) => this.replica.text(from, to));
+  }
+
+  /** Each sentence that has a clash, by where it starts. */
+  standings(): Record<number, Standing> {
+    this.#finish();
+    return Object.fromEntries(
+      this.marks.survey.places.map(({ from, finding }) => [from, finding.standing]),
+    );
+  }
+
+  check(asEditor: boolean, range = { from: 0, to: this.replica.length }): this {
+    this.#finish();
+    this.annotations.check(
+      this.marks.examine(range).flatMap(({ effects }) => effects),
+      asEditor,
+    );
+    return this;
+  }
+
+  wordings(index = 0): Wording[] {
+    this.#finish();
+    const mark = this.marks.all("unchecked")[index];
+    return mark ? wordingsOf(this.story, this.marks.examine(mark), "unchecked") : [];
+  }
+
+  #finish(): void {
+    this.marks.catchUp(this.annotations.read());
+    for (let steps = 0; !this.marks.survey.finished; steps++) {
+      if (steps > 2_000) throw new Error("the survey does not end");
+      this.marks.survey.step();
+    }
+  }
+}
