@@ -78,6 +78,8 @@ final class BadDisksTest {
     write("/before-the-rollback");
     cluster.kill(List.of(witness, forgetful));
     Folders.replace(folder, dir.resolve("backup"));
+    // As after a snapshot of the device, so that only the nodes' memory can find it out.
+    new MemberFolder(NodeConfig.read(forgetful.config())).renewSeal();
 
     assertKeptForTheWitness("/before-the-rollback");
   }

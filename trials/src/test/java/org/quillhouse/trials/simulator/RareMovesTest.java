@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
@@ -48,14 +50,15 @@ class RareMovesTest {
   }
 
   /// The wiped home may have taken either placement, and saved edits under it.
-  @Test
-  void twoPlacementsWithOneNumberAndALostDiskNeedTheOperator() {
+  @ParameterizedTest(name = "it is restored from a backup: {0}")
+  @ValueSource(booleans = {false, true})
+  void twoPlacementsWithOneNumberAndALostDiskNeedTheOperator(boolean restored) {
     Server wiped = homes.getLast();
     wiped.crash(true);
     for (Server home : homes.subList(0, 2)) {
       home.node().orElseThrow().learn(first.replace(home.name(), spare(home, 0).name()));
     }
-    wiped.replaceDisk(new Platter());
+    wiped.replaceDisk(restored ? wiped.platter().copy().markedAsCopied() : new Platter());
     wiped.start();
     time.runFor(10 * Timeline.SECOND);
     assertThat(read()).isInstanceOf(Reading.NotNow.class);
@@ -64,7 +67,7 @@ class RareMovesTest {
     for (int round = 0; round < 5; round++) {
       for (String home : cluster.placementOf(STORY).names()) {
         Node node = cluster.server(home).node().orElseThrow();
-        if (!node.shards().get(SHARD).fit()) {
+        if (!node.shards().get(SHARD).fit() || node.shards().get(SHARD).copied()) {
           node.recover(SHARD);
           time.runFor(10 * Timeline.MILLI);
         }
