@@ -59,8 +59,7 @@ record Approval(
         && Objects.equals(statement.words(), words == null ? null : words.shortened());
   }
 
-  /// Makes the statement, given the `proof` of [#wordsToProve]. This node's time, `now`, decides
-  /// only whether it is refused, and never what it says.
+  /// Makes the statement, given the `proof` of [#wordsToProve] and this node's time.
   Statement check(
       String story, String by, SignOffs signOffs, Proof.@Nullable Range proof, Instant now) {
     Kind kind = required(this.kind, "a kind");
@@ -70,7 +69,9 @@ record Approval(
       throw Problem.badRequest("A reason is at most " + MAX_REASON_LENGTH + " characters.");
     }
     Statement earlier = kind == Kind.RELEASE && follows == null ? null : followed(kind, signOffs);
-    checkTime(signedAt, now, earlier, signOffs);
+    if (Duration.between(signedAt, now).abs().compareTo(LEEWAY) > 0) {
+      throw new Problem(422, "signedAt is too far from the time here, which is " + now + ".");
+    }
     var statement =
         new Statement(
             Statement.FORMAT,
@@ -82,9 +83,12 @@ record Approval(
             earlier == null ? null : earlier.first(),
             earlier == null ? 1 : earlier.revision() + 1,
             words == null || proof == null ? null : words.shortened(),
-            proof == null ? labels(Objects.requireNonNull(earlier), signedAt) : proof.fields(),
+            proof == null
+                ? labels(Objects.requireNonNull(earlier), signedAt, signOffs)
+                : proof.fields(),
             reason,
-            proof == null ? null : proof.excerpt());
+            proof == null ? null : proof.excerpt(),
+            earlier != null && earlier.isEmbargoedAt(now) ? true : null);
     if (statement.fields().containsKey("embargo") && statement.embargo().isEmpty()) {
       throw new Problem(422, "The story's embargo is not a time such as 2031-05-01T06:00:00Z.");
     }
@@ -92,25 +96,6 @@ record Approval(
       throw new Problem(422, "The fields and the reason are too long, or are not Unicode.");
     }
     return statement;
-  }
-
-  /// `signedAt` decides whether the `earlier` sign-off was followed under its embargo, and so never
-  /// goes out, and whether a hold or a kill may repeat its headline. So it may claim that the
-  /// embargo is over only if that is so, and that sign-off did go out.
-  private static void checkTime(
-      Instant signedAt, Instant now, @Nullable Statement earlier, SignOffs signOffs) {
-    if (Duration.between(signedAt, now).abs().compareTo(LEEWAY) > 0) {
-      throw new Problem(422, "signedAt is too far from the time here, which is " + now + ".");
-    }
-    if (earlier == null || earlier.isEmbargoedAt(signedAt)) {
-      return;
-    }
-    if (earlier.isEmbargoedAt(now)) {
-      throw new Problem(422, "signedAt is after the embargo, and the time here is " + now + ".");
-    }
-    if (signOffs.isWithdrawn(earlier)) {
-      throw new Problem(422, "That sign-off never went out. Follow the one that replaced it.");
-    }
   }
 
   private Statement followed(Kind kind, SignOffs signOffs) {
@@ -125,15 +110,20 @@ record Approval(
     return earlier;
   }
 
-  /// A hold or a kill goes out at once, so it says nothing of a story that is still embargoed.
-  private SortedMap<String, String> labels(Statement earlier, Instant signedAt) {
+  /// A hold or a kill goes out at once, so it says nothing of a story that may still be embargoed.
+  /// That has to follow from the request alone, whose time may be ahead by the whole [#LEEWAY].
+  private SortedMap<String, String> labels(Statement earlier, Instant signedAt, SignOffs signOffs) {
     if (words != null) {
       throw Problem.badRequest("A hold or a kill has no words.");
     }
+    if (earlier.isEmbargoedAt(signedAt.minus(LEEWAY))) {
+      return new TreeMap<>();
+    }
+    if (signOffs.isWithdrawn(earlier)) {
+      throw new Problem(422, "That sign-off never went out. Follow the one that replaced it.");
+    }
     var labels = new TreeMap<>(earlier.fields());
-    labels
-        .keySet()
-        .retainAll(earlier.isEmbargoedAt(signedAt) ? List.of() : List.of("slug", "headline"));
+    labels.keySet().retainAll(List.of("slug", "headline"));
     return labels;
   }
 

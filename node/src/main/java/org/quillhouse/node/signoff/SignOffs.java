@@ -50,7 +50,8 @@ public final class SignOffs {
   SignOffs(List<Edit.SignOff> edits) {
     for (Edit.SignOff edit : edits) {
       Statement statement = Statement.decode(edit.statement());
-      byId.put(statement.id(), statement);
+      // Two attempts at one request may have come either side of an embargo's end.
+      byId.merge(statement.id(), statement, (a, b) -> a.withdraws() == null ? b : a);
     }
     byId.forEach((id, statement) -> {
       if (statement.follows() != null) {
@@ -94,7 +95,7 @@ public final class SignOffs {
   boolean isWithdrawn(Statement statement) {
     return followersOf(statement.id()).stream()
         .flatMap(later -> find(later).stream())
-        .anyMatch(later -> statement.isEmbargoedAt(later.signedAt()));
+        .anyMatch(later -> later.withdraws() != null);
   }
 
   Optional<Statement> find(String id) {

@@ -13,13 +13,15 @@ import tools.jackson.databind.ObjectReader;
 
 /// A sign-off, as it is kept among its story's [SignOffs] and in the feed.
 ///
-/// It depends on the request, on its user and on saved edits, and never on the node that took it.
-/// So each retry makes the same bytes, and they have one [#id] however many copies are saved.
+/// But for `withdraws`, it depends on the request, on its user and on saved edits, and never on the
+/// node that took it. So all retries have one [#id], however many copies are saved.
 ///
 /// @param follows the id of the sign-off that this one updates, corrects, holds, kills or releases
 /// @param origin of the chain of sign-offs that this one belongs to, unless it is the first
 /// @param revision its place in that chain, from 1
 /// @param excerpt where its words stood in the story, unless they were all of it
+/// @param withdraws true if the node that took it found the one that it follows still under
+///   embargo, and otherwise null. That is the node's finding, so no `signedAt` can change it.
 record Statement(
     int format,
     String story,
@@ -32,7 +34,8 @@ record Statement(
     @Nullable Words words,
     SortedMap<String, String> fields,
     String reason,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Excerpt excerpt) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Excerpt excerpt,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean withdraws) {
   static final int FORMAT = 1;
   private static final int ID_DIGITS = 32;
   private static final ObjectReader READER =
@@ -56,7 +59,11 @@ record Statement(
   }
 
   String id() {
-    return Words.sha256Of(encode()).substring(0, ID_DIGITS);
+    var asRequested =
+        new Statement(
+            format, story, by, signedAt, kind, follows, origin, revision, words, fields, reason,
+            excerpt, null);
+    return Words.sha256Of(asRequested.encode()).substring(0, ID_DIGITS);
   }
 
   Origin first() {

@@ -22,6 +22,7 @@ import org.quillhouse.node.http.Problem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.History;
 
 /// The feed's rules at the moments that real processes seldom hit: a node that dies between two
 /// writes, a writer that stalls, and clocks that disagree. `SignOffTest` runs it on a real cluster.
@@ -219,6 +220,49 @@ class FeedTest {
     assertThat(stories.values().iterator().next()).hasSize(5);
   }
 
+  @Test
+  void twoAttemptsEitherSideOfAnEmbargosEndAreOneKillThatWithdraws() throws Exception {
+    var server = new Server();
+    Statement rates = release("rates", NOON.plusSeconds(60));
+    server.feed.publish(rates);
+    SignOffs before = server.feed.signOffsOf("rates");
+    var kill = new Approval(Kind.KILL, NOON.plusSeconds(90), rates.id(), null, "Wrong");
+
+    server.feed.publish(kill.check("rates", "eve", before, null, NOON.plusSeconds(59)));
+    server.feed.publish(kill.check("rates", "eve", before, null, NOON.plusSeconds(61)));
+
+    assertThat(server.feed.signOffsOf("rates").summaries())
+        .extracting(SignOffs.Summary::withdrawn)
+        .containsExactly(true, false);
+    assertThat(poll(NOON.plusSeconds(61))).hasSize(1);
+  }
+
+  @Test
+  void aKillDatedBeforeAnEmbargoThatHasEndedWithdrawsNothing() throws Exception {
+    var server = new Server();
+    Statement rates = release("rates", NOON.plusSeconds(60));
+    server.feed.publish(rates);
+    var kill = new Approval(Kind.KILL, NOON, rates.id(), null, "Wrong");
+
+    SignOffs before = server.feed.signOffsOf("rates");
+    server.feed.publish(kill.check("rates", "eve", before, null, NOON.plusSeconds(61)));
+
+    assertThat(poll(NOON.plusSeconds(61))).hasSize(2);
+  }
+
+  @Test
+  void onlyWhatANodeWroteCountsAsASignOff() {
+    var history = new History();
+    var mallory = new Author("mallory", 1);
+    history.apply(new Edit.SignOff(mallory, 0, null, release("forged", null).encode()));
+    history.apply(new Edit.SignOff(mallory, 1, null, "junk"));
+    history.apply(new Edit.SignOff(new Server().author, 0, null, release("real", null).encode()));
+
+    assertThat(SignOffs.in(history).summaries())
+        .extracting(SignOffs.Summary::story)
+        .containsExactly("real");
+  }
+
   /// Ids are hashes of these bytes, and later sign-offs name those ids.
   @Test
   void aStatementKeepsItsBytes() {
@@ -268,6 +312,6 @@ class FeedTest {
     }
     var words = new Words("AA", 0, 1, "00");
     return new Statement(
-        1, story, "ana", NOON, Kind.RELEASE, null, null, 1, words, fields, "", null);
+        1, story, "ana", NOON, Kind.RELEASE, null, null, 1, words, fields, "", null, null);
   }
 }

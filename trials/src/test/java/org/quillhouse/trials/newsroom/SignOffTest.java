@@ -247,11 +247,7 @@ final class SignOffTest {
     String id = desk.sign(one, "bank", release(desk.write("bank", "Rates rise.", fields)));
     String late = embargo.plusSeconds(1).toString();
 
-    for (String kind : List.of("hold", "kill")) {
-      assertThat(status("bank", request(kind).put("follows", id).put("signedAt", late)))
-          .isEqualTo(422);
-    }
-    String kill = desk.sign(one, "bank", request("kill").put("follows", id));
+    String kill = desk.sign(one, "bank", request("kill").put("follows", id).put("signedAt", late));
 
     assertThat(desk.poll(other).toString()).contains(kill).doesNotContain("BANK RAISES");
     assertThat(desk.fetch(other, "bank", id, "text").status()).isEqualTo(410);
