@@ -10,7 +10,7 @@ export interface Difference {
 /** After this, whatever has not been compared is given as replaced whole. */
 const PATIENCE_MILLIS = 400;
 
-/** Compares by lines and then by words, so that two million characters take no longer than a page. */
+/** Compares by lines, and then by words only where lines differ, which suits a long story. */
 export function differences(old: string, now: string): Difference[] {
   const deadline = Date.now() + PATIENCE_MILLIS;
   const compare = (diff: typeof diffWordsWithSpace, { from, to, removed }: Difference) => {

@@ -19,6 +19,13 @@ const CANDIDATES =
 /** How far to look for a neighbouring letter, or for the end of an isolate. */
 const REACH = 200;
 
+/**
+ * Judging a direction control means reading its line. In a text with more than this many, the rest
+ * are shown without being judged, so that nobody can hang the dialog with a million of them.
+ */
+const MAX_JUDGED = 20_000;
+const DIRECTION_CONTROL = /\p{Bidi_Control}/u;
+
 const scripts = (names: string) =>
   new RegExp(`[${names.replace(/(\w+) ?/g, "\\p{Script_Extensions=$1}")}]`, "u");
 const RIGHT_TO_LEFT = scripts("Arabic Hebrew Syriac Thaana Nko Adlam");
@@ -43,8 +50,11 @@ const ISOLATE =
 export function findInvisible(text: string): InvisibleRun[] {
   const runs: InvisibleRun[] = [];
   const excused = new Set<number>();
+  let judged = 0;
   for (const { 0: character, index: from } of text.matchAll(CANDIDATES)) {
-    if (excused.delete(from) || isHonest(text, from, character, excused)) continue;
+    if (excused.delete(from)) continue;
+    const mayJudge = !DIRECTION_CONTROL.test(character) || judged++ < MAX_JUDGED;
+    if (mayJudge && isHonest(text, from, character, excused)) continue;
     const last = runs.at(-1);
     if (last?.to === from) last.to += character.length;
     else runs.push({ from, to: from + character.length });
