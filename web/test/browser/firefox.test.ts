@@ -75,6 +75,19 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await expect.poll(() => savedText()).toBe("LONDON: The jury is out. It is back.");
   });
 
+  test("a half-typed embargo is kept, and blocks a colleague's sign-off", async () => {
+    const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
+    await ana.type("Rates rise.");
+    await ana.page.focus("[name=embargo]");
+    await ana.type("0106");
+    await ana.focus("Story text");
+
+    await ben.page.getByText("The embargo is unfinished.").waitFor();
+    await ben.button("Wire").click();
+    await ben.button("Sign off…").click();
+    expect(await ben.button("Send to the wire").isDisabled()).toBe(true);
+  });
+
   test("words are copied and pasted, an old version is restored, and it goes to the wire", async () => {
     const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
     await ana.type("Aye. ");
