@@ -135,6 +135,22 @@ test("changing the embargo after a sign-off says that the item keeps its time, a
 
   await ana.page.getByLabel("Embargo").fill("2099-01-08T12:00");
   await ana.page.getByText("This story is already out.").waitFor();
+  await ana.button("Update…").click();
+  await ana.page.getByText("This will wait for the embargo.").waitFor();
+  await send(ana);
+  await ana.page.getByText("Version 3 is out meanwhile.").waitFor();
+});
+
+test("an embargoed story shows as released when its time comes", async () => {
+  const [ana, rui] = await Promise.all([editorWith("Rates rise."), arrive("rui", 2)]);
+  const script = await new Machine(tokenOf("ben"), cluster.node(1).url).tab();
+  (await script.laptop.open(story)).setField("embargo", new Date(Date.now() + 4_000).toISOString());
+  await expect.poll(() => ana.page.getByLabel("Embargo").inputValue()).not.toBe("");
+
+  await release(ana);
+
+  await showsState(rui, "Released");
+  expect(await onTheWire()).toMatchObject([{ text: "Rates rise." }]);
 });
 
 test("no value of a field stops the page from opening, or lets an embargo be dropped", async () => {

@@ -120,6 +120,8 @@ export class WirePane implements Pane {
 
   #card(item: ItemHistory): HTMLElement {
     const { state, until, head, signOffs } = item;
+    const before = signOffs.findLast((it) => it.revision < head.revision && !it.withdrawn);
+    const stillOut = before?.words ? before : undefined;
     return element(
       "li",
       { class: `card signed ${state}` },
@@ -132,6 +134,9 @@ export class WirePane implements Pane {
       element("p", { class: "item-title", dir: "auto" }, ...revealed(titleOf(item))),
       element("p", { class: "remark" }, extentOf(item)),
       until !== null && element("p", { class: "until" }, `Until ${zonedTime(new Date(until))}`),
+      until !== null &&
+        stillOut &&
+        element("p", {}, `Version ${stillOut.revision} is out meanwhile.`),
       element("div", { class: "card-actions" }, ...(this.#maySign ? this.#itemActions(item) : [])),
       element("ul", { class: "versions" }, ...signOffs.toReversed().map((it) => this.#version(it))),
     );
