@@ -6,7 +6,7 @@ async function atTheDesk(user: string): Promise<Tab> {
   return (await Machine.start()).visit(`${cluster.node(2).url}/#token=${tokenOf(user)}`);
 }
 
-const rowOf = ({ page }: Tab) => page.locator(`.stories a[href$="${story}"]`);
+const rowOf = ({ page }: Tab) => page.locator(`.stories a[href*="${story}"]`);
 
 test("a colleague's new story appears on the desk, with who is in it", async () => {
   const ben = await atTheDesk("ben");

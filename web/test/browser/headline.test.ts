@@ -76,8 +76,9 @@ test("a composition in the headline outlives a colleague's keys", async () => {
 test("a headline written offline does not replace a newer one", async () => {
   const [ana, ben] = await twoInTheHeadline();
   ana.line.cut();
-  await ana.headline.fill("12 dead");
-  await ben.headline.fill("Toll rises to 30");
+  for (const tab of [ana, ben]) await tab.press("ControlOrMeta+a");
+  await ana.type("12 dead");
+  await ben.type("Toll rises to 30");
   await ben.says("Saved");
 
   ana.line.mend();
