@@ -67,6 +67,8 @@ export default defineConfig({
   build: {
     outDir: "../target/classes/web",
     emptyOutDir: true,
+    // One script is one request, and the service worker keeps it. This is its budget, in kB.
+    chunkSizeWarningLimit: 600,
     // The content security policy allows no data: URLs.
     assetsInlineLimit: 0,
     // Older targets have light-dark() rewritten in a way that does not reach a shadow root.
