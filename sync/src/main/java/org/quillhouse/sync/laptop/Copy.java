@@ -1,5 +1,7 @@
 package org.quillhouse.sync.laptop;
 
+import org.quillhouse.text.Id;
+import org.quillhouse.text.Batch;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ import org.quillhouse.text.Replica;
 /// A story that is in a laptop's memory, because it is open or has edits to send.
 ///
 /// This is where the user's edits, the node's and the disk's answers meet. It outlives its [Link]s,
-/// and so does its author, who is drawn at the first edit and never read from disk (R8).
+/// and so does its author: see [CurrentAuthor].
 final class Copy {
   /// What a copy needs from its laptop.
   interface Owner {
@@ -29,7 +31,7 @@ final class Copy {
     /// Throws a [LaptopException] if the laptop takes no edits.
     void checkWorking();
 
-    Author authorFor(String story);
+    CurrentAuthor authorOf(String story);
   }
 
   private static final int PREFETCHED_EDITS = 64;
@@ -38,7 +40,7 @@ final class Copy {
   private final Owner owner;
   private final String story;
   private final StoredStory stored;
-  private final Replica replica;
+  
   private final Ledger ledger;
 
   private @Nullable Link link;
@@ -52,7 +54,7 @@ final class Copy {
     this.owner = owner;
     this.story = story;
     stored = new StoredStory(premises, story, this::onDurable, () -> owner.onChange(this));
-    replica = stored.replica();
+    
     ledger = stored.ledger();
   }
 
@@ -116,7 +118,10 @@ final class Copy {
   /// Makes the edit that `make` applies to the replica, and returns its number.
   long edit(Function<Author, List<? extends Edit>> make) {
     owner.checkWorking();
-    return keepAndSend(make.apply(owner.authorFor(story)));
+    CurrentAuthor author = owner.authorOf(story);
+    List<? extends Edit> parts = make.apply(author.forNextEdit(stored::stepsOf));
+    author.onMade(parts.getLast().end());
+    return keepAndSend(parts);
   }
 
   long take(List<Edit> edits) {
@@ -164,13 +169,41 @@ final class Copy {
   }
 
   void onEdits(byte[] batch, AuthorTable table) {
-    apply(stored.takeStreamed(batch, table, Wire.MAX_BATCH_WEIGHT));
+    List<Edit> edits = stored.decodeStreamed(batch, table);
+    if (!rebaseIfForked(edits)) {
+      stored.recordStreamed(batch);
+      apply(edits);
+    }
+  }
+
+  /// Says whether saved `edits` have other content than this laptop's own under the same ids. Then
+  /// they must not be applied: the link has been replaced, and the next one will bring them again.
+  boolean rebaseIfForked(List<Edit> edits) {
+    Id fork = stored.findFork(edits);
+    return fork != null && rebase(fork);
+  }
+
+  /// Makes again the edits from the one that took `step`, which can never be saved. Returns false
+  /// if that is no unacknowledged step of this laptop's.
+  boolean rebase(Id step) {
+    if (link == null || !ledger.isUnacknowledged(step.author(), step.number(), step.number() + 1)) {
+      return false;
+    }
+    Session session = link.session();
+    unlink(true);
+    CurrentAuthor current = owner.authorOf(story);
+    current.giveUp();
+    Author author = current.forNextEdit(stored::stepsOf);
+    stored.rebase(step, author, this::offerNow);
+    current.onMade(stored.stepsOf(author));
+    linkTo(session);
+    return true;
   }
 
   void onLive(long downloadedBytes) {
     stored.recordCaughtUp(downloadedBytes);
-    replica.history().expect(0);
-    replica.putInOrder();
+    stored.replica().history().expect(0);
+    stored.replica().putInOrder();
     if (watcher != null) {
       watcher.onLive();
     }
@@ -184,7 +217,7 @@ final class Copy {
   }
 
   void settle() {
-    if (ledger.settle()) {
+    if ( ledger.settle()) {
       stored.recordSaved();
       premises.listener().onSaved(story, ledger.saved());
     }
@@ -198,9 +231,12 @@ final class Copy {
 
   /// Quicker than [#apply], for a copy that nobody watches.
   void applyPage(byte[] batch) {
-    long steps = replica.history().steps();
+    if (ledger.unsavedCount() > 0 && rebaseIfForked(Batch.decode(batch, Wire.MAX_BATCH_WEIGHT))) {
+      return;
+    }
+    long steps = stored.replica().history().steps();
     stored.applyPage(batch);
-    if (replica.history().steps() != steps) {
+    if (stored.replica().history().steps() != steps) {
       noteChange();
     }
   }
@@ -219,6 +255,7 @@ final class Copy {
 
   /// Returns whether the text or a field may have changed.
   private boolean applyWhole(List<Edit> parts) {
+ Replica replica = stored.replica();
     Watcher listener = watcher;
     ChangeJoiner joiner =
         listener != null && !parts.isEmpty() && parts.getFirst().transactionSteps() > 0
@@ -247,7 +284,7 @@ final class Copy {
 
   private void prefetch(List<Edit> edits, int next) {
     if (watcher != null && next % PREFETCHED_EDITS == 0 && edits.size() >= PREFETCHED_EDITS / 4) {
-      replica.prefetch(edits.subList(next, Math.min(edits.size(), next + PREFETCHED_EDITS)));
+      stored.replica().prefetch(edits.subList(next, Math.min(edits.size(), next + PREFETCHED_EDITS)));
     }
   }
 

@@ -95,6 +95,9 @@ final class Download {
       askForMore();
       rest = Batch.decode(batch, Wire.MAX_BATCH_WEIGHT);
     }
+    if (copy.rebaseIfForked(rest)) {
+      return;
+    }
     List<Edit> slice = rest.subList(0, Math.min(rest.size(), SLICE_EDITS));
     rest = slice.size() == rest.size() ? List.of() : rest.subList(slice.size(), rest.size());
     if (rest.isEmpty()) {

@@ -37,6 +37,11 @@ sealed interface Entry {
   /// Stands in a compacted file for the numbering of its [Typed] and [Saved] entries.
   record Numbering(long saved, List<Ledger.Steps> unsaved) implements Entry {}
 
+  /// The laptop's own edits from this one on were withdrawn, and made again by `author`.
+  ///
+  /// @param batch standalone
+  record Rebased(long edit, Author author, byte[] batch) implements Entry {}
+
   static void write(ByteWriter out, Entry entry) {
     switch (entry) {
       case Streamed(byte[] batch) -> writeBatch(out, 5, batch);
@@ -60,6 +65,12 @@ sealed interface Entry {
         out.writeVarint(saved);
         Parts.writeList(out, unsaved, Entry::writeSteps);
       }
+      case Rebased(long edit, Author author, byte[] batch) -> {
+        out.writeByte(9);
+        out.writeVarint(edit);
+        out.writeAuthor(author);
+        out.writeBytes(batch);
+      }
     }
   }
 
@@ -74,7 +85,8 @@ sealed interface Entry {
       case 6 -> new Typed(in.readBytes());
       case 7 -> new Saved(in.readVarint());
       case 8 -> new Numbering(in.readVarint(), Parts.readList(in, Entry::readSteps));
-      default -> throw new MalformedException("unknown kind of entry: " + kind);
+      case 9 -> new Rebased(in.readVarint(), in.readAuthor(), in.readBytes());
+ default -> throw new MalformedException("unknown kind of entry: " + kind);
     };
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.Id;
 
 /// Numbers a laptop's own edits to one story from 1, across restarts, and knows which are saved.
 ///
@@ -16,16 +17,28 @@ final class Ledger {
   /// The steps of one edit.
   record Steps(Author author, int from, int to) {}
 
+  /// How many of an author's steps have been made here, and how many acknowledged.
+  private static final class Account {
+    int made;
+    int acknowledged;
+
+    Account(int acknowledged) {
+      this.acknowledged = acknowledged;
+    }
+  }
+
   private final ArrayDeque<Steps> unsaved = new ArrayDeque<>();
-  private final Map<Author, Integer> acknowledged = new HashMap<>();
+
+  /// The authors with unsaved edits, oldest first.
+  private final Map<Author, Account> accounts = new LinkedHashMap<>();
+
   private long saved;
   private long durable;
 
   /// Returns the number of the edit that consists of `parts`.
   long add(List<? extends Edit> parts) {
     Edit first = parts.getFirst();
-    unsaved.add(new Steps(first.author(), first.number(), parts.getLast().end()));
-    acknowledged.putIfAbsent(first.author(), first.number());
+    add(new Steps(first.author(), first.number(), parts.getLast().end()));
     return last();
   }
 
@@ -44,12 +57,32 @@ final class Ledger {
   /// For each author with an unsaved edit, the step from which a node may lack it.
   Map<Author, Integer> firstUnacknowledged() {
     var first = new LinkedHashMap<Author, Integer>();
-    unsaved.forEach(steps -> first.computeIfAbsent(steps.author(), acknowledged::get));
+    accounts.forEach((author, account) -> first.put(author, account.acknowledged));
     return first;
   }
 
+  /// Whether any step from `from` up to `to` was made here and has yet to be acknowledged.
+  boolean isUnacknowledged(Author author, int from, int to) {
+    Account account = accounts.get(author);
+    return account != null && Math.max(from, account.acknowledged) < Math.min(to, account.made);
+  }
+
+  /// Whether an earlier author has steps that are not acknowledged. This one's may refer to those,
+  /// and a node would take that for a reference to whatever a clone has saved under the same ids.
+  boolean mustWait(Author author) {
+    if (accounts.size() < 2 || !accounts.containsKey(author)) {
+      return false;
+    }
+    return accounts.entrySet().stream()
+        .takeWhile(earlier -> !earlier.getKey().equals(author))
+        .anyMatch(earlier -> earlier.getValue().acknowledged < earlier.getValue().made);
+  }
+
   void onAcknowledged(Author author, int count) {
-    acknowledged.computeIfPresent(author, (_, before) -> Math.max(before, count));
+    Account account = accounts.get(author);
+    if (account != null) {
+      account.acknowledged = Math.max(account.acknowledged, count);
+    }
   }
 
   void onDurable(long edit) {
@@ -70,11 +103,44 @@ final class Ledger {
       Steps steps = unsaved.removeFirst();
       // One author's edits are all together, since an author ends before the next begins.
       if (unsaved.isEmpty() || !unsaved.getFirst().author().equals(steps.author())) {
-        acknowledged.remove(steps.author());
+        accounts.remove(steps.author());
       } else {
         onAcknowledged(steps.author(), steps.to());
       }
     }
+  }
+
+  /// The number of the unsaved edit that took `step`.
+  long editWith(Id step) {
+    return saved
+        + 1
+        + unsaved.stream()
+            .takeWhile(it -> !it.author().equals(step.author()) || it.to() <= step.number())
+            .count();
+  }
+
+  /// For each author of `edit` or of a later one, the first step that those edits took.
+  Map<Author, Integer> stepsFrom(long edit) {
+    var first = new HashMap<Author, Integer>();
+    unsaved.stream().skip(edit - saved - 1).forEach(it -> first.putIfAbsent(it.author(), it.from()));
+    return first;
+  }
+
+  /// `edit` and all later ones have been made again, together, as `steps`. They keep their numbers.
+  void replaceFrom(long edit, Steps steps) {
+    long count = last() - edit + 1;
+    for (long i = 0; i < count; i++) {
+      Steps withdrawn = unsaved.removeLast();
+      if (unsaved.isEmpty() || !unsaved.getLast().author().equals(withdrawn.author())) {
+        accounts.remove(withdrawn.author());
+      } else {
+        accountOf(withdrawn).made = withdrawn.from();
+      }
+    }
+    for (long i = 0; i < count; i++) {
+      add(steps);
+    }
+    durable = Math.min(durable, edit - 1);
   }
 
   Entry.Numbering numbering() {
@@ -83,11 +149,19 @@ final class Ledger {
 
   void restore(Entry.Numbering numbering) {
     saved = numbering.saved();
-    unsaved.addAll(numbering.unsaved());
-    unsaved.forEach(steps -> acknowledged.putIfAbsent(steps.author(), steps.from()));
+    numbering.unsaved().forEach(this::add);
+  }
+
+  private void add(Steps steps) {
+    unsaved.add(steps);
+    accountOf(steps).made = steps.to();
+  }
+
+  private Account accountOf(Steps steps) {
+    return accounts.computeIfAbsent(steps.author(), _ -> new Account(steps.from()));
   }
 
   private boolean isAcknowledged(Steps steps) {
-    return acknowledged.getOrDefault(steps.author(), 0) >= steps.to();
+    return accountOf(steps).acknowledged >= steps.to();
   }
 }

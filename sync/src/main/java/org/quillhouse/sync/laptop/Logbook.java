@@ -1,5 +1,6 @@
 package org.quillhouse.sync.laptop;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -27,7 +28,8 @@ final class Logbook {
   /// nothing more is called durable: the rename could reach the disk before those frames do.
   private @Nullable FrameFile successor;
 
-  private ByteWriter waiting = new ByteWriter();
+  private final List<Runnable> afterSync = new ArrayList<>(0);
+ private ByteWriter waiting = new ByteWriter();
   private long writeAtMillis = NEVER;
   private long wantedEdit;
   private long durableEdit;
@@ -83,6 +85,12 @@ final class Logbook {
     syncWanted = true;
     undurableSinceMillis = Math.min(undurableSinceMillis, clock.nowMillis());
     writeWithin(0);
+  }
+
+  /// The same, and then runs `done`. A sync that is under way may not cover what has been added.
+  void commit(long edit, Runnable done) {
+    afterSync.add(done);
+    commit(edit);
   }
 
   /// Starts a file that can take this one's place.
@@ -152,6 +160,8 @@ final class Logbook {
   private void sync() {
     long edit = wantedEdit;
     long beganAtMillis = clock.nowMillis();
+ List<Runnable> due = List.copyOf(afterSync);
+ afterSync.clear();
     syncWanted = false;
     syncing = true;
     storage.sync(
@@ -164,7 +174,8 @@ final class Logbook {
             if (syncWanted) {
               write();
             }
-            onDurable.accept(edit);
+            due.forEach(Runnable::run);
+ onDurable.accept(edit);
           }
         });
   }

@@ -1,5 +1,7 @@
 package org.quillhouse.sync.laptop;
 
+import org.quillhouse.text.Id;
+import org.quillhouse.text.Author;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,14 +39,20 @@ final class StoredStory {
   private static final int PACKED_BYTES = 2 << 10;
 
   private final Premises premises;
-  private final Replica replica = new Replica();
-  private final Reassembler reassembler = new Reassembler(replica.history());
+  
   private final Ledger ledger = new Ledger();
   private final Logbook logbook;
   private final Runnable onCompacted;
 
   /// From 1 to 3, so that a thousand watchers of one story do not all compact it at once.
   private final double slack;
+
+  // A rebase replaces these two.
+  private Replica replica = new Replica();
+  private Reassembler reassembler = new Reassembler(replica.history());
+
+  /// The rebases that a crash could undo. Were one sent and then made again, both would be saved.
+  private int undurableRebases;
 
   // What the present file holds of these is not written again.
   private @Nullable AuthorTable recordedTable;
@@ -80,6 +88,41 @@ final class StoredStory {
     return whole;
   }
 
+  /// Whether the author's steps may go to a node yet.
+  boolean mayOffer(Author author) {
+    return undurableRebases == 0 && !ledger.mustWait(author);
+  }
+
+  /// How many steps of `author` have come, counting a transaction that is still arriving.
+  int stepsOf(Author author) {
+    int count = replica.history().count(author);
+    return reassembler.isEmpty() ? count : Math.max(count, reassembler.reach().count(author));
+  }
+
+  /// The first unacknowledged step of this laptop for which saved `edits` have other content.
+  @Nullable Id findFork(List<Edit> edits) {
+    for (Edit edit : ledger.unsavedCount() == 0 ? List.<Edit>of() : edits) {
+      if (ledger.isUnacknowledged(edit.author(), edit.number(), edit.end())) {
+        for (Edit own : replica.history().editsOf(edit.author(), edit.number(), edit.end())) {
+          if (!own.equals(edit.slice(own.number(), own.end()))) {
+            return new Id(edit.author(), firstDifference(own, edit));
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /// Withdraws the edit that took `step` and all later ones, and has `author` make them again.
+  void rebase(Id step, Author author, Runnable onDurable) {
+    long edit = ledger.editWith(step);
+    var rebase = new Rebase(replica, ledger.stepsFrom(edit));
+    List<Edit> edits = rebase.redoAs(author, Math.max(0, premises.clock().epochMillis() / 1000));
+    adopt(rebase.replica(), edit, author);
+    record(new Entry.Rebased(edit, author, Batch.encode(edits)), 0);
+    commitRebases(onDurable);
+  }
+
   boolean isCompacting() {
     return compacting;
   }
@@ -88,8 +131,15 @@ final class StoredStory {
     return logbook.undurableSinceMillis();
   }
 
-  void load(Runnable done, Consumer<String> failed) {
-    logbook.read(frames -> replay(frames.iterator(), new ByteReader(new byte[0]), done, failed));
+  /// @param onRebaseDurable run once it is safe to offer a rebase that the file holds
+  void load(Runnable done, Consumer<String> failed, Runnable onRebaseDurable) {
+    Runnable loaded = () -> {
+      if (undurableRebases > 0) {
+        commitRebases(onRebaseDurable);
+      }
+      done.run();
+    };
+    logbook.read(frames -> replay(frames.iterator(), new ByteReader(new byte[0]), loaded, failed));
   }
 
   /// Returns the number of the edit that consists of `parts`, which the replica has.
@@ -119,16 +169,18 @@ final class StoredStory {
     replica.history().applyPage(batch, Wire.MAX_BATCH_WEIGHT, reassembler);
   }
 
-  /// Decodes and records live edits, which the caller then applies.
-  List<Edit> takeStreamed(byte[] batch, AuthorTable table, int maxWeight) {
+  /// Decodes live edits, which the caller then records and applies.
+  List<Edit> decodeStreamed(byte[] batch, AuthorTable table) {
     if (recordedTable != table) {
       recordedTable = table;
       record(new Entry.Table(table.authors()), LAZY_MILLIS);
     }
-    List<Edit> edits = Batch.decode(batch, table, maxWeight);
+    return Batch.decode(batch, table, Wire.MAX_BATCH_WEIGHT);
+  }
+
+  void recordStreamed(byte[] batch) {
     whole = true;
     record(new Entry.Streamed(batch), LAZY_MILLIS);
-    return edits;
   }
 
   /// @param downloadedBytes a download that would be slow to repeat is synced
@@ -153,16 +205,40 @@ final class StoredStory {
     long looseBytes = logbook.sizeBytes() - packedBytes;
     if (!compacting && looseBytes > slack * (premises.settings().looseBytes() + packedBytes)) {
       compacting = true;
+      startCompacting();
+    }
+  }
+
+  private void adopt(Replica rebased, long edit, Author author) {
+    replica = rebased;
+    reassembler = new Reassembler(replica.history());
+    ledger.replaceFrom(edit, new Ledger.Steps(author, 0, replica.history().count(author)));
+    undurableRebases++;
+  }
+
+  private void commitRebases(Runnable onDurable) {
+    int rebases = undurableRebases;
+    logbook.commit(ledger.last(), () -> {
+      undurableRebases -= rebases;
+      onDurable.run();
+    });
+  }
+
+  private void startCompacting() {
       var first = new ByteWriter();
       Entry.write(first, Entry.Format.CURRENT);
       FrameFile draft = logbook.draft();
       draft.append(first.toBytes(), false);
-      premises.clock().schedule(0, () -> compact(draft, Version.EMPTY));
-    }
+      Replica source = replica;
+ premises.clock().schedule(0, () -> compact(source, draft, Version.EMPTY));
   }
 
-  private void compact(FrameFile draft, Version written) {
+  private void compact(Replica source, FrameFile draft, Version written) {
     if (closed) {
+      return;
+    }
+    if (source != replica) {
+      startCompacting();
       return;
     }
     List<Edit> edits = replica.history().lacking(written, SLICE_WEIGHT);
@@ -171,7 +247,7 @@ final class StoredStory {
     Entry.write(frame, new Entry.Page(Batch.pack(edits)));
     if (!next.covers(replica.history().version())) {
       draft.append(frame.toBytes(), false);
-      premises.clock().schedule(COMPACTION_PAUSE_MILLIS, () -> compact(draft, next));
+      premises.clock().schedule(COMPACTION_PAUSE_MILLIS, () -> compact(source, draft, next));
       return;
     }
     // The rest of a transaction that is still coming down will be added after these.
@@ -251,6 +327,12 @@ final class StoredStory {
         ledger.add(edits);
         whole = true;
       }
+      case Entry.Rebased(long edit, Author author, byte[] batch) -> {
+        Replica rebased = new Rebase(replica, ledger.stepsFrom(edit)).replica();
+        Batch.decode(batch, Integer.MAX_VALUE).forEach(rebased::apply);
+        adopt(rebased, edit, author);
+        return SLICE_WEIGHT;
+      }
       case Entry.Saved(long edit) -> ledger.forgetUpTo(edit);
       case Entry.Numbering numbering -> ledger.restore(numbering);
     }
@@ -274,6 +356,20 @@ final class StoredStory {
       // As when it came: it counts up to the first edit that does not apply.
     }
     return replica.history().weight() - before;
+  }
+
+  /// @param own differs from the same steps of `other`
+  private static int firstDifference(Edit own, Edit other) {
+    int same = own.number();
+    for (int different = own.end(); different - same > 1; ) {
+      int middle = (same + different) >>> 1;
+      if (own.slice(same, middle).equals(other.slice(same, middle))) {
+        same = middle;
+      } else {
+        different = middle;
+      }
+    }
+    return same;
   }
 
   static boolean fits(Admission admission) {
