@@ -51,8 +51,8 @@ final class StoredStory {
   private Replica replica = new Replica();
   private Reassembler reassembler = new Reassembler(replica.history());
 
-  /// The rebases that a crash could undo. Were one sent and then made again, both would be saved.
-  private int undurableRebases;
+  private int rebases;
+ private int durableRebases;
 
   // What the present file holds of these is not written again.
   private @Nullable AuthorTable recordedTable;
@@ -88,9 +88,9 @@ final class StoredStory {
     return whole;
   }
 
-  /// Whether the author's steps may go to a node yet.
+  /// Whether the author's steps may go to a node yet. If a crash undid a rebase that had been sent, its words would be made a third time, and saved twice.
   boolean mayOffer(Author author) {
-    return undurableRebases == 0 && !ledger.mustWait(author);
+    return durableRebases == rebases && !ledger.mustWait(author);
   }
 
   /// How many steps of `author` have come, counting a transaction that is still arriving.
@@ -134,7 +134,7 @@ final class StoredStory {
   /// @param onRebaseDurable run once it is safe to offer a rebase that the file holds
   void load(Runnable done, Consumer<String> failed, Runnable onRebaseDurable) {
     Runnable loaded = () -> {
-      if (undurableRebases > 0) {
+      if (rebases > 0) {
         commitRebases(onRebaseDurable);
       }
       done.run();
@@ -213,13 +213,13 @@ final class StoredStory {
     replica = rebased;
     reassembler = new Reassembler(replica.history());
     ledger.replaceFrom(edit, new Ledger.Steps(author, 0, replica.history().count(author)));
-    undurableRebases++;
+    rebases++;
   }
 
   private void commitRebases(Runnable onDurable) {
-    int rebases = undurableRebases;
+    int committed = rebases;
     logbook.commit(ledger.last(), () -> {
-      undurableRebases -= rebases;
+      durableRebases = committed;
       onDurable.run();
     });
   }

@@ -19,7 +19,7 @@ import org.quillhouse.text.Version;
 
 /// Someone with a good token and bad intentions, who speaks the protocol by hand.
 final class Intruder {
-  private static final String FORGER = "forger";
+  static final String FORGER = "forger";
   private static final int LINK = 1;
 
   private final World world;
@@ -32,31 +32,33 @@ final class Intruder {
     this.dice = world.dice.fork();
   }
 
+  /// Whether the user may give one id two contents, so that only a node's word says which counts.
+  static boolean isForger(String user) {
+    return user.startsWith(FORGER);
+  }
+
   static boolean isForger(Author author) {
-    return author.user().startsWith(FORGER);
+    return isForger(author.user());
   }
 
   /// Gives the same ids other contents at each of `servers`, after a beginning that they share.
   void forge(String story, List<Server> servers) {
     var author = new Author(FORGER + dice.nextInt(2), dice.nextLong());
-    int shared = dice.nextInt(3);
+    var forgery = new Forgery(author, world.oracle.script(story).anyPublishedCharacter(dice), dice);
     int spreadMicros = dice.scaled(10, 300_000);
     for (Server server : servers) {
-      String text =
-          "=".repeat(shared)
-              + String.valueOf((char) ('A' + dice.nextInt(6))).repeat(dice.nextInt(1, 4));
-      var edit = new Edit.Insert(author, 0, new Stamp(0, List.of()), null, Side.RIGHT, text);
-      int cut = dice.nextInt(edit.end());
+      List<Edit> steps = forgery.draw().stream().flatMap(edit -> Script.stepsOf(edit).stream()).toList();
+      int cut = dice.nextInt(steps.size());
       Life life = newLife();
       forgers.add(life);
       Connection connection = open(life, server, author.user(), story);
       long atMicros = 100 * Timeline.MILLI + dice.nextInt(spreadMicros);
       if (cut > 0) {
-        world.time.after(atMicros, () -> offer(connection, List.of(edit.slice(0, cut))));
+        world.time.after(atMicros, () -> offer(connection, steps.subList(0, cut)));
       }
       world.time.after(
           atMicros + dice.nextInt(spreadMicros),
-          () -> offer(connection, List.of(edit.slice(cut, edit.end()))));
+          () -> offer(connection, steps.subList(cut, steps.size())));
     }
   }
 

@@ -37,7 +37,9 @@ record Mix(
           List.of(Trouble.MOVED_SHARD, Trouble.MOVED_SHARD, Trouble.WIPED_DISK, Trouble.OLD_DISK),
           List.of(Trouble.FORGERY, Trouble.FORGERY),
           List.of(Trouble.FORGERY, Trouble.MOVED_SHARD),
-          List.of(Trouble.SPLIT_VOTE, Trouble.SPLIT_VOTE),
+          List.of(Trouble.SPLIT_VOTE, Trouble.SPLIT_VOTE, Trouble.SIGN_OFF),
+ List.of(Trouble.CLONED_LAPTOP, Trouble.CLONED_LAPTOP),
+ List.of(Trouble.CLONED_LAPTOP, Trouble.SIGN_OFF, Trouble.WIPED_DISK, Trouble.MOVED_SHARD),
           List.of(
               Trouble.LAPTOP_CRASH,
               Trouble.LAPTOP_CRASH_AFTER_SAVE,
@@ -92,7 +94,7 @@ record Mix(
   }
 
   boolean hasForgers() {
-    return allows(Trouble.FORGERY) || allows(Trouble.SPLIT_VOTE);
+    return allows(Trouble.FORGERY) || allows(Trouble.SPLIT_VOTE) || allows(Trouble.CLONED_LAPTOP);
   }
 
   /// Half of all runs take a theme, with a few of the troubles that make it hard.

@@ -21,6 +21,7 @@ import org.quillhouse.sync.node.Node;
 final class Saboteur {
   private static final int MAX_NODES = 30;
   private static final int MAX_ADDED_NODES = 3;
+ private static final int MAX_CLONES = 12;
 
   private final World world;
   private final Timeline time;
@@ -242,6 +243,15 @@ final class Saboteur {
         }
       }
       case SPLIT_VOTE -> splitVote(story);
+      case CLONED_LAPTOP -> {
+        if (world.clones.size() < MAX_CLONES) {
+          ClonedLaptop.startCopies(world, story, dice);
+        }
+      }
+      case SIGN_OFF -> {
+        world.signOffs.signOff(story, server);
+        world.signOffs.check(story, aimAt(story), () -> {});
+      }
       case FLOOD -> intruder.flood(story, server);
       case COSTLY_EDITS ->
           intruder.waste(story, List.of(server, aimAt(story), dice.pick(cluster.servers())));

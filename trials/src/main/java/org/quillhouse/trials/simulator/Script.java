@@ -122,6 +122,27 @@ final class Script {
                 .formatted(whose, story, count, author, last));
   }
 
+  /// Null if the step that the dice pick is no character.
+  @Nullable Id anyPublishedCharacter(Dice dice) {
+    if (published.isEmpty()) {
+      return null;
+    }
+    Author author = dice.pick(List.copyOf(published.keySet()));
+    Step step = step(author, dice.nextInt(published.getOrDefault(author, 1)));
+    return step.content instanceof Edit.Insert ? step.id : null;
+  }
+
+  /// How many steps have inserted this character, deleted or not.
+  long timesInserted(String character) {
+    return orders.computeIfAbsent(Section.BODY, this::order).stream()
+        .filter(step -> step.content instanceof Edit.Insert it && it.text().equals(character))
+        .count();
+  }
+
+  String publishedText() {
+    return String.join("", textsAt(Version.of(published)));
+  }
+
   /// Whether the steps of `edit` below `end` are the ones that were typed.
   boolean agrees(Edit edit, int end) {
     if (agreed.contains(edit)) {

@@ -1,5 +1,7 @@
 package org.quillhouse.trials.simulator;
 
+import java.util.ArrayList;
+import java.util.List;
 /// What all the parts of one run share.
 final class World {
   final Mix mix;
@@ -7,7 +9,9 @@ final class World {
   final Timeline time;
   final Wires wires;
   final Sightings sightings = new Sightings();
-  final Oracle oracle;
+  final List<ClonedLaptop> clones = new ArrayList<>();
+ final SignOffChecker signOffs = new SignOffChecker(this);
+ final Oracle oracle;
   final Cluster cluster;
 
   World(Mix mix, Dice dice, Timeline time) {

@@ -32,7 +32,8 @@ class SimulationTest {
     // A run that passes shows nothing about the paths that it never took.
     assertThat(campaign.seedsWith())
         .containsKeys(
-            "checked: nodes fall idle",
+            "checked: a sign-off is confirmed",
+"checked: nodes fall idle",
             "checked: two lost disks",
             "disk: a node stops for its disk",
             "disk: a shard is deleted",
@@ -48,7 +49,8 @@ class SimulationTest {
             "meter: stories_repaired_total",
             "sent: a page",
             "sent: company",
-            "sent: go elsewhere",
+            "sent: forked",
+"sent: go elsewhere",
             "sent: new members",
             "sent: not now",
             "sent: try again");
