@@ -35,7 +35,7 @@ interface Visitor {
 export class Company {
   readonly listeners = new Listeners();
   readonly #replica: Replica;
-  readonly #author: Author;
+  readonly #author: () => Author;
   readonly #clock: Clock;
   readonly #announcing: Alarm;
   readonly #visitors = new Map<string, Visitor>();
@@ -47,7 +47,7 @@ export class Company {
   #announced: Whereabouts | undefined;
   #announcedAtMillis = -Infinity;
 
-  constructor(replica: Replica, author: Author, clock: Clock) {
+  constructor(replica: Replica, author: () => Author, clock: Clock) {
     this.#replica = replica;
     this.#author = author;
     this.#clock = clock;
@@ -70,8 +70,8 @@ export class Company {
   here(anchor: number, head: number, section: Section): void {
     const replica = this.#replica;
     this.#mine = {
-      author: this.#author,
-      count: replica.history.count(this.#author),
+      author: this.#author(),
+      count: replica.history.count(this.#author()),
       anchor: replica.caretAt(anchor, section),
       head: replica.caretAt(head, section),
     };
@@ -95,7 +95,7 @@ export class Company {
     for (const { key, user, whereabouts } of presences) {
       const said = decodeWhereabouts(user, whereabouts);
       // After a move to another node, this window's earlier self lingers for a while.
-      if (whereabouts.length === 0 || said?.author === this.#author) this.#visitors.delete(key);
+      if (whereabouts.length === 0 || said?.author === this.#author()) this.#visitors.delete(key);
       else this.#visitors.set(key, { user, said, saidAtMillis });
     }
     this.listeners.tell();

@@ -1,5 +1,14 @@
-import { type Author, type Edit, Replica, type Section, type SectionChange } from "../text";
+import {
+  type Author,
+  type Edit,
+  type Id,
+  Replica,
+  type Section,
+  type SectionChange,
+} from "../text";
 import { Company } from "./company";
+import { CurrentAuthor } from "./current-author";
+import { firstDifference, Rebase } from "./fork";
 import { Inbox, type Slice } from "./inbox";
 import { Ledger } from "./ledger";
 import { Link } from "./link";
@@ -43,6 +52,8 @@ export class Copy {
   readonly arrivalListeners = new Listeners<readonly Edit[]>();
   readonly guards = new Map<Guard, Section>();
   readonly statusListeners = new Listeners();
+  /** Each time that this tab's edits were made again under a new author. */
+  readonly rebases: Rebase[] = [];
   /** Resolves once what storage has of the story is in the replica. */
   readonly loading: Promise<void>;
   isLoaded = false;
@@ -51,31 +62,39 @@ export class Copy {
 
   readonly #premises: Premises;
   readonly #owner: CopyOwner;
+  readonly #author: CurrentAuthor;
+  /**
+   * For privileged annotations alone. Nothing builds on those, so if the user has stopped being an
+   * editor they can be left unsent, and hold nothing up.
+   */
+  readonly #privilegedAuthor: CurrentAuthor;
+  #session: Session | undefined;
   #status = "";
 
-  /**
-   * @param author drawn by this tab, and never read from storage (R8)
-   * @param privilegedAuthor the same, for privileged annotations alone. Nothing builds on those, so
-   *   if the user has stopped being an editor they can be left unsent, and hold nothing up.
-   */
   constructor(
     premises: Premises,
     owner: CopyOwner,
     readonly story: string,
-    readonly author: Author,
-    readonly privilegedAuthor: Author,
+    drawAuthor: () => Author,
   ) {
     this.#premises = premises;
     this.#owner = owner;
+    const stepsOf = (author: Author) =>
+      this.inbox.reassembler.lastParts.find((part) => part.author === author)?.end ??
+      this.replica.history.count(author);
+    this.#author = new CurrentAuthor(drawAuthor, stepsOf);
+    this.#privilegedAuthor = new CurrentAuthor(drawAuthor, stepsOf);
     this.ledger = new Ledger(premises.user);
-    this.company = new Company(this.replica, author, premises.clock);
+    this.company = new Company(this.replica, () => this.#author.last, premises.clock);
     this.inbox = new Inbox(this.replica, premises.clock, {
       isWatched: () => !this.changeListeners.isEmpty,
       mustWait: (edit) => this.#mustWait(edit),
+      conflicts: (edit, sender) => this.#conflicts(edit, sender),
       onSlice: (slice) => this.#onSlice(slice),
     });
     this.stored = new StoredStory(premises, story, this, {
       onStored: () => this.#onStored(),
+      onRebased: () => this.relink(this.#session, true),
       onStorageFailure: (reason) => owner.onStorageFailure(this, reason),
     });
     this.loading = this.stored.read().then(() => {
@@ -89,9 +108,10 @@ export class Copy {
   }
 
   /** Keeps and sends the steps that `make` takes on the replica. */
-  edit(make: (author: Author, epochSeconds: number) => void, author = this.author): void {
-    make(author, this.#epochSeconds);
-    this.ledger.onMade(author, this.replica.history.count(author));
+  edit(make: (author: Author, epochSeconds: number) => void, isPrivileged = false): void {
+    const author = isPrivileged ? this.#privilegedAuthor : this.#author;
+    make(author.next, this.#epochSeconds);
+    this.#onMade(author);
     this.stored.onTyped();
     if (this.link) this.link.offers.offerSoon();
     else this.#owner.onLinkWanted();
@@ -101,17 +121,41 @@ export class Copy {
 
   /** Makes one transaction of the edits that `make` makes. None is kept or sent before it ends. */
   transact(make: () => void): void {
-    this.replica.transact(this.author, this.#epochSeconds, make);
+    this.replica.transact(this.#author.next, this.#epochSeconds, make);
   }
 
   /** @param tellNode false if the node knows that the last link has ended */
   relink(session: Session | undefined, tellNode: boolean): void {
     this.link?.end(tellNode);
+    this.#session = session;
+    const { isSetAside, isRebasing } = this.stored;
     const link =
-      session && !this.stored.isSetAside ? new Link(this.#premises, session, this) : undefined;
+      session && !isSetAside && !isRebasing ? new Link(this.#premises, session, this) : undefined;
     this.link = link;
     this.company.onLink(link && ((whereabouts) => link.announce(whereabouts)));
     this.review();
+  }
+
+  /** `step` can never be saved as it was made here, so what it and later steps did is made again. */
+  onFork(step: Id): void {
+    if (this.stored.isRebasing || !this.ledger.isUnacknowledged(step.author, step.number)) return;
+    this.stored.rebase(() => {
+      this.#author.giveUp();
+      this.#privilegedAuthor.giveUp();
+      const unacknowledged = new Map(this.ledger.unacknowledged());
+      const rebase = new Rebase(
+        this.replica,
+        step,
+        unacknowledged,
+        this.#author.next,
+        this.#epochSeconds,
+      );
+      for (const [author, count] of rebase.withdrawn) this.ledger.onWithdrawn(author, count);
+      this.rebases.push(rebase);
+      this.inbox.onRebased();
+      this.#onMade(this.#author);
+    });
+    this.relink(this.#session, true);
   }
 
   onAcknowledged(author: Author, count: number): void {
@@ -161,6 +205,26 @@ export class Copy {
       if (aim?.section === section && guard.wouldDisturb(aim.from, aim.to)) return true;
     }
     return false;
+  }
+
+  #onMade(author: CurrentAuthor): void {
+    author.onMade();
+    this.ledger.onMade(author.last, this.replica.history.count(author.last));
+  }
+
+  #conflicts(edit: Edit, sender: object): boolean {
+    if (!this.isLoaded || !this.ledger.isUnacknowledged(edit.author, edit.number, edit.end))
+      return false;
+    const step = firstDifference(edit, this.replica.history);
+    if (!step) return false;
+    if (sender !== this.stored || step.author === this.#author.last) {
+      this.onFork(step);
+    } else {
+      // This tab has the clone's steps, and the log has another tab's, which that tab will redo.
+      this.stored.isSetAside = true;
+      this.#onStored();
+    }
+    return true;
   }
 
   #onSlice({ changes, live, changedFields }: Slice): void {

@@ -34,6 +34,8 @@ export interface InboxOwner {
   isWatched(): boolean;
   /** If so it is tried again shortly, and nothing behind it is applied meanwhile. */
   mustWait(edit: Edit): boolean;
+  /** Whether `edit` has other content than the replica. Then the rest of its delivery is dropped. */
+  conflicts(edit: Edit, sender: object): boolean;
   /** Called in the same turn as the slice, so that an editor never differs from the replica. */
   onSlice(slice: Slice): void;
 }
@@ -44,7 +46,7 @@ export interface InboxOwner {
  * come, however long that slice takes. Its senders bound what waits here.
  */
 export class Inbox {
-  readonly reassembler: Reassembler;
+  reassembler: Reassembler;
   readonly #replica: Replica;
   readonly #clock: Clock;
   readonly #owner: InboxOwner;
@@ -72,6 +74,12 @@ export class Inbox {
   /** Drops what `sender` has delivered and is not yet opened. */
   dropAllFrom(sender: object): void {
     this.#waiting = this.#waiting.filter((delivery) => delivery.sender !== sender);
+  }
+
+  /** The replica has another history. A new link will bring again what was being applied. */
+  onRebased(): void {
+    this.reassembler = new Reassembler(this.#replica.history);
+    this.#edits = [];
   }
 
   close(): void {
@@ -119,9 +127,12 @@ export class Inbox {
     const end = Math.min(this.#edits.length, this.#done + EDITS_BETWEEN_LOOKS_AT_CLOCK);
     while (this.#done < end) {
       if (this.#owner.mustWait(this.#edits[this.#done] as Edit)) return false;
-      for (const edit of this.reassembler.add(this.#edits[this.#done++] as Edit)) {
-        this.#apply(edit, slice);
+      const next = this.#edits[this.#done++] as Edit;
+      if (this.#owner.conflicts(next, (this.#current as Delivery).sender)) {
+        this.#edits = [];
+        return true;
       }
+      for (const edit of this.reassembler.add(next)) this.#apply(edit, slice);
     }
     return true;
   }

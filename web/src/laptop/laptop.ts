@@ -215,8 +215,9 @@ export class Laptop {
 
   #load(id: string): Copy {
     // Always a new author: storage may have lost steps of the last, whose ids would be used again.
-    const drawAuthor = () => Author.of(this.user, drawNonce());
-    const copy = new Copy(this.#premises, this.#copyOwner, id, drawAuthor(), drawAuthor());
+    const copy = new Copy(this.#premises, this.#copyOwner, id, () =>
+      Author.of(this.user, drawNonce()),
+    );
     this.#copies.set(id, copy);
     void copy.loading.then(() => {
       if (this.#copies.get(id) === copy) copy.relink(this.#uplink.current, false);

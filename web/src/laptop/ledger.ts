@@ -38,6 +38,19 @@ export class Ledger {
     }
   }
 
+  /** Whether any step from `from` up to `to` was made here and has yet to be acknowledged. */
+  isUnacknowledged(author: Author, from: number, to = from + 1): boolean {
+    const account = this.#accounts.get(author);
+    return !!account && Math.max(from, account.acknowledged) < Math.min(to, account.made);
+  }
+
+  /** The author's steps from `count` on have been taken out of the replica. */
+  onWithdrawn(author: Author, count: number): void {
+    const account = this.#accountOf(author);
+    account.made = Math.min(account.made, count);
+    account.stored = Math.min(account.stored, count);
+  }
+
   onMade(author: Author, count: number): void {
     this.#raise(author, "made", count);
   }

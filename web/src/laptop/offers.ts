@@ -7,6 +7,7 @@ import {
   type History,
   packBatch,
   raise,
+  referencesOf,
   totalWeight,
   transactionEnd,
   type Version,
@@ -108,6 +109,14 @@ export class Offers {
       Wire.OFFER_WEIGHT,
       this.#starts.keys(),
     );
+    // A node would take a reference to an unacknowledged step for one to whatever a clone of this
+    // laptop has saved under that id.
+    const mustWait = (edit: Edit) =>
+      referencesOf(edit).some(({ author, number }) =>
+        this.#ledger.isUnacknowledged(author, number),
+      );
+    const waiting = edits.findIndex(mustWait);
+    if (waiting >= 0) edits.length = waiting;
     if (edits.length > 0) {
       this.#send(edits);
       this.offerSoon();

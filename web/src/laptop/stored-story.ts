@@ -30,6 +30,8 @@ const SLACK_WEIGHT = 64 << 10;
 export interface StoredStoryOwner {
   /** The ledger may have changed. */
   onStored(): void;
+  /** The log holds the rebased story, whose edits may now be sent. */
+  onRebased(): void;
   /** Why storage is failing, or undefined now that a write has worked. */
   onStorageFailure(reason: string | undefined): void;
 }
@@ -70,6 +72,10 @@ export class StoredStory {
   #damage: string | undefined;
   #lastRead = Promise.resolve();
   #lastWrite = Promise.resolve();
+  /** A rebase that waits until this tab has read the whole log. */
+  #redo: (() => void) | undefined;
+  /** Whether the replica has been rebased, and the log has yet to be replaced. */
+  #isLogOutdated = false;
   #isRewindDue = false;
   #isReadWaiting = false;
   #isWriteWaiting = false;
@@ -89,6 +95,20 @@ export class StoredStory {
     this.#inbox = parts.inbox;
     this.#owner = owner;
     this.#writing = new Alarm(premises.clock, () => this.#writeInTurn());
+  }
+
+  /** Nothing may be sent meanwhile: if a crash undid the rebase, its words would be saved twice. */
+  get isRebasing(): boolean {
+    return this.#redo !== undefined || this.#isLogOutdated;
+  }
+
+  /**
+   * Runs `redo`, which rewrites the replica and the ledger, and replaces the log with the result.
+   * Other tabs find the story set aside, so only one of them ever does this for a fork.
+   */
+  rebase(redo: () => void): void {
+    this.#redo = redo;
+    this.onTyped();
   }
 
   /** Resolves once what is new in the log has been applied, or could not be read. */
@@ -126,6 +146,9 @@ export class StoredStory {
   recordPage(batch: Uint8Array, edits: readonly Edit[], weight: number): void {
     // The log gets a transaction only from the replica, and so only whole.
     if (!this.#inbox.reassembler.isEmpty || endsInsideTransaction(edits)) return;
+    // Nor does it get what may turn out to differ from this laptop's own steps.
+    if (edits.some(({ author, number, end }) => this.#ledger.isUnacknowledged(author, number, end)))
+      return;
     this.#recordLooseEdits();
     this.#unwritten.push(batch.slice());
     this.#logWeight += weight;
@@ -176,7 +199,9 @@ export class StoredStory {
     if (this.#isRewindDue) this.#cursor = 0;
     this.#isRewindDue = false;
     const from = this.#cursor;
+    const wasOutdated = this.#isLogOutdated;
     const { cover, batches } = await this.#premises.storage.read(this.#story, from);
+    if (wasOutdated || this.#isLogOutdated) return;
     if (this.#findsSetAside(cover)) return this.#owner.onStored();
     if (!cover || this.#isClosed) return;
     if (this.#isAnotherEdition(cover)) {
@@ -246,6 +271,7 @@ export class StoredStory {
         throw new Error("another tab has set this story’s edits aside");
       return;
     }
+    if (this.#isLogOutdated || (this.#redo && !this.#isClosed)) return this.#replaceLog();
     this.#recordLooseEdits();
     // A story that nobody has written leaves no trace.
     if (this.#recorded.size === 0) return;
@@ -277,6 +303,37 @@ export class StoredStory {
     this.#compactIfDue(written);
     this.#owner.onStorageFailure(this.#damage);
     this.#owner.onStored();
+  }
+
+  async #replaceLog(): Promise<void> {
+    let written: Cover | undefined;
+    await this.#premises.storage.write(this.#story, (cover) => {
+      if (this.#findsSetAside(cover)) return undefined;
+      if (this.#redo && cover && cover.next !== this.#cursor) return undefined;
+      this.#redo?.();
+      this.#redo = undefined;
+      this.#isLogOutdated = true;
+      this.#forgetLog();
+      this.#recordLooseEdits();
+      const removeBelow = cover?.next ?? 0;
+      const timesSetAside = (cover?.timesSetAside ?? 0) + 1;
+      const emptied = cover && { ...cover, tallies: {}, compactedBelow: removeBelow };
+      const revision = this.#revise(emptied, this.#unwritten, this.#ledger.tallies(), undefined);
+      written = { ...revision.cover, timesSetAside };
+      return { ...revision, removeBelow, cover: written };
+    });
+    if (!written) {
+      void this.read();
+      return this.#writeWithin(SOON_MILLIS);
+    }
+    this.#isLogOutdated = false;
+    this.#unwritten = [];
+    this.#edition = written.edition;
+    this.#timesSetAside = written.timesSetAside;
+    this.#cursor = written.next;
+    this.#ledger.onStored(written.tallies);
+    this.#owner.onStorageFailure(undefined);
+    this.#owner.onRebased();
   }
 
   #revise(
@@ -358,6 +415,12 @@ export class StoredStory {
 
   /** Storage was emptied under this tab, which now has the only copy. */
   #startOver(): void {
+    this.#forgetLog();
+    this.#ledger.onStorageLost((author) => this.#replica.history.count(author));
+    this.#writeWithin(0);
+  }
+
+  #forgetLog(): void {
     this.#recorded = new Map();
     this.#unwritten = [];
     this.#edition = undefined;
@@ -366,8 +429,6 @@ export class StoredStory {
     this.#compaction?.cancel();
     this.#compaction = undefined;
     this.#damage = undefined;
-    this.#ledger.onStorageLost((author) => this.#replica.history.count(author));
-    this.#writeWithin(0);
   }
 
   #fail(cause: unknown): void {

@@ -207,6 +207,14 @@ export function slice(edit: Edit, from: number, to: number): Edit {
 }
 
 /** About the bytes that an edit costs to keep or send. Limits on batches are stated in it. */
+/** The steps that must be there before `edit` applies, beyond its author's own. */
+export function referencesOf(edit: Edit): Id[] {
+  const steps = [...(edit.stamp?.saw ?? [])];
+  if (edit.kind === "insert" && edit.parent) steps.push(edit.parent);
+  if (edit.kind === "delete") steps.push(id(edit.target.author, edit.target.to - 1));
+  return steps.filter(({ author }) => author !== edit.author);
+}
+
 export function weightOf(edit: Edit): number {
   return BASE_WEIGHT + (edit.stamp ? 4 + 4 * edit.stamp.saw.length : 0) + contentWeight(edit);
 }

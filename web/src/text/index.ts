@@ -9,6 +9,8 @@ export {
   type Annotation,
   type Edit,
   endsInsideTransaction,
+  referencesOf,
+  slice,
   totalWeight,
   transactionEnd,
 } from "./edit";

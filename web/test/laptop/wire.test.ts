@@ -49,6 +49,7 @@ test("replies are read as Java means them", () => {
     { kind: "company", link: 1, presences },
     { kind: "nearer", link: 1, node: "n2" },
     { kind: "receipt", link: 1, nonce: "0000000000000007", count: 300, graceMillis: 2 },
+    { kind: "forked", link: 1, nonce: "0000000000000007", number: 300 },
     { kind: "archived", link: 1, successor: "a.2", readable: false },
     { kind: "members", members },
   ];

@@ -57,6 +57,26 @@ public final class PartialTransaction {
     return first().number() <= edit.number() && edit.number() <= reached && edit.number() < end();
   }
 
+  /// Whether `edit`, which continues the transaction, has other content for a step that has arrived.
+  public boolean differsFrom(Edit edit) {
+    int low = 0;
+    for (int high = parts.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (parts.get(middle).end() <= edit.number()) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return parts.subList(low, parts.size()).stream()
+        .takeWhile(part -> part.number() < edit.end())
+        .anyMatch(part -> {
+          int from = Math.max(part.number(), edit.number());
+          int to = Math.min(part.end(), edit.end());
+          return !part.slice(from, to).equals(edit.slice(from, to));
+        });
+  }
+
   /// Keeps what is new of an edit that continues the transaction.
   public void add(Edit edit) {
     if (edit.end() > reached && !isComplete()) {

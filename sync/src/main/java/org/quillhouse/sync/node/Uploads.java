@@ -106,10 +106,19 @@ final class Uploads {
 
   /// Adds what is new of `parts`. Those after a gap, which follow a refusal, are dropped.
   ///
-  /// @return false if there was no room for the upload, whose senders have then been refused
+  /// @return false if the upload had to be discarded, and its senders have then been refused
   boolean add(Upload upload, List<Edit> parts) {
     PartialTransaction transaction = upload.transaction;
-    parts.stream().filter(transaction::isContinuedBy).forEach(transaction::add);
+    for (Edit part : parts) {
+      if (transaction.isContinuedBy(part)) {
+        if (transaction.differsFrom(part)) {
+          // Otherwise each sender would have its edit acknowledged for a mixture of the two.
+          discard(upload, true, "two laptops are sending different edits under the same ids");
+          return false;
+        }
+        transaction.add(part);
+      }
+    }
     upload.fedMillis = clock.nowMillis();
     Account account = accounts.computeIfAbsent(ownerOf(upload.key), _ -> new Account());
     resize(account, upload, OBJECTS_BYTES + transaction.sizeBytes());

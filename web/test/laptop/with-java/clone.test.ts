@@ -1,0 +1,119 @@
+import { randomUUID } from "node:crypto";
+import { beforeEach, expect, inject, test, vi } from "vitest";
+import { Cluster } from "../../browser/support/cluster";
+import { type Editor, Line, Machine, type Tab } from "../support/machine";
+
+const { dir, tokens } = inject("cluster");
+const cluster = new Cluster(dir);
+
+let id: string;
+beforeEach(() => {
+  id = randomUUID();
+});
+
+const until = (check: () => unknown) => vi.waitFor(check, { timeout: 30_000, interval: 5 });
+const saved = ({ story }: Editor) =>
+  until(() => expect([story.unsaved, story.live]).toEqual([0, true]));
+const machine = () => new Machine(tokens.ana, cluster.node(0).url);
+
+async function savedText(): Promise<string> {
+  const headers = { authorization: `Bearer ${tokens.ana}` };
+  return (await fetch(`${cluster.node(0).url}/api/stories/${id}/text`, { headers })).text();
+}
+
+/** Opens the story under the author that every other clone has, as after copying a machine's memory. */
+async function openAsClone(tab: Tab): Promise<Editor> {
+  const drawing = vi.spyOn(crypto, "getRandomValues").mockImplementationOnce((bytes) => bytes);
+  const opening = tab.open(id);
+  drawing.mockRestore();
+  return opening;
+}
+
+async function twinSaves(text: string): Promise<Editor> {
+  const twin = await openAsClone(await machine().tab());
+  twin.type(text);
+  await saved(twin);
+  return twin;
+}
+
+test("a clone is not told that its words are saved until they are, beside its twin's", async () => {
+  const tab = await machine().offlineTab();
+  const clone = await openAsClone(tab);
+  clone.type("exempt 😀!");
+  clone.delete(9, 10);
+  clone.story.setField("slug", "VERDICT");
+  clone.story.section("headline").insert(0, "Verdict");
+  const caret = clone.story.caretAt(3);
+  const twin = await twinSaves("guilty as charged");
+
+  tab.line.mend();
+  await until(() => expect(clone.story.unsaved).toBe(0));
+
+  const text = await savedText();
+  expect(["guilty as chargedexempt 😀", "exempt 😀guilty as charged"]).toContain(text);
+  await until(() => expect([clone.shown, twin.shown]).toEqual([text, text]));
+  expect(twin.story.field("slug")).toBe("VERDICT");
+  expect(twin.story.section("headline").text()).toBe("Verdict");
+  expect(clone.story.positionOf(caret)).toBe(text.indexOf("exempt") + 3);
+});
+
+test("words typed inside a saved run stay where they were typed", async () => {
+  const ben = await (await new Machine(tokens.ben, cluster.node(1).url).tab()).open(id);
+  ben.type("He is guilty. Really.");
+  await saved(ben);
+  const tab = await machine().tab();
+  const clone = await openAsClone(tab);
+  await until(() => expect(clone.shown).toBe(ben.shown));
+  tab.line.silence();
+  const twin = await openAsClone(await machine().tab());
+  await until(() => expect(twin.shown).toBe(ben.shown));
+  twin.type("Verdict: ", 0);
+  await saved(twin);
+
+  clone.delete(13, 21);
+  clone.type("not ", 6);
+  await saved(clone);
+
+  expect(await savedText()).toBe("Verdict: He is not guilty.");
+  await until(() => expect(clone.shown).toBe("Verdict: He is not guilty."));
+});
+
+test("a clone that only watched goes on under an author of its own", async () => {
+  const tab = await machine().tab();
+  const clone = await openAsClone(tab);
+  const twin = await twinSaves("guilty");
+  await until(() => expect(clone.shown).toBe("guilty"));
+
+  clone.type("not ", 0);
+  twin.type("!");
+  await Promise.all([saved(clone), saved(twin)]);
+
+  expect(await savedText()).toBe("not guilty!");
+  expect(new Set(clone.story.stretches(0, 11).map(({ typed }) => typed.author)).size).toBe(2);
+});
+
+test("the words of a closed tab, and a later tab's among them, are saved once", async () => {
+  const laptop = machine();
+  const first = await laptop.offlineTab();
+  const clone = await openAsClone(first);
+  clone.type("[exempt]");
+  await until(() => expect(clone.story.unstored).toBe(0));
+  await first.crash();
+  const lines = [new Line(() => "refused"), new Line(() => "refused")];
+  const later = await (await laptop.tab(lines[0])).open(id);
+  const beside = await (await laptop.tab(lines[1])).open(id);
+  later.type("not ", 1);
+  await until(() => expect(beside.shown).toBe("[not exempt]"));
+  await twinSaves("guilty as charged");
+
+  for (const line of lines) line.mend();
+  await until(() =>
+    expect([later, beside].filter(({ story }) => story.isSetAside)).toHaveLength(1),
+  );
+  await saved(later.story.isSetAside ? beside : later);
+
+  const text = await savedText();
+  expect(["guilty as charged[not exempt]", "[not exempt]guilty as charged"]).toContain(text);
+  const reopened = await (await laptop.offlineTab()).open(id);
+  await until(() => expect(reopened.shown).toContain("[not exempt]"));
+});
