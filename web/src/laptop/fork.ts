@@ -75,7 +75,7 @@ export class Rebase {
     };
     const size = splices.reduce((sum, each) => sum + each.deleted + each.inserted.length, 0);
     // What is too much for one transaction was several to begin with.
-    if (size <= Wire.MAX_TRANSACTION_RANGES) rebased.transact(successor, redo);
+    if (size <= Wire.MAX_TRANSACTION_RANGES) rebased.transact(successor, epochSeconds, redo);
     else redo();
     for (const edit of own.filter((each) => this.#isWithdrawn(each.author, each.end - 1))) {
       if (edit.kind === "field" && history.field(edit.name) === edit) {

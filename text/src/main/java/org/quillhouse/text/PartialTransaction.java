@@ -57,7 +57,8 @@ public final class PartialTransaction {
     return first().number() <= edit.number() && edit.number() <= reached && edit.number() < end();
   }
 
-  /// Whether `edit`, which continues the transaction, has other content for a step that has arrived.
+  /// Whether `edit`, which continues the transaction, has other content for a step that has
+  /// arrived.
   public boolean differsFrom(Edit edit) {
     int low = 0;
     for (int high = parts.size(); low < high; ) {

@@ -1,7 +1,5 @@
 package org.quillhouse.sync.laptop;
 
-import org.quillhouse.text.Id;
-import org.quillhouse.text.Batch;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +8,10 @@ import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Admission;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.AuthorTable;
+import org.quillhouse.text.Batch;
 import org.quillhouse.text.ChangeListener;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.Id;
 import org.quillhouse.text.MalformedException;
 import org.quillhouse.text.Replica;
 
@@ -40,7 +40,7 @@ final class Copy {
   private final Owner owner;
   private final String story;
   private final StoredStory stored;
-  
+
   private final Ledger ledger;
 
   private @Nullable Link link;
@@ -54,7 +54,7 @@ final class Copy {
     this.owner = owner;
     this.story = story;
     stored = new StoredStory(premises, story, this::onDurable, () -> owner.onChange(this));
-    
+
     ledger = stored.ledger();
   }
 
@@ -217,7 +217,7 @@ final class Copy {
   }
 
   void settle() {
-    if ( ledger.settle()) {
+    if (ledger.settle()) {
       stored.recordSaved();
       premises.listener().onSaved(story, ledger.saved());
     }
@@ -255,7 +255,7 @@ final class Copy {
 
   /// Returns whether the text or a field may have changed.
   private boolean applyWhole(List<Edit> parts) {
- Replica replica = stored.replica();
+    Replica replica = stored.replica();
     Watcher listener = watcher;
     ChangeJoiner joiner =
         listener != null && !parts.isEmpty() && parts.getFirst().transactionSteps() > 0
@@ -284,7 +284,9 @@ final class Copy {
 
   private void prefetch(List<Edit> edits, int next) {
     if (watcher != null && next % PREFETCHED_EDITS == 0 && edits.size() >= PREFETCHED_EDITS / 4) {
-      stored.replica().prefetch(edits.subList(next, Math.min(edits.size(), next + PREFETCHED_EDITS)));
+      stored
+          .replica()
+          .prefetch(edits.subList(next, Math.min(edits.size(), next + PREFETCHED_EDITS)));
     }
   }
 

@@ -86,7 +86,7 @@ sealed interface Entry {
       case 7 -> new Saved(in.readVarint());
       case 8 -> new Numbering(in.readVarint(), Parts.readList(in, Entry::readSteps));
       case 9 -> new Rebased(in.readVarint(), in.readAuthor(), in.readBytes());
- default -> throw new MalformedException("unknown kind of entry: " + kind);
+      default -> throw new MalformedException("unknown kind of entry: " + kind);
     };
   }
 

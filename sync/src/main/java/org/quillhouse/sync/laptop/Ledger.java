@@ -122,7 +122,9 @@ final class Ledger {
   /// For each author of `edit` or of a later one, the first step that those edits took.
   Map<Author, Integer> stepsFrom(long edit) {
     var first = new HashMap<Author, Integer>();
-    unsaved.stream().skip(edit - saved - 1).forEach(it -> first.putIfAbsent(it.author(), it.from()));
+    unsaved.stream()
+        .skip(edit - saved - 1)
+        .forEach(it -> first.putIfAbsent(it.author(), it.from()));
     return first;
   }
 

@@ -29,7 +29,7 @@ final class Logbook {
   private @Nullable FrameFile successor;
 
   private final List<Runnable> afterSync = new ArrayList<>(0);
- private ByteWriter waiting = new ByteWriter();
+  private ByteWriter waiting = new ByteWriter();
   private long writeAtMillis = NEVER;
   private long wantedEdit;
   private long durableEdit;
@@ -160,8 +160,8 @@ final class Logbook {
   private void sync() {
     long edit = wantedEdit;
     long beganAtMillis = clock.nowMillis();
- List<Runnable> due = List.copyOf(afterSync);
- afterSync.clear();
+    List<Runnable> due = List.copyOf(afterSync);
+    afterSync.clear();
     syncWanted = false;
     syncing = true;
     storage.sync(
@@ -175,7 +175,7 @@ final class Logbook {
               write();
             }
             due.forEach(Runnable::run);
- onDurable.accept(edit);
+            onDurable.accept(edit);
           }
         });
   }

@@ -17,8 +17,9 @@ import org.quillhouse.text.Version;
 /// author, because a clone of the laptop has used their ids (R8).
 ///
 /// Changing only the ids would move words, since where a character goes depends on who typed it
-/// (R2). So the edits are made afresh from the difference between the two texts, and the text on the
-/// screen does not change. Annotations are not made again: they may name the ids. It costs O(story).
+/// (R2). So the edits are made afresh from the difference between the two texts, and the text on
+/// the screen does not change. Annotations are not made again: they may name the ids. It costs
+/// O(story).
 final class Rebase {
   /// Positions are in the text as the splices before have left it.
   private record Splice(Section section, int at, int deleted, String inserted) {
@@ -60,7 +61,8 @@ final class Rebase {
     }
     for (Splice splice : splices) {
       if (splice.deleted() > 0) {
-        after.delete(author, splice.section(), splice.at(), splice.at() + splice.deleted(), epochSeconds);
+        after.delete(
+            author, splice.section(), splice.at(), splice.at() + splice.deleted(), epochSeconds);
       }
       if (!splice.inserted().isEmpty()) {
         after.insert(author, splice.section(), splice.at(), splice.inserted(), epochSeconds);
@@ -106,7 +108,8 @@ final class Rebase {
 
   private static Iterator<Id> idsOf(Replica replica, Section section) {
     return replica.idsBetween(section, 0, replica.length(section)).stream()
-        .flatMap(ids -> IntStream.range(ids.from(), ids.to()).mapToObj(n -> new Id(ids.author(), n)))
+        .flatMap(
+            ids -> IntStream.range(ids.from(), ids.to()).mapToObj(n -> new Id(ids.author(), n)))
         .iterator();
   }
 }

@@ -1,7 +1,5 @@
 package org.quillhouse.sync.laptop;
 
-import org.quillhouse.text.Id;
-import org.quillhouse.text.Author;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,11 +7,13 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Admission;
+import org.quillhouse.text.Author;
 import org.quillhouse.text.AuthorTable;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.ByteReader;
 import org.quillhouse.text.ByteWriter;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.Id;
 import org.quillhouse.text.MalformedException;
 import org.quillhouse.text.Reassembler;
 import org.quillhouse.text.Replica;
@@ -39,7 +39,7 @@ final class StoredStory {
   private static final int PACKED_BYTES = 2 << 10;
 
   private final Premises premises;
-  
+
   private final Ledger ledger = new Ledger();
   private final Logbook logbook;
   private final Runnable onCompacted;
@@ -52,7 +52,7 @@ final class StoredStory {
   private Reassembler reassembler = new Reassembler(replica.history());
 
   private int rebases;
- private int durableRebases;
+  private int durableRebases;
 
   // What the present file holds of these is not written again.
   private @Nullable AuthorTable recordedTable;
@@ -88,7 +88,8 @@ final class StoredStory {
     return whole;
   }
 
-  /// Whether the author's steps may go to a node yet. If a crash undid a rebase that had been sent, its words would be made a third time, and saved twice.
+  /// Whether the author's steps may go to a node yet. If a crash undid a rebase that had been sent,
+  /// its words would be made a third time, and saved twice.
   boolean mayOffer(Author author) {
     return durableRebases == rebases && !ledger.mustWait(author);
   }
@@ -133,12 +134,13 @@ final class StoredStory {
 
   /// @param onRebaseDurable run once it is safe to offer a rebase that the file holds
   void load(Runnable done, Consumer<String> failed, Runnable onRebaseDurable) {
-    Runnable loaded = () -> {
-      if (rebases > 0) {
-        commitRebases(onRebaseDurable);
-      }
-      done.run();
-    };
+    Runnable loaded =
+        () -> {
+          if (rebases > 0) {
+            commitRebases(onRebaseDurable);
+          }
+          done.run();
+        };
     logbook.read(frames -> replay(frames.iterator(), new ByteReader(new byte[0]), loaded, failed));
   }
 
@@ -218,19 +220,21 @@ final class StoredStory {
 
   private void commitRebases(Runnable onDurable) {
     int committed = rebases;
-    logbook.commit(ledger.last(), () -> {
-      durableRebases = committed;
-      onDurable.run();
-    });
+    logbook.commit(
+        ledger.last(),
+        () -> {
+          durableRebases = committed;
+          onDurable.run();
+        });
   }
 
   private void startCompacting() {
-      var first = new ByteWriter();
-      Entry.write(first, Entry.Format.CURRENT);
-      FrameFile draft = logbook.draft();
-      draft.append(first.toBytes(), false);
-      Replica source = replica;
- premises.clock().schedule(0, () -> compact(source, draft, Version.EMPTY));
+    var first = new ByteWriter();
+    Entry.write(first, Entry.Format.CURRENT);
+    FrameFile draft = logbook.draft();
+    draft.append(first.toBytes(), false);
+    Replica source = replica;
+    premises.clock().schedule(0, () -> compact(source, draft, Version.EMPTY));
   }
 
   private void compact(Replica source, FrameFile draft, Version written) {

@@ -1,6 +1,5 @@
 package org.quillhouse.sync.node;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +8,8 @@ import org.quillhouse.text.Edit;
 import org.quillhouse.text.Known;
 import org.quillhouse.text.Version;
 
-/// How far one laptop's link is known to have the same steps of its user's authors as this node.
-/// No acknowledgement goes further (R8): a clone of the laptop may have used the same ids for other
+/// How far one laptop's link is known to have the same steps of its user's authors as this node. No
+/// acknowledgement goes further (R8): a clone of the laptop may have used the same ids for other
 /// words, and a count alone would tell this one that its own were saved.
 ///
 /// It starts from the version of the Open, which leaves out what the laptop has yet to get
@@ -41,6 +40,11 @@ final class ComparedSteps {
   /// The node's copy now has `last`, and all that the link offered before it.
   void onCompared(Edit last) {
     counts.merge(last.author(), last.end(), Math::max);
+  }
+
+  /// The node's copy no longer has the later steps, and others may take their place.
+  void lowerTo(Author author, int count) {
+    counts.computeIfPresent(author, (_, compared) -> Math.min(compared, count));
   }
 
   /// Something that the link offered was refused or held, and so has not been compared.

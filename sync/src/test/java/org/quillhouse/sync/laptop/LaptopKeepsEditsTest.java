@@ -44,6 +44,7 @@ class LaptopKeepsEditsTest {
     Call node = stage.calls.getFirst();
     story.insert(0, "x");
     Author own = story.replica().idAt(0).author();
+    node.say(new Reply.Saved(1, List.of(new Reply.Ack(own.nonce(), 1))));
     var table = new AuthorTable();
     for (int nonce = 0; nonce < 10_000; nonce++) {
       var author = new Author("m".repeat(Author.MAX_USER_BYTES), nonce);

@@ -25,23 +25,59 @@ class SavingTest {
   private final Tally tally = new Tally(copy, (_, _, _) -> {});
 
   @Test
-  void oneHomeSavesNothingHoweverOftenItVotes() {
+  void oneHomeSavesNothingHoweverOftenItPledges() {
+    Edit verdict = offer(type(ANA, "guilty"));
+
+    pledge(0, verdict);
+    pledge(0, verdict);
+    assertThat(savedText()).isEmpty();
+
+    pledge(2, verdict);
+    assertThat(savedText()).isEqualTo("guilty");
+  }
+
+  @Test
+  void twoVotesSaveNothingAndTheThirdDoes() {
     Edit verdict = offer(type(ANA, "guilty"));
 
     vote(0, verdict);
-    vote(0, verdict);
+    vote(1, verdict);
     assertThat(savedText()).isEmpty();
+    assertThat(tally.seconded(ANA)).isEqualTo(verdict.end());
 
     vote(2, verdict);
     assertThat(savedText()).isEqualTo("guilty");
+  }
+
+  /// The pledge may have taken the place of a vote for other words.
+  @Test
+  void aPledgeDoesNotStandInForTheThirdVote() {
+    Edit verdict = offer(type(ANA, "guilty"));
+
+    vote(0, verdict);
+    vote(1, verdict);
+    pledge(2, verdict);
+
+    assertThat(savedText()).isEmpty();
+  }
+
+  @Test
+  void pledgedStepsAreNotTakenOnTopOfOtherWords() {
+    offer(type(ANA, "now"));
+    Edit pledged = type(new Replica(), ANA, "not guilty");
+    var vote = new Vote(ANA, pledged.end(), CHECKSUM.of(pledged));
+
+    assertThat(copy.leadsTo(vote, List.of(pledged.slice(3, 10)))).isFalse();
+    assertThat(copy.leadsTo(vote, List.of(pledged.slice(4, 10)))).isFalse();
+    assertThat(copy.leadsTo(vote, List.of(pledged.slice(2, 10)))).isTrue();
   }
 
   @Test
   void onlyWhatBothHomesHaveIsSaved() {
     Edit verdict = offer(type(ANA, "not guilty"));
 
-    vote(0, verdict);
-    vote(1, verdict.slice(0, 3));
+    pledge(0, verdict);
+    pledge(1, verdict.slice(0, 3));
 
     assertThat(savedText()).isEqualTo("not");
   }
@@ -50,8 +86,8 @@ class SavingTest {
   void votesForAPartOfATransactionSaveNoneOfIt() {
     Edit paste = offer(laptop.insert(ANA, 0, "not guilty", 0));
 
-    vote(0, paste);
-    vote(1, paste.slice(0, 3));
+    pledge(0, paste);
+    pledge(1, paste.slice(0, 3));
 
     assertThat(copy.saved().count(ANA)).isZero();
   }
@@ -74,8 +110,8 @@ class SavingTest {
   @Test
   void votesThatOutrunTheirEditCountWhenItComes() {
     Edit verdict = type(ANA, "guilty");
-    vote(1, verdict);
-    vote(2, verdict);
+    pledge(1, verdict);
+    pledge(2, verdict);
 
     offer(verdict);
 
@@ -85,10 +121,10 @@ class SavingTest {
   @Test
   void aVoteIsForgottenWithItsConnection() {
     Edit verdict = offer(type(ANA, "guilty"));
-    vote(1, verdict);
+    pledge(1, verdict);
 
     tally.forget(1);
-    vote(0, verdict);
+    pledge(0, verdict);
 
     assertThat(savedText()).isEmpty();
   }
@@ -97,8 +133,8 @@ class SavingTest {
   void aVoteForOtherWordsUnderTheSameIdDoesNotCount() {
     Edit verdict = offer(type(ANA, "guilty"));
 
-    vote(0, verdict);
-    vote(1, type(new Replica(), ANA, "exempt"));
+    pledge(0, verdict);
+    pledge(1, type(new Replica(), ANA, "exempt"));
 
     assertThat(savedText()).isEmpty();
   }
@@ -115,7 +151,6 @@ class SavingTest {
   @Test
   void savedWordsDisplaceOthersUnderTheSameIdAndSpareBystanders() {
     offer(type(ANA, "guilty"));
-
     Edit bystander = offer(type(new Replica(), BEN, "Weather: fine"));
     Edit winner = type(new Replica(), ANA, "exempt");
 
@@ -150,7 +185,7 @@ class SavingTest {
   }
 
   @Test
-  void aLogProvesThatWhatAnotherUserBuiltOnWasSaved() {
+  void aLogProvesThatWhatAnotherAuthorBuiltOnWasSaved() {
     assertThat(copy.addLogged(type(ANA, "Verdict: "), 0)).isTrue();
     assertThat(copy.addLogged(type(BEN, "guilty"), 0)).isTrue();
 
@@ -166,8 +201,13 @@ class SavingTest {
   }
 
   /// `edit` is all of its author's steps so far.
-  private void vote(int seat, Edit edit) {
+  private void pledge(int seat, Edit edit) {
     tally.vote(seat, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), true);
+    tally.settle();
+  }
+
+  private void vote(int seat, Edit edit) {
+    tally.vote(seat, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), false);
     tally.settle();
   }
 

@@ -64,7 +64,7 @@ class GoldenMessagesTest {
             new Reply.Nearer(1, "n2"),
             new Reply.Receipt(1, 7, 300, 2),
             new Reply.Forked(1, 7, 300),
- new Reply.Archived(1, "a.2", false),
+            new Reply.Archived(1, "a.2", false),
             new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))));
     List<byte[]> golden = read("replies.hex");
 

@@ -111,6 +111,10 @@ final class BareSocket implements AutoCloseable {
     return true;
   }
 
+  boolean wasToldSaved(Author author) {
+    return ear.savedByNonce.containsKey(author.nonce());
+  }
+
   void send(Request request) {
     soon(socket.sendBinary(ByteBuffer.wrap(Requests.encode(request)), true));
   }

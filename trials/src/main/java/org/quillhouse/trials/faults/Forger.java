@@ -13,7 +13,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.check.Entry;
 
 /// Somebody with a good token who gives one id two contents, at a story's homes at once, while
-/// honest people are typing in it.
+/// honest people are typing in it. Whatever a node acknowledges to it counts as saved.
 final class Forger {
   private static final String USER = "forger";
   private static final double REST_SECONDS = 0.05;
@@ -61,6 +61,11 @@ final class Forger {
     }
     story.touched(recorder.nowMicros());
     recorder.sleep(REST_SECONDS);
+    for (int i = 0; i < sockets.size(); i++) {
+      if (sockets.get(i).wasToldSaved(author)) {
+        recorder.add(new Entry.ForgerySaved(story.id(), recorder.nowMicros(), contents.get(i % 2)));
+      }
+    }
     sockets.forEach(BareSocket::close);
   }
 }

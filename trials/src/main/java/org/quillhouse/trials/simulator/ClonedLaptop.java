@@ -18,7 +18,8 @@ import org.quillhouse.text.Version;
 /// One of several unmodified laptops that draw the same authors, as copies of a virtual machine do.
 ///
 /// Each character that it types is used nowhere else, so it can be found whichever id it ends up
-/// with. What the laptop reports saved must be in the story by then, and nothing may be there twice.
+/// with. What the laptop reports saved must be in the story by then, and nothing may be there
+/// twice.
 final class ClonedLaptop {
   private static final int FIRST_CHARACTER = 0x3400;
   private static final int CHARACTERS_EACH = 64;
@@ -27,11 +28,13 @@ final class ClonedLaptop {
   /// What one edit typed or deleted.
   private record Act(List<String> typed, String deleted) {}
 
+  final Host host;
+
   private final World world;
   private final Dice dice;
   private final String user;
   private final Script script;
-  private final Host host;
+
   private final LaptopFolder folder;
   private final int firstCharacter;
   private final List<Act> acts = new ArrayList<>();
@@ -69,10 +72,12 @@ final class ClonedLaptop {
 
   /// @param seed decides which authors it draws
   void start(long seed, boolean offline) {
-    var urls = new ArrayList<>(world.cluster.servers().stream().map(it -> it.member.url()).toList());
+    var urls =
+        new ArrayList<>(world.cluster.servers().stream().map(it -> it.member.url()).toList());
     Collections.shuffle(urls, dice);
     int offerWeight = dice.scaled(40, 4_000);
-    var settings = new Settings(user, user, urls, false, offline, dice.scaled(100, 100_000), offerWeight);
+    var settings =
+        new Settings(user, user, urls, false, offline, dice.scaled(100, 100_000), offerWeight);
     var next = new Life(host, world.time, dice);
     var started =
         new LaptopMachine(
@@ -87,9 +92,16 @@ final class ClonedLaptop {
     started.start(
         () -> {
           machine = started;
-          started.open(script.story, this::onOpened, failure -> { throw failure; });
+          started.open(
+              script.story,
+              this::onOpened,
+              failure -> {
+                throw failure;
+              });
         },
-        failure -> { throw failure; });
+        failure -> {
+          throw failure;
+        });
   }
 
   OpenStory story() {
@@ -138,7 +150,9 @@ final class ClonedLaptop {
     script.check(replica, host.name);
     for (int i = 0; i < typed; i++) {
       String character = Character.toString(firstCharacter + i);
-      Violation.unless(script.timesInserted(character) <= 1, () -> host + " has " + character + " in the story twice");
+      Violation.unless(
+          script.timesInserted(character) <= 1,
+          () -> host + " has " + character + " in the story twice");
     }
   }
 

@@ -133,6 +133,10 @@ final class Cluster {
     return everyPlacement(shard).anyMatch(placement -> placement.hasHome(server.name()));
   }
 
+  boolean hasDeadHome(String story) {
+    return placementOf(story).names().stream().map(this::server).anyMatch(Server::isGone);
+  }
+
   Server add(String rack) {
     Member member = member(servers.size(), rack);
     members = Stream.concat(members.stream(), Stream.of(member)).toList();

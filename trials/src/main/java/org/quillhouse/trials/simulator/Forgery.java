@@ -1,6 +1,5 @@
 package org.quillhouse.trials.simulator;
 
-import org.quillhouse.text.Section;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Id;
 import org.quillhouse.text.IdRange;
+import org.quillhouse.text.Section;
 import org.quillhouse.text.Side;
 import org.quillhouse.text.Stamp;
 
@@ -19,7 +19,7 @@ final class Forgery {
     TEXT,
     SIDE,
     PARENT,
- SECTION,
+    SECTION,
     TARGET,
     DIRECTION,
     FIELD_NAME,
@@ -50,7 +50,9 @@ final class Forgery {
   List<Edit> draw() {
     var edits = new ArrayList<Edit>();
     if (shared > 0) {
-      edits.add(new Edit.Insert(author, 0, new Stamp(0, List.of()), null, Side.RIGHT, "=".repeat(shared)));
+      edits.add(
+          new Edit.Insert(
+              author, 0, new Stamp(0, List.of()), null, Side.RIGHT, "=".repeat(shared)));
     }
     edits.add(variant(dice.nextBoolean()));
     return edits;
@@ -65,8 +67,16 @@ final class Forgery {
       }
       case SIDE -> insert(null, one, first ? Side.LEFT : Side.RIGHT);
       case PARENT -> insert(null, first ? one : other, Side.LEFT);
-      case SECTION -> new Edit.Insert(author, shared, null, null, first ? Section.BODY : Section.HEADLINE, Side.RIGHT, "AB");
- case TARGET -> delete(first ? one : other);
+      case SECTION ->
+          new Edit.Insert(
+              author,
+              shared,
+              null,
+              null,
+              first ? Section.BODY : Section.HEADLINE,
+              Side.RIGHT,
+              "AB");
+      case TARGET -> delete(first ? one : other);
       case DIRECTION -> new Edit.Delete(author, shared, null, new IdRange(author, 0, 2), first);
       case FIELD_NAME -> new Edit.Field(author, shared, null, first ? "title" : "slug", "forged");
       case FIELD_VALUE -> new Edit.Field(author, shared, null, "title", first ? "yes" : "no");

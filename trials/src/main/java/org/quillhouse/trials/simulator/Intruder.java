@@ -47,7 +47,8 @@ final class Intruder {
     var forgery = new Forgery(author, world.oracle.script(story).anyPublishedCharacter(dice), dice);
     int spreadMicros = dice.scaled(10, 300_000);
     for (Server server : servers) {
-      List<Edit> steps = forgery.draw().stream().flatMap(edit -> Script.stepsOf(edit).stream()).toList();
+      List<Edit> steps =
+          forgery.draw().stream().flatMap(edit -> Script.stepsOf(edit).stream()).toList();
       int cut = dice.nextInt(steps.size());
       Life life = newLife();
       forgers.add(life);

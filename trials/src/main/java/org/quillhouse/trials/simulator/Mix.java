@@ -38,8 +38,8 @@ record Mix(
           List.of(Trouble.FORGERY, Trouble.FORGERY),
           List.of(Trouble.FORGERY, Trouble.MOVED_SHARD),
           List.of(Trouble.SPLIT_VOTE, Trouble.SPLIT_VOTE, Trouble.SIGN_OFF),
- List.of(Trouble.CLONED_LAPTOP, Trouble.CLONED_LAPTOP),
- List.of(Trouble.CLONED_LAPTOP, Trouble.SIGN_OFF, Trouble.WIPED_DISK, Trouble.MOVED_SHARD),
+          List.of(Trouble.CLONED_LAPTOP, Trouble.CLONED_LAPTOP),
+          List.of(Trouble.CLONED_LAPTOP, Trouble.SIGN_OFF, Trouble.WIPED_DISK, Trouble.MOVED_SHARD),
           List.of(
               Trouble.LAPTOP_CRASH,
               Trouble.LAPTOP_CRASH_AFTER_SAVE,

@@ -21,7 +21,7 @@ import org.quillhouse.sync.node.Node;
 final class Saboteur {
   private static final int MAX_NODES = 30;
   private static final int MAX_ADDED_NODES = 3;
- private static final int MAX_CLONES = 12;
+  private static final int MAX_CLONES = 12;
 
   private final World world;
   private final Timeline time;

@@ -34,7 +34,12 @@ final class SignOffChecker {
         story,
         reading -> {
           if (reading instanceof Reading.Found) {
-            world.time.after(0, () -> server.node().ifPresent(node -> node.signOff(listOf(story), statement, onAnswer)));
+            world.time.after(
+                0,
+                () ->
+                    server
+                        .node()
+                        .ifPresent(node -> node.signOff(listOf(story), statement, onAnswer)));
           }
         });
   }
@@ -49,7 +54,9 @@ final class SignOffChecker {
                 reading instanceof Reading.Found(var signOffs)
                     ? signOffs.stream().map(Edit.SignOff::statement).toList()
                     : List.of();
-            Violation.unless(listed.containsAll(due), () -> server + " lists " + listed + " of " + due + " for " + story);
+            Violation.unless(
+                listed.containsAll(due),
+                () -> server + " lists " + listed + " of " + due + " for " + story);
             onChecked.run();
           }
         };

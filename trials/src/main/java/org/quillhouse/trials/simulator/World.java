@@ -2,6 +2,7 @@ package org.quillhouse.trials.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /// What all the parts of one run share.
 final class World {
   final Mix mix;
@@ -10,8 +11,8 @@ final class World {
   final Wires wires;
   final Sightings sightings = new Sightings();
   final List<ClonedLaptop> clones = new ArrayList<>();
- final SignOffChecker signOffs = new SignOffChecker(this);
- final Oracle oracle;
+  final SignOffChecker signOffs = new SignOffChecker(this);
+  final Oracle oracle;
   final Cluster cluster;
 
   World(Mix mix, Dice dice, Timeline time) {

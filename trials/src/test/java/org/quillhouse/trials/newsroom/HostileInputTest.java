@@ -289,6 +289,26 @@ final class HostileInputTest {
     }
   }
 
+  /// Kind 9 once let a laptop hand back steps as saved, on an operator's word.
+  @Test
+  void noLaptopCanSlipInASignOffAsSavedOrPledged() throws IOException {
+    var author = new Author("mallory", 1);
+    byte[] batch = Batch.encode(List.of(new Edit.SignOff(author, 0, null, "{\"by\":\"eve\"}")));
+    var handBack = new ByteWriter();
+    handBack.writeByte(9);
+    handBack.writeVarint(LINK);
+    handBack.writeBytes(batch);
+    var second = new Request.Second(LINK, 0, List.of(new Reply.Vote(author, 1, 0)), batch);
+
+    for (byte[] message : List.of(handBack.toBytes(), Requests.encode(second))) {
+      try (var raw = RawSocket.reading(target, token("mallory", Role.ADMIN), "unsigned")) {
+        raw.write(RawSocket.frame(RawSocket.BINARY, message));
+        assertThat(raw.await(Reply.Rejected.class).retryable()).isFalse();
+      }
+    }
+    assertThat(Desk.firstAnswer(cluster, target, "unsigned").status()).isEqualTo(404);
+  }
+
   @Test
   void oneIdIsNeverSavedWithTwoContents() throws IOException {
     var author = new Author("janus", 7);
@@ -296,10 +316,9 @@ final class HostileInputTest {
       raw.send(offer(author, "guilty"));
       raw.await(Reply.Saved.class);
     }
-    try (var raw = RawSocket.signedIn(cluster.node("n2"), token("janus"))) {
-      raw.send(new Request.Open(LINK, "quote", Version.EMPTY));
-      raw.await(Reply.Saved.class);
+    try (var raw = RawSocket.reading(cluster.node("n2"), token("janus"), "quote")) {
       raw.send(offer(author, "acquit"));
+      assertThat(raw.await(Reply.Forked.class).number()).isZero();
       assertThat(raw.await(Reply.Refused.class).retryable()).isFalse();
     }
     assertThat(desk.agreedText("quote", List.of())).isEqualTo("guilty");

@@ -33,7 +33,7 @@ class SimulationTest {
     assertThat(campaign.seedsWith())
         .containsKeys(
             "checked: a sign-off is confirmed",
-"checked: nodes fall idle",
+            "checked: nodes fall idle",
             "checked: two lost disks",
             "disk: a node stops for its disk",
             "disk: a shard is deleted",
@@ -50,7 +50,7 @@ class SimulationTest {
             "sent: a page",
             "sent: company",
             "sent: forked",
-"sent: go elsewhere",
+            "sent: go elsewhere",
             "sent: new members",
             "sent: not now",
             "sent: try again");

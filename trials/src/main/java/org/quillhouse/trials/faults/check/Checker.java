@@ -37,6 +37,7 @@ public final class Checker {
       case Entry.Call call -> call(call);
       case Entry.Revoked revoked -> revocations.take(revoked);
       case Entry.Forged forged -> forged(forged);
+      case Entry.ForgerySaved saved -> forgerySaved(saved);
       case Entry.Disks disks -> story(disks.story()).disks.add(disks);
       case Entry.Round round -> costs.begin(round);
       case Entry.Note _ -> {}
@@ -135,6 +136,13 @@ public final class Checker {
     forged
         .contents()
         .forEach(text -> story.edits.add(new Edit(forger, true, text, forged.atMicros())));
+  }
+
+  /// From then on it is owed what any saved edit is.
+  private void forgerySaved(Entry.ForgerySaved saved) {
+    story(saved.story()).edits.stream()
+        .filter(edit -> edit.inserts && edit.text.equals(saved.content()))
+        .forEach(edit -> edit.savedMicros = Math.min(edit.savedMicros, saved.atMicros()));
   }
 
   private void read(Entry.Read read) {

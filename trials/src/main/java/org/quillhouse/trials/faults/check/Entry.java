@@ -62,6 +62,9 @@ public sealed interface Entry {
   /// One id is about to be offered by hand, with each of these contents.
   record Forged(String story, long atMicros, List<String> contents) implements Entry {}
 
+  /// By this time a node had acknowledged this one of a forger's contents.
+  record ForgerySaved(String story, long atMicros, String content) implements Entry {}
+
   /// What `inspect` found on each home that has a copy, with every node and laptop stopped.
   record Disks(String story, long atMicros, Map<String, String> texts) implements Entry {}
 

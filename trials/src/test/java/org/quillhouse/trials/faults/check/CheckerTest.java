@@ -61,6 +61,12 @@ class CheckerTest {
   }
 
   @Test
+  void aForgerMayBeToldSavedOnlyOfTheContentThatIs() {
+    assertThat(abc().forges("x", "y").forgerySaved("y").endingAs("abcy")).isEmpty();
+    assertThat(abc().forges("x", "y").forgerySaved("x").endingAs("abcy")).contains(NOTHING_LOST);
+  }
+
+  @Test
   void aSavedEditOnOneDiskIsCaught() {
     assertThat(abc().disks("abc", "abc", "").endingAs("abc")).isEmpty();
     assertThat(abc().disks("abc", "ab", "").endingAs("abc")).containsExactly(TWO_DISKS);

@@ -124,6 +124,10 @@ final class HandRecord {
     return add(new Entry.Forged(STORY, tick(), List.of(contents)));
   }
 
+  HandRecord forgerySaved(String content) {
+    return add(new Entry.ForgerySaved(STORY, tick(), content));
+  }
+
   HandRecord disks(String... texts) {
     return add(new Entry.Disks(STORY, tick(), byNode(List.of(texts))));
   }

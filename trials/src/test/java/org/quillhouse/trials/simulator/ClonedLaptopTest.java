@@ -1,0 +1,131 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.simulator.Scene.STORY;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// R8. Two unmodified laptops have one author, as after a virtual machine is reverted with its
+/// memory. The [Tap] fails a test if either is acknowledged for words that the cluster lacks.
+class ClonedLaptopTest {
+  private static final String USER = Intruder.FORGER + "-clone";
+  private static final long SAME_AUTHORS = 7;
+
+  private final Scene scene = new Scene(3, 1);
+  private final ClonedLaptop twin = startOffline();
+  private final ClonedLaptop clone = startOffline();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exempt", "free", "guilty of nothing", "guided"})
+  void aCloneThatWasOfflineEndsUpWithBothTextsSaved(String words) {
+    save(twin, "guilty");
+    clone.story().insert(0, words);
+
+    clone.online();
+    scene.pass(1_000);
+
+    assertEverybodyHasOneOf("guilty" + words, words + "guilty");
+  }
+
+  @Test
+  void whatBothHadTypedBeforeTheyPartedIsSavedOnce() {
+    List.of(twin, clone).forEach(laptop -> laptop.story().insert(0, "Verdict: "));
+    save(twin, "guilty");
+    clone.story().insert(9, "exempt");
+
+    clone.online();
+    scene.pass(1_000);
+
+    assertEverybodyHasOneOf("Verdict: guiltyexempt", "Verdict: exemptguilty");
+  }
+
+  @Test
+  void aCloneThatOnlyWatchedGoesOnUnderAnAuthorOfItsOwn() {
+    clone.online();
+    save(twin, "guilty");
+
+    clone.story().insert(0, "not ");
+    save(twin, "!");
+
+    assertEverybodyHasOneOf("not guilty!");
+    assertThat(clone.story().replica().history().authorsOf(USER)).hasSize(2);
+  }
+
+  @Test
+  void whatWasTypedAmongTheLostIdsAfterARestartStaysInPlace() {
+    save(twin, "guilty as charged");
+    clone.story().insert(0, "[exempt]");
+    scene.pass(1_000);
+    clone.crash(true);
+    clone.start(SAME_AUTHORS + 1, true);
+    scene.pass(1_000);
+    clone.story().delete(1, 3);
+    clone.story().insert(1, "att");
+
+    clone.online();
+    scene.pass(1_000);
+
+    assertEverybodyHasOneOf("guilty as charged[attempt]", "[attempt]guilty as charged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 8, 16, 32, 64, 128})
+  void aPowerCutWhileItStartsAgainNeitherLosesNorDoublesItsWords(int afterMillis) {
+    save(twin, "guilty");
+    clone.story().insert(0, "exempt");
+    scene.pass(1_000);
+
+    clone.online();
+    scene.pass(afterMillis);
+    clone.crash(true);
+    clone.start(SAME_AUTHORS + 1, false);
+    scene.pass(2_000);
+
+    assertEverybodyHasOneOf("guiltyexempt", "exemptguilty");
+  }
+
+  @Test
+  void whenEachHomeHasOtherWordsAllOfThemAreSavedUnderNewAuthors() {
+    ClonedLaptop third = startOffline();
+    scene.partition(List.of(scene.a), List.of(scene.b), List.of(scene.c));
+    List<ClonedLaptop> laptops = List.of(twin, clone, third);
+    List<Server> homes = List.of(scene.a, scene.b, scene.c);
+    for (int i = 0; i < laptops.size(); i++) {
+      for (Server other : homes) {
+        if (other != homes.get(i)) {
+          scene.world.wires.cut(new Wires.Cut(List.of(laptops.get(i).host), List.of(other.host)));
+        }
+      }
+      laptops.get(i).story().insert(0, "xyz".substring(i, i + 1));
+      laptops.get(i).online();
+    }
+    scene.pass(3_000);
+
+    scene.partition();
+    scene.pass(5_000);
+
+    assertEverybodyHasOneOf("xyz", "xzy", "yxz", "yzx", "zxy", "zyx");
+  }
+
+  private ClonedLaptop startOffline() {
+    var laptop = new ClonedLaptop(scene.world, STORY, USER);
+    laptop.start(SAME_AUTHORS, true);
+    scene.pass(1_000);
+    return laptop;
+  }
+
+  private void save(ClonedLaptop laptop, String words) {
+    laptop.story().insert(laptop.story().replica().length(), words);
+    laptop.online();
+    scene.pass(1_000);
+    assertThat(laptop.story().unsaved()).isZero();
+  }
+
+  private void assertEverybodyHasOneOf(String... texts) {
+    assertThat(scene.read(scene.a)).isIn((Object[]) texts);
+    scene.world.clones.forEach(ClonedLaptop::checkSettled);
+  }
+}
