@@ -141,7 +141,8 @@ public final class History implements Known {
     return bytes
         + switch (edit) {
           case Edit.Insert insert -> MOST_CHARACTER_BYTES * insert.length();
-          case Edit.Delete delete -> MOST_CHARACTER_BYTES / 2 * Math.min(delete.length(), Slots.GAP);
+          case Edit.Delete delete ->
+              MOST_CHARACTER_BYTES / 2 * Math.min(delete.length(), Slots.GAP);
           case Edit.Field _, Edit.SignOff _, Edit.Annotation _ ->
               Notes.bytesToKeep(edit) + 2 * edit.weight();
         };
