@@ -5,35 +5,30 @@
  */
 import { createInterface } from "node:readline";
 import { Timeline } from "../src/page/history/timeline";
-import { Author, decodeBatch, Replica, type Stretch } from "../src/text";
+import { decodeBatch, type Replica } from "../src/text";
+import { Reviewer } from "../test/page/support/reviewer";
 
 const MAX_BATCH_WEIGHT = 1 << 20;
-/** As in the editor. */
-const REACH = 32;
-const EVE = Author.of("eve", "0".repeat(16));
 
-function receive(batches: Uint8Array[], isWatched: boolean): Replica {
-  const replica = new Replica(REACH);
+function receive(batches: Uint8Array[], isWatched: boolean): Reviewer {
+  const window = new Reviewer("eve");
   for (const batch of batches) {
     for (const edit of decodeBatch(batch, MAX_BATCH_WEIGHT)) {
-      replica.apply(edit, isWatched ? [] : undefined);
+      window.replica.apply(edit, isWatched ? [] : undefined);
     }
   }
-  return replica;
+  return window;
 }
 
 /** One window follows the edits as they come. Another opens, reviews, types and shows History. */
 function work(batches: Uint8Array[]): Replica {
-  const watched = receive(batches, true).text();
-  const replica = receive(batches, false);
-  if (replica.text() !== watched) throw new Error("two replicas of the same edits differ");
-  while (replica.prepareConcurrency());
-  let before: Stretch | undefined;
-  for (const stretch of replica.stretches(0, replica.length)) {
-    if (before) replica.wereUnaware(before.typedLast, stretch.deleted[0] ?? stretch.typed);
-    before = stretch;
-  }
-  replica.insert(EVE, 0, "x", 0);
+  const watched = receive(batches, true).text;
+  const window = receive(batches, false);
+  const { replica, marks } = window;
+  if (window.text !== watched) throw new Error("two replicas of the same edits differ");
+  marks.catchUp(window.annotations.read());
+  for (marks.survey.sweep(); !marks.survey.finished; ) marks.survey.step();
+  window.splice(0, 0, "x");
   replica.history.lostFields();
   new Timeline({
     fieldChanges: () => replica.fieldChanges(),

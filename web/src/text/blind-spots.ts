@@ -6,6 +6,8 @@ const MAX_UNSEEN_AUTHORS = 512;
 
 const WORKED_AT_ONCE = 32;
 
+const BLOCK_BITS = 8;
+
 const NOTHING: readonly number[] = [];
 
 /**
@@ -31,6 +33,8 @@ export class BlindSpots {
   readonly #following: number[] = [];
   /** For each burst, the later ones whose stamps name it, and by which step. */
   readonly #mentions: ({ by: number; step: number }[] | undefined)[] = [];
+  /** For each block of bursts, the earliest burst that one of them follows as its author's next. */
+  readonly #leastPrevious: number[] = [];
   /** By author, the blind spot that is being compared with another; otherwise all `NO_BURST`. */
   readonly #spread: number[] = [];
 
@@ -101,6 +105,8 @@ export class BlindSpots {
     this.#following.push(NO_BURST);
     this.#mentions.push(undefined);
     if (previous !== NO_BURST) this.#following[previous] = burst;
+    const block = burst >> BLOCK_BITS;
+    this.#leastPrevious[block] = Math.min(previous, this.#leastPrevious[block] ?? previous);
   }
 
   /** Takes out of `unseen` all that `parent` is known to have seen, and says if that was anything. */
@@ -135,7 +141,12 @@ export class BlindSpots {
     if (burst === end) return { unseen: before, horizon: end + 1 };
     const authors = new Set(before.map((first) => this.#bursts.authorOf(first)));
     const more: number[] = [];
-    for (; burst < end; burst++) {
+    for (const start = burst; burst < end; burst++) {
+      // A block brings no new author if each of its bursts follows one since the start.
+      if ((this.#leastPrevious[burst >> BLOCK_BITS] as number) >= start) {
+        burst = Math.min(end - 1, burst | ((1 << BLOCK_BITS) - 1));
+        continue;
+      }
       const author = this.#bursts.authorOf(burst);
       if (authors.has(author)) continue;
       if (authors.size === MAX_UNSEEN_AUTHORS) break;

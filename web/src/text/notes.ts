@@ -64,9 +64,19 @@ export class Notes {
 function replacedBy({ author, stamp }: Field, { byAuthor }: Settings): Setting | undefined {
   const own = byAuthor.get(author)?.at(-1);
   const rival = stamp?.saw[0];
-  const seen =
-    rival && byAuthor.get(rival.author)?.findLast(({ field }) => field.number <= rival.number);
+  const seen = rival && lastUpTo(byAuthor.get(rival.author) ?? [], rival.number);
   return own && seen ? (compare(own, seen) > 0 ? own : seen) : (own ?? seen);
+}
+
+/** The last of one author's `settings` that is not after `step`. */
+function lastUpTo(settings: readonly Setting[], step: number): Setting | undefined {
+  let low = 0;
+  for (let high = settings.length; low < high; ) {
+    const middle = (low + high) >> 1;
+    if ((settings[middle] as Setting).field.number <= step) low = middle + 1;
+    else high = middle;
+  }
+  return settings[low - 1];
 }
 
 function compare(a: Setting, b: Setting): number {
