@@ -44,7 +44,7 @@ Each bug in code that had been committed or was thought finished, in the order i
 | One wiped disk needed an operator, if a shard had been moved on before its newcomer had copied it. | The successor had one fit home and an unfit predecessor to copy from. This was first put outside the promises; now such a move waits. | The simulator, and a second reader who would not take the excuse |
 | A shard stopped when its three homes took three placements with one number. | Only a placement with two fit homes could take the next number. The simulator was first kept from causing this; now the homes break the tie. | The same |
 | A script warned that TLS had failed when a node was only down, and then kept quiet about a real failure with that node. | Netty fails the handshake of a connection that was never made. | Running the operations guide with a rack down |
-| One id was saved with two contents after a home had lost its disk or its seat. | Its successor voted again, for whichever content it met first. It now abstains ([lost-votes.md](lost-votes.md), which also has four bugs in the first version of that). | The simulator, seeds 182086, 186470, 205999 and 225950 |
+| One id was saved with two contents after a home had lost its disk or its seat. | Its successor voted again, for whichever content it met first. It was first made to abstain, which lost saved text; now two votes save nothing ([forged-ids.md](forged-ids.md)). | The simulator, seeds 182086, 186470, 205999 and 225950 |
 | A node that had been away took a revoked editor's sign-off, and told a revoked user which stories do not exist. | It hears of a revocation only as it reaches a story's homes, and looked at the token again only after a read that found something. | The fault run (SHUT_OUT) saw the 404; a test written for that showed the sign-off |
 | With the desk open, a big story that arrived by repair or from a long spell offline was indexed again and again without a rest. | Only a story with a recent keystroke was given one. | Reading, after new stories were slow to be listed beside a big one |
 | In one very long paragraph the caret drifted off the screen while others typed. | CodeMirror holds only the start of the topmost paragraph still. | Timing that case again, and looking |

@@ -146,7 +146,7 @@ A second reader went through these again, and through the simulator's later chan
 | Nothing is sent after a reset (0e0757f) | Sound: TCP never delivers a stream with a gap. |
 | A stranded laptop is given a node (`Acquaintance`) | Sound. It goes by the messages that reached the laptop, and counts against the cap. |
 | Forged steps after a lost vote (`LostVotes`) | Stricter in what it tries, since disks are now lost during disputes. **Looser** for forgers' steps: after any lost disk in the run they may be missing, though never different, and that is not counted against the cap. |
-| A refusal for words "in doubt" | **Too wide**: it passed in any run with a forger. Allowed only after a lost vote, as designed, seed 322 showed an honest laptop refused for good with no disk lost. Both have since been fixed ([lost-votes.md](lost-votes.md#wrong-guesses)). |
+| A refusal for words "in doubt" | **Too wide**: it passed in any run with a forger. Allowed only after a lost vote, as designed, seed 322 showed an honest laptop refused for good with no disk lost. The refusal and the allowance have since been removed ([forged-ids.md](forged-ids.md)). |
 
 A third reader took the changes since 6c7cd52:
 

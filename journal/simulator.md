@@ -34,13 +34,9 @@ if together they come to more than one seed in 500, plus five.
 | Excuse | Exactly when | What is still checked |
 | --- | --- | --- |
 | A second lost disk | A home was silent when it was replaced, had never been fit, and another home's disk is lost before its successor is fit. | The run ends |
-| A second vote on a forgery | A rolled-back home has not been found out, has taken other content for a forged step that it and another node had, and has restarted or gone without hearing a node. | The run ends |
 | A laptop that knows no living node | No list of members that reached it, and that it had time to store, names one. No seed has needed this yet, so `ReplacedNodesTest` stages it. | It is given one, and held to every promise |
 
-What a [lost vote](lost-votes.md) allows is counted too, as `allowed`. One theme brings it about on purpose, so it has a wider cap: one use in 25 seeds, plus 15. It is allowed only for a forger
-who has offered two contents, and whose steps were lost with a home of that story while not both other homes had them. At first any lost disk in the run would do, for every forger and story.
-That hid a [bug](bugs.md), and a limit that the design did not state: a home that votes on one story before it is fit, and then restarts, cannot tell its own votes (seed 60010894).
-With that fixed, and an old disk that the same search found, the 30,000 seeds from 60,000,000 all passed at f8844b3, with 846 allowances and 41 excuses.
+Nothing is allowed for a forger. There was once a second, wider cap for what a lost vote on a forged id could do, and it hid that saved text was being lost: [forged-ids.md](forged-ids.md).
 
 The first was once any read of any story, from a rollback and half a second of any silence until the disk was made good. That covered part of 5% of all runs.
 
@@ -48,7 +44,7 @@ The first was once any read of any story, from a rollback and half a second of a
 
 Seeds 50,000,000 to 50,101,999 **all passed** at commit 1f364de, and again with the same fingerprints at 16b51d4. They ran as 30 ranges on 30 machines, in under two minutes: 1.8 billion steps and 500 simulated hours.
 Of them 143 were excused as [outside the promises](../docs/design.md#outside-the-promises): 129 for a rollback that nobody could notice and that took a vote on a forgery, 12 for an old read after such a rollback, and 2 for a disk lost while a lost home was
-being replaced. In about 1,300, a forger's own steps were on fewer than two disks after a lost vote, which [lost-votes.md](lost-votes.md) explains.
+being replaced. In about 1,300, a forger's own steps were on fewer than two disks after a lost vote, which was allowed then and [is not now](forged-ids.md).
 
 ### The first long run
 
@@ -73,9 +69,9 @@ Three earlier attempts were stopped, to change the code or the simulator. They p
 
 Half of the bugs that it found come from one id with two contents, which looked like a corner and is really consensus. In the worst case honest people lost acknowledged
 edits from a disk: a home took an edit that built on a forged id while it had the *other* content under that id, voted for it, and later set both aside. Now no unsaved edit
-rests on another user's unsaved ones. That rule had been [rejected](holes-in-the-rules.md) because it deadlocks after a restart. It does not, once a log is read as evidence.
+rests on another author's unsaved ones. That rule had been [rejected](holes-in-the-rules.md) because it deadlocks after a restart. It does not, once a log is read as evidence.
 
-One hole stayed for a long time. Homes A and B have X and Y, and C's disk is lost: C may have voted for either, and only C may have known the result. [lost-votes.md](lost-votes.md) tells how it was closed.
+One hole stayed for a long time. Homes A and B have X and Y, and C's disk is lost: C may have voted for either, and only C may have known the result. [forged-ids.md](forged-ids.md) tells how it was closed.
 
 ## Where the simulator itself was wrong
 

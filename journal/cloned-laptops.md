@@ -1,0 +1,43 @@
+# A laptop that is cloned with its memory
+
+A node acknowledges only steps that it has compared with what that link offered. A laptop whose ids have gone to a clone makes its unsaved edits again under a new author, by itself, and its text
+does not change.
+
+## The problem
+
+A laptop draws a new author at each start, so a restored backup reuses no id. A virtual machine that is reverted with its memory does not start. In a review, two unmodified laptops with one state
+of their random numbers typed "guilty" and "exempt". The second showed "exempt" with nothing unsaved, while the cluster had "guilty": an acknowledgement was a count, and the node sent it
+before it had compared anything. We had written that such a laptop's "acknowledgements mean nothing", which is a wrong answer with no hostile client.
+
+## The options
+
+Only the chosen ones were built.
+
+| To make "saved" true | Why not, or why |
+| --- | --- |
+| A checksum in each acknowledgement | The nodes' checksum has a secret key, so it takes a second one, in two languages, on each keystroke's path. |
+| The laptop waits until its own edit comes back in the stream | The stream rests between sends, so every save would be slower. |
+| **The node counts what it has compared, for each link** | It compares every offer anyway. Open leaves out the unacknowledged steps, so no new message is needed. |
+
+| To keep the words | Why not, or why |
+| --- | --- |
+| Refuse, and let the user download them | It is what a reader who may not edit gets. Here the user has done nothing wrong. |
+| Give the same edits new ids | Where a character goes depends on who typed it (R2). "not" typed inside one's own "is guilty" would move to the end of the run. |
+| Fetch the story again, and patch it | It needs the network, and a text diff may match the twin's words. |
+| **Take the steps out, and type the difference again** | The characters that both texts have keep their ids, so the difference is exact. |
+
+## What was not obvious
+
+- **A laptop must check before it applies.** The twin's steps arrive as duplicates, and a longer run of theirs would be joined to the end of ours.
+- **It must not start again too soon.** A step that one home refuses may still be saved by the other two, and the words would then be there twice. So a node says Forked only when other content is saved, or when all
+  three homes have barred the author and hold nothing of it. Two would not do, since the third may have pledged it.
+- **Nothing may be sent that builds on an unacknowledged step of another author**, such as one from before a restart. The node would take it for the twin's character, and a delete would remove the twin's words.
+  It costs a round trip for each such author.
+- **The new edits must be on the laptop's disk before they are sent.** Otherwise a crash has them made a third time. In a browser, the tab that replaces the log first wins, and the others reload.
+- **The new author may be the twin's too**, since both draw the same numbers. Then it forks again. Our first count of rebases that were not yet on disk went below zero in that case, and the laptop never sent again. The simulator
+  found that in 3 of its first 500 seeds.
+- **Two uploads of a large edit that began alike were joined**, and each sender was acknowledged for the mixture: 10 of 4,000 seeds. A node now compares the parts that overlap.
+
+## What is left
+
+A resumed upload skips the parts that the node has, and those are not compared. Two clones would have to make edits of the same length in the same second, with the same first offer of 16 KB, and send them to one node.
