@@ -36,6 +36,7 @@ final class LaptopSession extends Session {
   private static final int LONGEST_WORK_MILLIS = 250;
 
   private final StoryQuota storyQuota;
+  private final LoadQueue loads;
   private final Quota queued;
   private final Map<String, Link> admitted = new HashMap<>();
   private long countedQueuedBytes;
@@ -43,9 +44,10 @@ final class LaptopSession extends Session {
   private String token = "";
   private long sentElsewhereMillis;
 
-  LaptopSession(Node node, Connection connection, StoryQuota storyQuota) {
+  LaptopSession(Node node, Connection connection, StoryQuota storyQuota, LoadQueue loads) {
     super(node, connection, new Budget(0), BEHIND_BYTES);
     this.storyQuota = storyQuota;
+    this.loads = loads;
     this.queued = node.quotas.get(Limit.QUEUED_BYTES);
   }
 
@@ -83,11 +85,9 @@ final class LaptopSession extends Session {
     node.rates.weight.charge(caller(), weight);
   }
 
-  /// A user who has the node alone may have all its time.
   @Override
   void chargeTime(long millis) {
-    Quota connections = node.quotas.get(Limit.CONNECTIONS);
-    if (pass != null && connections.heldBy(caller()) < connections.used()) {
+    if (pass != null && !isAlone()) {
       node.rates.coreMillis.charge(caller(), Math.min(millis, LONGEST_WORK_MILLIS));
     }
   }
@@ -151,6 +151,15 @@ final class LaptopSession extends Session {
     }
     charge(DECLINED_OPEN_WEIGHT);
     return false;
+  }
+
+  @Override
+  protected void load(Link link) {
+    if (node.stories.find(link.storyId) != null || isAlone()) {
+      super.load(link);
+    } else {
+      loads.add(link);
+    }
   }
 
   @Override
@@ -255,6 +264,12 @@ final class LaptopSession extends Session {
         send(new Reply.Welcome(node.name, granted.user(), granted.role(), node.members()));
       }
     }
+  }
+
+  /// A user who has the node alone may have all its time.
+  private boolean isAlone() {
+    Quota connections = node.quotas.get(Limit.CONNECTIONS);
+    return connections.heldBy(caller()) == connections.used();
   }
 
   /// Counts the connection as the user's, or else rejects it.

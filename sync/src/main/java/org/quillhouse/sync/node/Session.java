@@ -84,6 +84,10 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
     return true;
   }
 
+  protected void load(Link link) {
+    link.load(() -> {});
+  }
+
   /// Says whether the caller's next message is to be read, and if not ends the session.
   protected boolean isListening() {
     return true;
@@ -208,7 +212,7 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
       var opened = new Link(open, this, node);
       links.put(opened.id, opened);
       if (admit(opened) && opened.tryKeepVersion(open.version(), bytes)) {
-        node.stories.with(open.story(), opened::isOpen, opened::attach);
+        load(opened);
       }
     } else if (link != null && request instanceof Request.Close) {
       link.close();

@@ -19,16 +19,18 @@ final class Sessions {
   // Apart from the laptops', so that their flood cannot crowd out what homes hold for each other.
   private final Budget heldForNodes = new Budget(32L << 20);
   private final StoryQuota storyQuota;
+  private final LoadQueue loads;
 
   private Map<String, String> successors = Map.of();
 
   Sessions(Node node) {
     this.node = node;
     storyQuota = new StoryQuota(node.quotas.get(Limit.STORY_BYTES), this::bytesOfStory);
+    loads = new LoadQueue(node.clock);
   }
 
   Session acceptLaptop(Connection connection) {
-    var session = new LaptopSession(node, connection, storyQuota);
+    var session = new LaptopSession(node, connection, storyQuota, loads);
     laptops.add(session);
     return session;
   }

@@ -2,6 +2,8 @@ package org.quillhouse.trials.attacks;
 
 import static org.quillhouse.trials.attacks.Attacker.LINK;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ public enum Attack {
   KEPT_VERSIONS,
   UNREAD_EDITS,
   CHAINED_AUTHORS,
+  MANY_AUTHORS,
   REPEATED_DELETES,
   TINY_CONTRADICTIONS;
 
@@ -50,6 +53,7 @@ public enum Attack {
       case KEPT_VERSIONS -> haveVersionsKept(attacker);
       case UNREAD_EDITS -> leaveEditsUnread(attacker);
       case CHAINED_AUTHORS -> chainAuthors(attacker);
+      case MANY_AUTHORS -> addManyAuthors(attacker);
       case REPEATED_DELETES -> repeatDeletes(attacker);
       case TINY_CONTRADICTIONS -> contradictLongFields(attacker);
     }
@@ -61,9 +65,10 @@ public enum Attack {
   }
 
   private static void takeEverySeat(Attacker attacker) {
-    // No more than this process has files for, when three nodes are attacked at once.
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long most = system.getMaxFileDescriptorCount() / 2;
     for (int seats = 0;
-        seats < 2 * FREE_OPENS && attacker.hasTime() && attacker.timesRefused() < 20;
+        seats < most && attacker.hasTime() && attacker.timesRefused() < 20;
         seats++) {
       attacker.signInDeaf();
     }
@@ -159,6 +164,16 @@ public enum Attack {
     attacker.pause(1_000);
   }
 
+  private static void addManyAuthors(Attacker attacker) {
+    var edits = new ArrayList<Edit>();
+    while (edits.size() < 9_000) {
+      edits.add(paste(attacker.newAuthor(), 0, "x"));
+    }
+    attacker.open(attacker.newStory()).ifPresent(socket -> Attacker.offer(socket, edits));
+    attacker.pause(1_000);
+  }
+
+  /// Steps that leave no character, and then a character that needs the widest storage.
   private static void repeatDeletes(Attacker attacker) {
     int length = 500_000;
     Author author = attacker.newAuthor();
@@ -171,6 +186,7 @@ public enum Attack {
             Attacker.offer(socket, List.of(new Edit.Delete(author, i * length, null, all, false)));
             attacker.pause(10);
           }
+          Attacker.offer(socket, List.of(paste(author, 200 * length, "😀")));
         });
   }
 

@@ -23,9 +23,12 @@ final class AttackRound {
   }
 
   void run(List<Node> targets) {
+    // This process has not the files to fill three nodes with connections.
+    List<Node> first = List.of(targets.getFirst());
     boolean refused = false;
     for (Attack attack : Attack.values()) {
-      Map<String, Integer> refusals = carryOut(attack, targets);
+      Map<String, Integer> refusals =
+          carryOut(attack, attack == Attack.EVERY_SEAT ? first : targets);
       scene.recorder().note(attack + " drew these refusals: " + refusals);
       refused |= !refusals.isEmpty();
       machines.checkRunning(machines.all());
@@ -39,7 +42,7 @@ final class AttackRound {
 
   private Map<String, Integer> carryOut(Attack attack, List<Node> targets) {
     String hot = scene.desk().stories().hot().id();
-    var time = Duration.ofMillis(Math.round(1000 * scene.seconds()));
+    var time = Duration.ofMillis(Math.round(3000 * scene.seconds()));
     long endMicros = scene.recorder().after(scene.seconds() / 2);
     List<Attacker> attackers =
         targets.stream()
