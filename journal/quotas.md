@@ -1,0 +1,75 @@
+# Sharing a node among users
+
+A user may hold no more of anything than is left for the others, and has a rate limit for work and for writing. One class, `Quota`, applies the first rule to connections, open stories, kept, held
+and queued bytes, and places for requests, so that no limit has to guess what an honest user needs.
+
+## The problem
+
+Every buffer had a bound, but for a connection or for the node. One user could open more connections. A security review showed what followed, with a reader's token and valid messages:
+every node dead from 3.8 MB of presences, one dead from 95 Opens with a made-up version, all seats taken, memory full of empty stories, and keys that waited 13 s behind offers of 45 bytes.
+
+Honest users are very unlike. A person has three tabs, a results feed has a thousand stories, and a load test has 600 laptops with one token.
+
+## Options for what users hold
+
+Only the last was built. The others were reasoned.
+
+| Option | Why not, or why |
+| --- | --- |
+| A fixed number for each user, such as 64 connections | Whatever suits a person stops a robot, and whatever suits a robot is too much for a small heap. |
+| Equal shares among those present | With 1,200 connected, the feed's share is a 1,200th of a node that is nearly empty. |
+| No limit until full, then push out the largest holder | Uses everything, but each resource needs its own way to take things back, and a full node is where we least want to be. |
+| **No more than is left** | One user gets half, the next greedy one a quarter, and modest users together can have all. It needs one sum for each user and takes nothing back. Network switches share their buffers in this way. |
+
+Open stories needed two exceptions. A story opened on one node takes memory on three, so half of each node's, taken on all three, is more than there is. So what is left is the memory that the node
+really has left. And a story's size is known only once it has loaded, so that quota does take links back.
+
+Presences have a fixed number after all, 16 for a user in a story. Their cost is not memory but what every other reader must be sent, and half of 20,000 is far too many. A presence is promised to nobody, and the window still works.
+
+A story that cannot be opened needed no new message: the node says Refused, and a second later Reopen. Both clients already did the right thing with those.
+
+## Work
+
+Weight, which counts what a message says, misjudged the 45-byte offer by a factor of 16,000. That case is mended: a delete is now found to differ from a field without summing the field.
+For the next such case the core's time is charged too. It is read from the core's clock of whole milliseconds, which is right on average and is always 0 in the simulator. It counts only while other users are connected.
+
+I expected that turns by user and those charges would be enough. They were not for a burst of 3,000 opens on each of three nodes: most of an open's work comes later, on the disk's threads and on the homes, where
+no user is known. Honest saves had a p99 of 273 ms during that attack. With only eight of a user's stories loading at a time it was 79 ms. Each figure is one run on a machine with a load of 40 on 32 cores.
+
+## The attack round
+
+`./quillhouse faults --nodes 6 --laptops 60 --seconds 8 --faults none,attack,none`, on a shared machine whose load fell from 87 to 52 on 32 cores meanwhile. No honest laptop or read was refused, and no node died.
+
+| Round | Honest saves | p50, ms | p99, ms |
+| --- | --: | --: | --: |
+| Calm, before | 663 | 14 | 186 |
+| Attack | 6,627 | 6 | 69 |
+| Calm, after | 684 | 2 | 11 |
+
+The calm rounds differ by more than the attack does, so this does not show that saves stay as fast, and I think that their tail does not. In two earlier runs the attack round had a p99 of 146 and 128 ms, against 17 to 55 when calm.
+One cause is known: a message is never interrupted, and one offer of 9,000 authors held keys up for about 0.2 s. The charge for time bounds how often that can happen, and not how long it takes.
+
+## Honest use
+
+On three nodes with the default limits, and another user connected to each, one token opened 600 laptops on a story of 500,000 characters, typed 3,000 keys a second for 15 s, and then opened and wrote 6,000 stories.
+Nothing was refused. Pasting 20 million characters at once met the rate of a million a second, as it did before. The laptop retried by itself, and all was saved in 14.6 s.
+
+## Bytes in a day
+
+The count is in the memory of the node that the laptop reached. Counting on disk or across nodes would put a write or a message on a keystroke's path, to tighten by a factor of 30 a bound that only has to last until somebody
+reads the alert. Only new edits count. Counting offers would have charged a laptop for each retry during an outage.
+
+## Two suspicions
+
+- **4,000 strangers with half-sent frames** once turned a newcomer away. I could not repeat that, but they held 183 MB of the 256 MB of direct memory, which would explain it. They now hold 17.5 MB.
+- **One offer of a chain of 9,000 authors** was thought to make the tally quadratic. Since an edit may build only on saved steps of other authors, the tally has no such chain to go through. The slowest key meanwhile took 153 ms, against 56 ms.
+
+## What the browser keeps
+
+A sign-in link is checked with a node before its token is stored. That one rule stops a junk link from signing somebody out, and a made-up token from opening a user's storage. Its price is that nobody can sign in offline.
+Signing out could have encrypted unsent edits under a key from a node. That would make them depend on something other than this disk, so they stay readable to whoever has the browser's developer tools.
+
+## ZooKeeper
+
+It allocates the size that a stranger announces, up to 1 MB, for each of 512 connections. The limit is now 96 KB. My first try stopped every node from joining, because Helix has a limit of its own that must be lower.
+Helix's assignment is the one large record. It is compressed above 48 KB, which I saw work with node names of 127 characters.
