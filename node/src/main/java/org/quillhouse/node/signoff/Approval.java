@@ -88,7 +88,7 @@ record Approval(
                 : proof.fields(),
             reason,
             proof == null ? null : proof.excerpt(),
-            earlier != null && earlier.isEmbargoedAt(now) ? true : null);
+            (earlier != null && earlier.isEmbargoedAt(now)) ? true : null);
     if (statement.fields().containsKey("embargo") && statement.embargo().isEmpty()) {
       throw new Problem(422, "The story's embargo is not a time such as 2031-05-01T06:00:00Z.");
     }
