@@ -54,9 +54,12 @@ async function open(page: Page, url: string): Promise<object> {
   await page.goto("about:blank");
   await page.goto(url);
   await page.waitForFunction(() => probe.openedMillis, undefined, { polling: 100 });
-  await page.locator(".cm-scroller").evaluate((scroller) => {
-    scroller.scrollTop = scroller.scrollHeight / 2;
-  });
+  await page
+    .locator(".cm-scroller")
+    .first()
+    .evaluate((scroller) => {
+      scroller.scrollTop = scroller.scrollHeight / 2;
+    });
   await sleep(500);
   await page.mouse.click(640, 400);
   return { millis: await page.evaluate(() => probe.openedMillis) };

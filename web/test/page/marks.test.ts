@@ -1,5 +1,6 @@
 import { describe, expect, test } from "vitest";
 import { typing } from "../../src/page/review/effects";
+import { sentencesOf } from "../../src/page/review/sentences";
 import type { Stretch } from "../../src/text";
 import { Reviewer } from "./support/reviewer";
 
@@ -198,6 +199,21 @@ test("a clash is found across hundreds of deleted stretches", () => {
   ana.rewrite("[said|denied]");
 
   expect(agreed(ana, ben)).toEqual(["Mr. Lee denied he is not gilty of thee theft."]);
+});
+
+test("in a huge sentence, two close changes have one mark wherever its parts are cut", () => {
+  const words = Array.from({ length: 4_000 }, (_, index) => `w${index}`);
+  const draft = words.join(" ");
+  const cuts = sentencesOf(draft).filter(({ runsOn }) => runsOn);
+  expect(cuts.length).toBeGreaterThan(10);
+
+  for (const { to } of cuts.slice(0, 10)) {
+    const [ana, ben] = desk(draft);
+    ana.splice(to - 50, 0, "A");
+    ben.splice(to + 50, 0, "B");
+
+    expect(agreed(ana, ben)).toEqual([expect.stringMatching(/A.*B/)]);
+  }
 });
 
 test.each([", ", ". "])("a live tally whose entries end in '%s' has one mark", (end) => {

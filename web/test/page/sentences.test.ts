@@ -36,8 +36,12 @@ test("looking at a part of a text finds the same sentences as looking at all of 
     "。",
     "a ".repeat(150),
   );
+  const huge = fc
+    .nat(4_000)
+    .map((count) => Array.from({ length: count }, (_, index) => index).join(" "));
+  const part = fc.oneof({ arbitrary: words, weight: 30 }, { arbitrary: huge, weight: 1 });
   fc.assert(
-    fc.property(fc.array(words, { maxLength: 200, size: "max" }), fc.nat(), (parts, anywhere) => {
+    fc.property(fc.array(part, { maxLength: 200, size: "max" }), fc.nat(), (parts, anywhere) => {
       const text = parts.join("");
       const ana = new Reviewer("ana");
       ana.splice(0, 0, text);
@@ -45,7 +49,7 @@ test("looking at a part of a text finds the same sentences as looking at all of 
 
       const found = sentencesAround(ana.story, { from: at, to: at });
 
-      expect(found.map(({ from, to }) => ({ from, to }))).toEqual(
+      expect(found.map(({ from, to, runsOn }) => ({ from, to, runsOn }))).toEqual(
         sentencesOf(text).filter(({ from, to }) => from <= at && at <= to),
       );
     }),

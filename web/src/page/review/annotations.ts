@@ -4,6 +4,8 @@ import { type Effect, firstWhere, groupBy } from "./effects";
 /** A check of more ranges than this is made in parts, so that each fits in an annotation. */
 const MAX_BODY_LENGTH = 4_000;
 const MAX_UNSEEN_RANGES = 16;
+/** Only junk makes more checks than this wait. The oldest are dropped, so their marks stay. */
+const MAX_EARLY_CHECKS = 256;
 
 type Steps = Pick<Effect, "author" | "first" | "step">;
 
@@ -68,8 +70,8 @@ export class ReviewAnnotations {
   readonly #checkers = new Map<string, Checker>();
   /** For each author, those who have checked some of their steps. */
   readonly #checkersOf = new Map<Author, Set<Checker>>();
-  /** Checks that list a step which has not arrived, by that step's author. They count for nothing yet. */
-  readonly #early = new Map<Author, { count: number; checks: Check[] }>();
+  /** Checks that list a step which has not arrived. They count for nothing yet. */
+  readonly #early: { check: Check; lacked: IdRange }[] = [];
   readonly #claims = new Map<Author, UnseenClaim[]>();
 
   constructor(story: Annotated) {
@@ -79,10 +81,9 @@ export class ReviewAnnotations {
   /** Reads up to `most` new annotations, and returns the authors who have had steps checked. */
   read(most = Infinity): Set<Author> {
     const checked = new Set<Author>();
-    for (const [author, { count, checks }] of [...this.#early]) {
-      if (this.#story.count(author) === count) continue;
-      this.#early.delete(author);
-      for (const check of checks) this.#admit(check, checked);
+    for (const early of this.#early.splice(0)) {
+      if (this.#lacks(early.lacked)) this.#early.push(early);
+      else this.#admit(early.check, checked);
     }
     const { annotations } = this.#story;
     const end = Math.min(annotations.length, this.#read + most);
@@ -160,13 +161,15 @@ export class ReviewAnnotations {
     }
   }
 
+  #lacks({ author, to }: IdRange): boolean {
+    return this.#story.count(author) < to;
+  }
+
   #admit(check: Check, checked: Set<Author>): void {
     const { checker, timeMillis, ranges } = check;
-    const lacked = ranges.find(({ author, to }) => this.#story.count(author) < to)?.author;
+    const lacked = ranges.find((range) => this.#lacks(range));
     if (lacked) {
-      const early = this.#early.get(lacked) ?? { count: this.#story.count(lacked), checks: [] };
-      early.checks.push(check);
-      this.#early.set(lacked, early);
+      if (this.#early.push({ check, lacked }) > MAX_EARLY_CHECKS) this.#early.shift();
       return;
     }
     checker.timeMillis = Math.max(checker.timeMillis, timeMillis);

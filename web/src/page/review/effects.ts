@@ -8,6 +8,8 @@ import {
   sentencesOf,
 } from "./sentences";
 
+/** The parts of a huge sentence share this much, so that no cut comes between two close changes. */
+const OVERLAP = 200;
 const MAX_EDGE_MARKERS = 128;
 const ONE_CUT_MILLIS = 60_000;
 /** Enough of a sentence's end for the rule to tell whether it goes on. */
@@ -55,7 +57,9 @@ export function effectsOn(
   sentence: Sentence,
   stretches: readonly Stretch[],
 ): Effect[] {
-  const { from, to, previous, next, excerpt } = sentence;
+  const { previous, next, excerpt } = sentence;
+  const from = previous?.runsOn ? Math.max(previous.from, sentence.from - OVERLAP) : sentence.from;
+  const to = sentence.runsOn && next ? Math.min(next.to, sentence.to + OVERLAP) : sentence.to;
   const effects: Effect[] = [];
   const leading: Stretch[] = [];
   const trailing: Stretch[] = [];
@@ -67,13 +71,14 @@ export function effectsOn(
     const { at, length } = stretch;
     if (at > trailTo) break;
     if (length > 0) {
-      if (at < to && at + length > from) effects.push(typing(stretch, sentence));
-    } else if (at <= from) leading.push(stretch);
-    else if (at >= to) trailing.push(stretch);
+      if (at < to && at + length > from) effects.push(typing(stretch, { from, to }));
+    } else if (at <= from && !previous?.runsOn) leading.push(stretch);
+    else if (at >= to && !sentence.runsOn) trailing.push(stretch);
     else for (const deed of stretch.deleted) effects.push(deleting(stretch, deed));
   }
-  const before = previous && split(story, sentence, previous, sentence, stretches);
-  const after = next && split(story, sentence, sentence, next, stretches);
+  const before =
+    previous && !previous.runsOn && split(story, sentence, previous, sentence, stretches);
+  const after = next && !sentence.runsOn && split(story, sentence, sentence, next, stretches);
   if (before) effects.push(before.effect);
   if (after && after.at >= to) effects.push(after.effect);
   return effects.concat(

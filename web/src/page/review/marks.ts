@@ -16,6 +16,8 @@ export type Markable = Anchoring & Readable & Movable;
 export interface Marked {
   readonly standing: Standing;
   readonly authors: readonly Author[];
+  /** Whether it is only a part of a huge sentence. */
+  readonly isPart: boolean;
   /** The burst that pasted it, if it was moved. */
   readonly pasted: number | undefined;
 }
@@ -33,7 +35,7 @@ export interface Examination {
   readonly clashes: Clashes;
 }
 
-type Link = "apart" | "near" | "same-move";
+type Link = "apart" | "near" | "together";
 
 /**
  * The marks of one of a story's texts. They follow from the history alone, so every copy that has
@@ -98,6 +100,7 @@ export class Marks {
       const finding = {
         standing: clashes.standing(),
         authors: [...new Set(effects.map(({ author }) => author))],
+        isPart: Boolean(sentence.runsOn ?? sentence.previous?.runsOn),
         pasted: moves[0] && own.find((effect) => this.#moves.behind(effect).length > 0)?.burst,
       };
       return { from: sentence.from, to: sentence.to, finding };
@@ -133,7 +136,7 @@ export class Marks {
     };
     return runs(sentences, (link) => link !== "apart")
       .flatMap((run) =>
-        run.length >= MIN_CROWD ? [run] : runs(run, (link) => link === "same-move"),
+        run.length >= MIN_CROWD ? [run] : runs(run, (link) => link === "together"),
       )
       .map((run) => new Place(this.#text, (run[0] as Place).start, (run.at(-1) as Place).end, run));
   }
@@ -146,7 +149,8 @@ export class Marks {
     const { pasted } = place.finding;
     let link: Link = gap === undefined || LINE_BREAK.test(gap) ? "apart" : "near";
     if (pasted !== undefined && pasted === previous.finding.pasted && gap?.trim() === "")
-      link = "same-move";
+      link = "together";
+    if (link === "near" && place.finding.isPart && previous.finding.isPart) link = "together";
     this.#links.set(place, { previous, link });
     return link;
   }

@@ -12,6 +12,17 @@ export interface Range {
   readonly to: number;
 }
 
+/** A sentence, or a part of one that is too long to look at whole. */
+export interface Segment extends Range {
+  /** Whether the same sentence goes on in the next. */
+  readonly runsOn?: true;
+}
+
+/** A sentence is cut into parts only where it has this many characters on each side. */
+const UNCUT_LENGTH = 4_096;
+/** About one space in this many ends a part. */
+const WORDS_IN_A_PART = 96;
+
 const BREAKS = "\\n\\v\\f\\r\\u0085\\u2028\\u2029";
 /** Chinese and Japanese stops, which need no space after them. */
 const WIDE_STOPS = "。！？｡";
@@ -44,13 +55,17 @@ const BEFORE_FIGURES = new Set(["no", "nos", "art", "fig", "mar", "apr", "jun", 
 const LOOK_BEHIND = 16;
 
 /** The sentences of `text`, without the spaces around them. O(its length). */
-export function sentencesOf(text: string): Range[] {
-  const sentences: Range[] = [];
+export function sentencesOf(text: string): Segment[] {
+  const sentences: Segment[] = [];
   let start = 0;
   const endAt = (end: number) => {
     let [from, to] = [start, end];
     while (from < to && SPACE.test(text.charAt(from))) from++;
     while (from < to && SPACE.test(text.charAt(to - 1))) to--;
+    for (const cut of cutsWithin(text, from, to)) {
+      sentences.push({ from, to: cut, runsOn: true });
+      from = cut + 1;
+    }
     if (from < to) sentences.push({ from, to });
     start = end;
   };
@@ -60,6 +75,23 @@ export function sentencesOf(text: string): Range[] {
   }
   endAt(text.length);
   return sentences;
+}
+
+/**
+ * The spaces at which a huge sentence is cut, so that a key in it costs no more than in any other.
+ * Each is chosen by the characters just before it, so it stays put while the rest is edited.
+ */
+function cutsWithin(text: string, from: number, to: number): number[] {
+  const cuts: number[] = [];
+  for (let at = from + UNCUT_LENGTH; at < to - UNCUT_LENGTH; at++) {
+    if (text.charCodeAt(at) !== 0x20) continue;
+    let hash = 0;
+    for (let before = at - 8; before < at; before++)
+      hash = Math.imul(hash ^ text.charCodeAt(before), 0x9e3779b1) >>> 1;
+    const isBetweenWords = () => !SPACE.test(text.charAt(at - 1) + text.charAt(at + 1));
+    if ((hash >>> 8) % WORDS_IN_A_PART === 0 && isBetweenWords()) cuts.push(at);
+  }
+  return cuts;
 }
 
 /** Whether it ends in a stop, and not just with its line. */
@@ -110,9 +142,9 @@ export class Excerpt implements Range {
 }
 
 /** A sentence, with the sentences on each side of it, if there are any. */
-export interface Sentence extends Range {
+export interface Sentence extends Segment {
   readonly excerpt: Excerpt;
-  readonly previous: Range | undefined;
+  readonly previous: Segment | undefined;
   readonly next: Range | undefined;
 }
 
@@ -128,9 +160,16 @@ export function sentencesAround(
     const [isStart, isEnd] = [excerpt.from === 0, excerpt.to === story.length];
     // Where the excerpt is cut off, the rule lacks what it needs.
     const all = sentencesOf(excerpt.text)
-      .filter((sentence, index) => isStart || (index > 0 && sentence.from > 2 * LOOK_BEHIND))
+      .filter(({ from: start }, index, each) => {
+        const unsure = 2 * LOOK_BEHIND + (each[index - 1]?.runsOn ? UNCUT_LENGTH : 0);
+        return isStart || (index > 0 && start > unsure);
+      })
       .slice(0, isEnd ? undefined : -1)
-      .map((sentence) => ({ from: excerpt.from + sentence.from, to: excerpt.from + sentence.to }));
+      .map((sentence) => ({
+        ...sentence,
+        from: excerpt.from + sentence.from,
+        to: excerpt.from + sentence.to,
+      }));
     const first = all.findLastIndex((sentence) => sentence.to < from) + 1 - before;
     const last = all.findLastIndex((sentence) => sentence.from <= to) + after;
     if ((first > 0 || isStart) && (last < all.length - 1 || isEnd)) {

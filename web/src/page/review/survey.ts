@@ -71,6 +71,11 @@ export class Survey<Finding> {
     return this.#sweep === undefined && this.#waiting.length + this.#due.length === 0;
   }
 
+  /** Whether the next step, if there is one, takes up a new lot of changes. */
+  get isResting(): boolean {
+    return this.#sweep === undefined && this.#due.length === 0;
+  }
+
   /** Has the whole text looked at. A sweep under way ends first, or a busy one never would. */
   sweep(): void {
     this.#waiting = [];

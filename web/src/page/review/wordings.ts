@@ -28,7 +28,7 @@ export function wordingsOf(
   standing: Standing,
 ): Wording[] {
   const [first, last] = [sentences[0], sentences.at(-1)];
-  if (!first || !last) return [];
+  if (!first || !last || first.sentence.runsOn || first.sentence.previous?.runsOn) return [];
   const range = { from: first.sentence.from, to: last.sentence.to };
   const clashes = first.clashes.some(standing, 256);
   const here = clashes.filter(
