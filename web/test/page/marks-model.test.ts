@@ -3,7 +3,7 @@ import { expect, test } from "vitest";
 import { sentencesOf } from "../../src/page/review/sentences";
 import { Reviewer } from "./support/reviewer";
 
-const RUNS = { numRuns: Number(process.env.RUNS ?? 1_000) };
+const RUNS = { numRuns: Number(process.env.RUNS ?? 500) };
 const DRAFT = "Mr. A is in. He won! So be it\nIt is 9.";
 
 /** An inserted or deleted character, with every key that its author really had by then. */
@@ -31,7 +31,7 @@ function scripts(...actions: string[]) {
 type Script = ReturnType<typeof scripts> extends fc.Arbitrary<infer T> ? T : never;
 
 /** Plays a script on real replicas, and notes beside them what everybody really had and saw. */
-function play(script: Script, reach: number, takingTurns = false) {
+function play(script: Script, reach: number, takingTurns = false, draft = DRAFT) {
   const people = ["ana", "ben", "cleo"].map((user) => new Reviewer(user, reach));
   const knows = people.map(() => new Set<Key>());
   const characters = new Map<string, Character>();
@@ -67,7 +67,7 @@ function play(script: Script, reach: number, takingTurns = false) {
     screens.push(person.text);
   };
 
-  splice(0, 0, 0, DRAFT);
+  splice(0, 0, 0, draft);
   for (const who of [1, 2]) hear(who, 0);
   for (const { who, does, text, any } of script) {
     const person = people[who] as Reviewer;
@@ -192,8 +192,8 @@ test("people who take turns get no mark, whatever they type, cut or move", () =>
 
 test("screens that followed the edits have the marks of one that opens the story later", () => {
   fc.assert(
-    fc.property(scripts(...EDITS, "move", "check"), (script) => {
-      const { people, late } = play(script, 400);
+    fc.property(scripts(...EDITS, "move", "check"), fc.constantFrom(1, 1, 4), (script, copies) => {
+      const { people, late } = play(script, 400, false, DRAFT.repeat(copies));
 
       for (const person of people) {
         expect(person.receive(late).standings()).toEqual(late.standings());

@@ -95,6 +95,10 @@ export class ReviewAnnotations {
     return this.#read === this.#story.annotations.length;
   }
 
+  isChecked(effect: Steps): boolean {
+    return this.#checkersOf.has(effect.author) && this.checkersOf(effect).length > 0;
+  }
+
   checkersOf(effect: Steps): Checker[] {
     return [...(this.#checkersOf.get(effect.author) ?? [])].filter((each) => each.covers(effect));
   }

@@ -47,6 +47,7 @@ export class Clashes {
 
   /** For a sentence in which some `exist`. */
   standing(): Standing {
+    if (this.#effects.every((effect) => !this.#annotations.isChecked(effect))) return "unchecked";
     if (this.#unchecked(({ isEditor }) => isEditor).next().done) return "cleared";
     return this.#unchecked(() => true).next().done ? "checked" : "unchecked";
   }

@@ -62,6 +62,8 @@ export class Moves {
   readonly #moves = new Map<Author, Set<Move>>();
   /** By user, the cuts that have a possible clash, whether or not they have been pasted yet. */
   readonly #cuts = new Map<string, Map<string, FollowedCut>>();
+  /** What those users have inserted, as far as `#searched`. */
+  readonly #runs = new Map<string, Run[]>();
   #searched: ReadonlyMap<Author, number>;
 
   /** @param onStale hears of places that must be looked at again */
@@ -100,10 +102,13 @@ export class Moves {
     const before = this.#searched;
     this.#searched = this.#story.counts();
     for (const [author, count] of this.#searched) {
-      const cuts = this.#cuts.get(author.user);
-      if (!cuts || count === before.get(author)) continue;
-      const runs = this.#story.runs(author, before.get(author) ?? 0);
-      for (const { sentences } of cuts.values()) {
+      const known = this.#runs.get(author.user);
+      if (!known || count === before.get(author)) continue;
+      const runs = this.#story.runs(author, before.get(author) ?? 0, MIN_LENGTH);
+      const grown = known.findLastIndex(({ typed }) => typed.author === author);
+      if (known[grown]?.typed.step === runs[0]?.typed.step && grown >= 0) known.splice(grown, 1);
+      for (const run of runs) known.push(run);
+      for (const { sentences } of this.#cuts.get(author.user)?.values() ?? []) {
         const pasted = sentences.find((sentence) => this.#copiesOf(sentence, runs).length > 0);
         if (pasted) this.#onStale(pasted.place, pasted.place);
       }
@@ -155,12 +160,7 @@ export class Moves {
     const key = `${cut.burst} ${typed.author.key} ${typed.step}`;
     const cuts = this.#cuts.get(user) ?? new Map<string, FollowedCut>();
     const old = cuts.get(key)?.moves ?? [];
-    const runs =
-      sentences.length === 0
-        ? []
-        : [...this.#story.counts().keys()]
-            .filter((author) => author.user === user)
-            .flatMap((author) => this.#story.runs(author, 0));
+    const runs = sentences.length === 0 ? [] : this.#runsOf(user);
     const moves = sentences
       .flatMap((sentence) => this.#copiesOf(sentence, runs).map((copy) => ({ ...sentence, copy })))
       .filter(({ copy }) => this.#story.positionOf(endsOf(copy)[0]) !== undefined);
@@ -175,6 +175,18 @@ export class Moves {
     for (const same of groupBy([...old, ...moves], fingerprint).values()) {
       if (same.length === 1) this.#onStale(...endsOf((same[0] as Move).copy));
     }
+  }
+
+  #runsOf(user: string): Run[] {
+    const runs =
+      this.#runs.get(user) ??
+      [...this.#searched]
+        .filter(([author]) => author.user === user)
+        .flatMap(([author, count]) =>
+          this.#story.runs(author, 0, MIN_LENGTH).filter(({ typed }) => typed.step < count),
+        );
+    this.#runs.set(user, runs);
+    return runs;
   }
 
   /** The sentences of a cut in which people did not simply take turns. */
@@ -248,11 +260,10 @@ export class Moves {
     const copies: IdRange[] = [];
     for (const run of runs) {
       const delay = run.typed.timeMillis - cut.timeMillis;
-      if (delay < -BEFORE_MILLIS || delay > AFTER_MILLIS || run.size < MIN_LENGTH) continue;
+      const at = delay < -BEFORE_MILLIS || delay > AFTER_MILLIS ? -1 : run.text.indexOf(text);
       // A copy is newer than its original, and was not typed in one run with it.
       const isOriginal = run.typed.author === typed.author && run.typed.step <= typed.step;
-      const at = isOriginal || !had(this.#story, run.typed, typed) ? -1 : run.text.indexOf(text);
-      if (at < 0) continue;
+      if (at < 0 || isOriginal || !had(this.#story, run.typed, typed)) continue;
       const isNarrow = run.size === run.text.length;
       const from = run.typed.step + (isNarrow ? at : [...run.text.slice(0, at)].length);
       const copy = { author: run.typed.author, from, to: from + [...text].length };

@@ -155,7 +155,7 @@ export function sentencesAround(
   before = 0,
   after = 0,
 ): Sentence[] {
-  for (let margin = 512; ; margin *= 4) {
+  for (let margin = 512 * (1 + after); ; margin *= 6) {
     const excerpt = new Excerpt(story, from - margin, to + margin);
     const [isStart, isEnd] = [excerpt.from === 0, excerpt.to === story.length];
     // Where the excerpt is cut off, the rule lacks what it needs.

@@ -35,8 +35,10 @@ export type Finder<Finding> = (range: Range) => Findings<Finding>;
 
 const START: Caret = { left: undefined };
 const SWEEP_LENGTH = 4_096;
-/** Beyond this it is cheaper to sweep the whole text again. */
-const MAX_WAITING = 4_096;
+/** With changes in half this many places, it is cheaper to sweep the whole text again. */
+const MAX_WAITING = 2_048;
+/** Changes this close together are looked at as one. */
+const NEAR = 64;
 
 /**
  * The places in one text where a finder finds something, in order and never overlapping.
@@ -79,6 +81,7 @@ export class Survey<Finding> {
   /** Has the whole text looked at. A sweep under way ends first, or a busy one never would. */
   sweep(): void {
     this.#waiting = [];
+    this.#due = [];
     if (this.#sweep) this.#sweepAgain = true;
     else this.#sweep = START;
   }
@@ -93,13 +96,14 @@ export class Survey<Finding> {
   }
 
   revisit(start: Caret, end: Caret): void {
-    if (this.#waiting.length >= MAX_WAITING) this.sweep();
-    else this.#waiting.push(new Place(this.text, start, end, undefined));
+    if (this.#waiting.push(new Place(this.text, start, end, undefined)) < MAX_WAITING) return;
+    this.#waiting = joined(this.#waiting);
+    if (this.#waiting.length > MAX_WAITING / 2) this.sweep();
   }
 
   /** Notes changes that the text has just made in turn, even those that came to nothing. */
   received(changes: readonly Change[]): void {
-    if (changes.length > MAX_WAITING / 4) {
+    if (changes.length > MAX_WAITING / 2) {
       this.sweep();
       return;
     }
@@ -115,24 +119,19 @@ export class Survey<Finding> {
     for (const { from, to } of ranges) this.changed(from, to);
   }
 
-  /** Does one small piece of what is left to do. */
+  /** Does one small piece of what is left to do. A sweep comes first, or a busy one would never end. */
   step(): void {
-    if (this.#due.length === 0 && this.#waiting.length > 0) {
-      const waiting = this.#waiting.splice(0).map((place) => ({ place, from: place.from }));
-      this.#due = waiting.sort((a, b) => b.from - a.from).map(({ place }) => place);
-    }
-    const due = this.#due.pop();
-    if (due) this.#lookAgain(due);
-    // Also while changes keep coming, or a busy story would never be swept.
-    if (this.#sweep && this.#due.length === 0) {
+    if (this.#sweep) {
       const from = this.text.positionOf(this.#sweep) ?? 0;
       const { to } = this.#look(from, from + SWEEP_LENGTH).searched;
-      this.#sweep = to < this.text.length ? this.text.caretAt(to) : undefined;
-      if (!this.#sweep && this.#sweepAgain) {
-        this.#sweepAgain = false;
-        this.#sweep = START;
-      }
+      const again = this.#sweepAgain ? START : undefined;
+      this.#sweep = to < this.text.length ? this.text.caretAt(to) : again;
+      if (this.#sweep === START) this.#sweepAgain = false;
+      return;
     }
+    if (this.#due.length === 0) this.#due = joined(this.#waiting.splice(0)).reverse();
+    const due = this.#due.pop();
+    if (due) this.#lookAgain(due);
   }
 
   /** The places that touch a range. */
@@ -176,4 +175,19 @@ export class Survey<Finding> {
     this.revision++;
     return findings;
   }
+}
+
+/** The same ranges in order, with those that are near each other made one. */
+function joined(places: readonly Place[]): Place[] {
+  const ranges = places.map((place) => ({ place, from: place.from, to: place.to }));
+  const all: typeof ranges = [];
+  for (const range of ranges.sort((a, b) => a.from - b.from)) {
+    const last = all.at(-1);
+    if (!last || range.from > last.to + NEAR) all.push(range);
+    else if (range.to > last.to) {
+      last.place = new Place(last.place.text, last.place.start, range.place.end, undefined);
+      last.to = range.to;
+    }
+  }
+  return all.map(({ place }) => place);
 }

@@ -31,7 +31,7 @@ export class Reviewer {
       stretches: (from, to) => replica.stretches(from, to),
       concurrent: (a, b) => replica.wereUnaware(a, b),
       counts: () => replica.history.version(),
-      runs: (author, step) => replica.runs(author, step),
+      runs: replica.runs.bind(replica),
     };
     this.annotations = new ReviewAnnotations({
       annotations: replica.history.annotations,
