@@ -22,7 +22,7 @@ There were five causes.
 | `put` connects anew for each read, and began each time with the first server. That took 17 s. | A laptop does not start with a server that failed it in the last 30 s. |
 
 In the `balancer-cut` round on three nodes, all nine laptops behind the balancer had saved 0.24 s after
-the cut, and `/ready` said 503 after 2.0 s (one run, on a busy machine).
+the cut, and `/ready` said 503 after 2.0 s (one run, on a busy machine). On the old code the round fails in five ways.
 
 ## What `/ready` should depend on
 
