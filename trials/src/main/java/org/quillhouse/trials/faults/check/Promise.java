@@ -19,7 +19,7 @@ public enum Promise {
   STAYS_UP("Nodes and laptops keep running, and answer"),
   NOT_TRAPPED("A cut-off node keeps nobody from saving"),
   HEALS("Dead and retired nodes' shards find new homes"),
-  FIELDS("A field has its latest value; a headline, all saved words"),
+  FIELDS("Fields are the latest; headlines lose no words"),
   TRUE_SIGN_OFFS("A sign-off is what was approved, once, for good"),
   WHOLE_FEED("The feed misses nothing and keeps embargoes"),
   EXACT_PUTS("A put that ends well leaves exactly its input"),
