@@ -89,4 +89,4 @@ asks first if that is over 200 characters more than the passage.
 ## Firefox
 
 We tried to run the Playwright tests unchanged in Debian's Firefox ESR 153, through Playwright 1.66's WebDriver BiDi channel. It starts, but every new context sends
-`emulation.setMediaFeaturesOverride`, which that Firefox does not know. So three longer tests drive it with puppeteer-core, against a colleague in Chromium. That adds 78 packages for development.
+`emulation.setMediaFeaturesOverride`, which that Firefox does not know. So a few longer tests drive it with puppeteer-core, against a colleague in Chromium. That adds 78 packages for development.

@@ -42,8 +42,7 @@ class ScriptsTest {
 
       put("verdict", "The jury 😀 is back.\n", "ana", "reporter").orThrow();
 
-      assertThat(lines.readLine()).isEqualTo("{\"at\":14,\"deleted\":3,\"inserted\":\"\"}");
-      assertThat(lines.readLine()).isEqualTo("{\"at\":14,\"deleted\":0,\"inserted\":\"back\"}");
+      assertThat(lines.readLine()).isEqualTo("{\"at\":14,\"deleted\":3,\"inserted\":\"back\"}");
     } finally {
       tail.toHandle().destroy();
     }

@@ -51,6 +51,13 @@ final class TlsTest {
       var cat = Launcher.quillhouse(List.of(), List.of("cat", "source", "--server", "" + n1));
       cat.environment().put("QUILLHOUSE_TOKEN", cluster.adminToken());
       assertFails(Launcher.run(cat), "cannot trust", "--ca");
+      var put = Launcher.quillhouse(List.of(), List.of("put", "source", "--server", "" + n1));
+      put.environment().put("QUILLHOUSE_TOKEN", cluster.adminToken());
+      put.redirectInput(cluster.dir().resolve("cluster.json").toFile());
+      // The laptop library logs a warning of its own first.
+      assertThat(Launcher.run(put).stderr().lines().toList().getLast())
+          .startsWith("quillhouse: cannot trust")
+          .contains("--ca");
 
       var sockets = Pem.trusting(cluster.dir().resolve("ca.pem")).getSocketFactory();
       try (var anonymous = sockets.createSocket(n1.getHost(), n1.getPort() + 1)) {
