@@ -37,7 +37,4 @@ Only the chosen ones were built.
 - **The new author may be the twin's too**, since both draw the same numbers. Then it forks again. Our first count of rebases that were not yet on disk went below zero in that case, and the laptop never sent again. The simulator
   found that in 3 of its first 500 seeds.
 - **Two uploads of a large edit that began alike were joined**, and each sender was acknowledged for the mixture: 10 of 4,000 seeds. A node now compares the parts that overlap.
-
-## What is left
-
-A resumed upload skips the parts that the node has, and those are not compared. Two clones would have to make edits of the same length in the same second, with the same first offer of 16 KB, and send them to one node.
+  A resumed upload skips parts altogether, so a laptop also sends a hash of the whole edit, and can take up only an upload that has the same one.

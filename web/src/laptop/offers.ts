@@ -8,6 +8,7 @@ import {
   packBatch,
   raise,
   referencesOf,
+  slice,
   totalWeight,
   transactionEnd,
   type Version,
@@ -239,21 +240,29 @@ export class Offers {
     const weight = totalWeight(edits);
     const standalone = weight >= BULK_WEIGHT || this.#table.size >= MAX_TABLE_AUTHORS;
     const batch = standalone ? packBatch(edits) : encodeBatch(edits, this.#table);
-    const bytes = session.send({ kind: "offer", link: this.#link, standalone, batch });
-    raise(this.#offered, edits);
-    this.#inFlightWeight += weight;
-    this.unacknowledgedBytes += bytes;
-    const sentAtMillis = this.#premises.clock.nowMillis();
-    const dueAtMillis = sentAtMillis + session.uploadMillis;
     for (const edit of edits) {
       if (edit.stamp?.transactionSteps)
         this.#transactionEnds.set(edit.author, transactionEnd(edit));
     }
     const [first, last] = [edits[0], edits.at(-1)] as [Edit, Edit];
     const isPart = last.end < (this.#transactionEnds.get(last.author) ?? 0);
+    const isOpening = isPart && transactionEnd(first) > first.end;
+    if (isOpening) {
+      session.send({
+        kind: "upload",
+        link: this.#link,
+        fingerprint: fingerprintOf(first, this.#history),
+      });
+    }
+    const bytes = session.send({ kind: "offer", link: this.#link, standalone, batch });
+    raise(this.#offered, edits);
+    this.#inFlightWeight += weight;
+    this.unacknowledgedBytes += bytes;
+    const sentAtMillis = this.#premises.clock.nowMillis();
+    const dueAtMillis = sentAtMillis + session.uploadMillis;
     this.#inFlight.push({
       isPart,
-      isOpening: isPart && transactionEnd(first) > first.end,
+      isOpening,
       ends: raise(new Map(), edits),
       weight,
       bytes,
@@ -270,4 +279,19 @@ export class Offers {
     this.#inFlightWeight = 0;
     this.unacknowledgedBytes = 0;
   }
+}
+
+/** Sixteen hex digits that differ between two transactions. It need not stand up to malice. */
+function fingerprintOf(first: Edit, history: History): string {
+  const end = transactionEnd(first);
+  const parts = history
+    .lacking((author) => (author === first.author ? first.number : Infinity), Infinity)
+    .filter((edit) => edit.number < end)
+    .map((edit) => slice(edit, edit.number, Math.min(edit.end, end)));
+  let [high, low] = [1, 1];
+  for (const byte of encodeBatch(parts)) {
+    high = Math.imul(high ^ byte, 0x01000193);
+    low = Math.imul(low ^ byte, 0x85ebca6b) ^ (high >>> 15);
+  }
+  return [high, low].map((half) => (half >>> 0).toString(16).padStart(8, "0")).join("");
 }

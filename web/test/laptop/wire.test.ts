@@ -21,6 +21,7 @@ test("requests are written byte for byte as Java writes them", () => {
     { kind: "more", link: 1 },
     { kind: "offer", link: 1, standalone: false, batch },
     { kind: "offer", link: 1, standalone: true, batch },
+    { kind: "upload", link: 1, fingerprint: "0000000000000007" },
     { kind: "here", link: 1, whereabouts: Uint8Array.of(1, 2, 3) },
   ];
 

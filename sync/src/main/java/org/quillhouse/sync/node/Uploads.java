@@ -18,10 +18,10 @@ import org.quillhouse.text.PartialTransaction;
 /// The transactions that have been offered to this node in part. They wait here, outside their
 /// stories and only in memory, so no read, vote or other author ever waits for one (R7).
 ///
-/// A laptop's upload outlives its link. A later link takes it up by offering the same first edit,
-/// so parts of two different transactions are never joined by accident. Uploads are bounded for
-/// each user and for the node, and when the node is full it is the user with the most who loses
-/// one. That loses nothing: the sender has it. For the node's thread.
+/// A laptop's upload outlives its link. A later link takes it up by offering the same first edit
+/// and fingerprint, so parts of two different transactions are never joined by accident. Uploads
+/// are bounded for each user and for the node, and when the node is full it is the user with the
+/// most who loses one. That loses nothing: the sender has it. For the node's thread.
 final class Uploads {
   /// A little more than the largest transaction that a laptop makes. Nothing larger is ever saved.
   static final long MAX_USER_BYTES = 48L << 20;
@@ -34,11 +34,16 @@ final class Uploads {
     /// Whether what it sends is worth keeping after it has gone. A node sends all parts at once.
     boolean isLaptop();
 
+    /// What it last said of the whole transaction that it is about to begin.
+    default long uploadFingerprint() {
+      return 0;
+    }
+
     void refuse(boolean retryable, String reason);
   }
 
   /// @param node the sender if that is a node, whose uploads are its own
-  private record Key(String story, Edit first, @Nullable Sender node) {}
+  private record Key(String story, Edit first, long fingerprint, @Nullable Sender node) {}
 
   static final class Upload {
     final PartialTransaction transaction;
@@ -92,7 +97,7 @@ final class Uploads {
 
   /// Starts the transaction that `first` begins, or takes it up again.
   Upload begin(Sender sender, String story, Edit first) {
-    var key = new Key(story, first, sender.isLaptop() ? null : sender);
+    var key = new Key(story, first, sender.uploadFingerprint(), sender.isLaptop() ? null : sender);
     Upload before = sentBy(sender).get(first.author());
     if (before != null && !before.key.equals(key)) {
       detach(sender, before);

@@ -33,6 +33,7 @@ class GoldenMessagesTest {
             new Request.More(1),
             new Request.Offer(1, false, EMPTY_BATCH),
             new Request.Offer(1, true, EMPTY_BATCH),
+            new Request.Upload(1, 7),
             new Request.Here(1, new byte[] {1, 2, 3}));
     List<byte[]> golden = read("requests.hex");
 

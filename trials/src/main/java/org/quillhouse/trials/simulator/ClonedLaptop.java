@@ -70,12 +70,12 @@ final class ClonedLaptop {
     }
   }
 
-  /// @param seed decides which authors it draws
+  /// @param seed decides which authors it draws, and how it cuts its offers
   void start(long seed, boolean offline) {
     var urls =
         new ArrayList<>(world.cluster.servers().stream().map(it -> it.member.url()).toList());
     Collections.shuffle(urls, dice);
-    int offerWeight = dice.scaled(40, 4_000);
+    int offerWeight = new Dice(seed).fork().scaled(40, 4_000);
     var settings =
         new Settings(user, user, urls, false, offline, dice.scaled(100, 100_000), offerWeight);
     var next = new Life(host, world.time, dice);

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.node.Meter;
 
 /// R8. Two unmodified laptops have one author, as after a virtual machine is reverted with its
 /// memory. The [Tap] fails a test if either is acknowledged for words that the cluster lacks.
@@ -85,6 +86,33 @@ class ClonedLaptopTest {
     scene.pass(2_000);
 
     assertEverybodyHasOneOf("guiltyexempt", "exemptguilty");
+  }
+
+  @Test
+  void aCloneDoesNotTakeUpAnUploadOfItsTwinsThatBeginsAlike() {
+    for (ClonedLaptop laptop : List.of(twin, clone)) {
+      scene.world.wires.cut(
+          new Wires.Cut(List.of(laptop.host), List.of(scene.b.host, scene.c.host)));
+    }
+    String before = "x".repeat(5_000);
+    String after = "y".repeat(20_000);
+    twin.story().insert(0, before + "guilty" + after);
+    clone.story().insert(0, before + "exempt" + after);
+    twin.online();
+    for (int micros = 0;
+        Scene.nodeOf(scene.a).meter(Meter.UPLOADS_BYTES) < 4L * before.length();
+        micros++) {
+      assertThat(micros).isLessThan(5_000_000);
+      scene.world.time.runFor(1);
+    }
+    List.copyOf(twin.host.sockets).forEach(Socket::reset);
+    twin.crash(true);
+
+    clone.online();
+    scene.pass(3_000);
+
+    assertThat(clone.story().unsaved()).isZero();
+    assertThat(scene.read(scene.a).replaceAll("x{2,}|y{2,}", "")).isEqualTo("exempt");
   }
 
   @Test
