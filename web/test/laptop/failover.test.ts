@@ -1,5 +1,6 @@
 import { expect, test, vi } from "vitest";
-import { ByteWriter } from "../../src/text";
+import { Author, ByteWriter, encodeBatch } from "../../src/text";
+import { insertEdit } from "../../src/text/edit";
 import { Machine } from "./support/machine";
 import { Stage } from "./support/stage";
 
@@ -111,4 +112,30 @@ test("a tab that a node has no seat for says why, and tries another", async () =
   stage.pass(100);
   stage.last.welcome();
   expect(laptop.deferral).toBeUndefined();
+});
+
+test("no number of authors makes an Open too large to send", async () => {
+  const [open, chunk, reopen, maxRequestBytes] = [3, 5, 10, 1 << 20];
+  const stage = new Stage();
+  const editor = await (await stage.tab(new Machine(undefined, "a1"))).open("budget");
+  const node = stage.last;
+  node.welcome();
+  const edits = Array.from({ length: 10_000 }, (_, nonce) => {
+    const author = Author.of("m".repeat(128), String(nonce).padStart(16, "0"));
+    return insertEdit(author, 0, undefined, undefined, "right", "x");
+  });
+  const head = new ByteWriter().writeByte(chunk).writeByte(1).writeByte(0).writeByte(0);
+  node.laptop.onMessage(head.writeBytes(encodeBatch(edits)).toBytes());
+  await vi.waitFor(
+    () => {
+      stage.pass(10);
+      expect(editor.story.length).toBe(edits.length);
+    },
+    { timeout: 20_000, interval: 1 },
+  );
+
+  node.say(reopen, 1);
+
+  const again = node.heard.filter(([kind]) => kind === open)[1];
+  expect(again?.length).toBeLessThan(maxRequestBytes);
 });
