@@ -34,8 +34,9 @@ What the thief leaves to the other reporters is 19 MB and 3,584 authors. `StoryS
 A home cannot refuse what another home has on its disk: reads wait until all that two homes report is saved (R10), so that story would never be read again. So each home
 judges laptops and guests, and takes anything from the other homes. That has two consequences.
 
-**Three homes can each let in a share at the same moment.** So a user's unsaved edits count three times, and if that does not fit the refusal is retryable. With a share of 307 authors,
-ten rounds of 300 new authors to each of nine nodes leave between 290 and 320.
+**Three homes can each let in a share at the same moment.** So a user's unsaved edits may be only a fraction of the room that the user has left, and beyond it the refusal is retryable. Our first
+guess was a third, since there are three homes. The simulator's intruder refuted it within 920 seeds: a home that was cut off let in a third, the other two then saved a whole share, and together that was more than the
+story had, so another user was refused. It is now a sixteenth, so that two stale homes add less than the eighth that is left. Typing does not wait for the user's own unsaved paste.
 
 **A guest may have taken what the homes refuse**, because it takes offers before it has the story. We considered making it wait until it has caught up, which would put a download before the first
 save of every returning laptop, and would still need an answer for nodes that count differently. Instead a home says `OverLimit`, and the guest takes the steps back and refuses the laptop. A guest casts no votes, so it may.
@@ -50,5 +51,6 @@ authors made a version of 1,103,932 bytes, and an editor's typing in Chromium wa
 ## What is left
 
 - A share is as large as an honest story of 20M characters, so a thief can still make a story that a browser opens slowly or not at all. Lower `bytes_per_story` if no story is ever that long.
+- A home that is cut off always lets in one edit that fits its old count, and an edit can be 4M characters. At the default limit that can use up the reporters' room, but not the editors' too.
 - Sign-offs are never refused, and count towards the story's total.
 - A refusal at a home ends the offers of all that user's laptops on that guest, also of one whose own author was within the limit.

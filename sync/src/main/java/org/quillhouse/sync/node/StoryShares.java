@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.Edit;
@@ -24,8 +23,13 @@ final class StoryShares {
   /// @param retryable whether they may fit once this user's unsaved edits are saved
   record Excess(Limit limit, boolean retryable) {}
 
-  /// An unsaved byte is mostly a character, which may take this many once it is saved.
-  private static final int SAVED_BYTES_PER_UNSAVED = 3;
+  /// A home that is cut off lets edits in by an old count, and the others must take them later. So
+  /// a user's unsaved edits may be only this fraction of their room: two such homes then add less
+  /// than the eighth that the user leaves.
+  private static final int ROOM_PER_UNSAVED = 16;
+
+  /// An edit below this does not wait for its user's large transactions, so typing follows a paste.
+  private static final int LARGE_BYTES = 64 << 10;
 
   private final Copy copy;
   private final long maxBytes;
@@ -58,20 +62,20 @@ final class StoryShares {
     }
     StoryUsage.Account own = copy.usage().of(last.author().user());
     StoryUsage.Account all = copy.usage().total();
-    long bytesLeft = roomLeft(maxBytes, byEditor, own.savedBytes(), all.savedBytes());
+    long bytes = 0;
     for (Edit part : parts) {
-      bytesLeft -= History.mostBytesFor(part);
+      bytes += History.mostBytesFor(part);
     }
+    long bytesLeft = roomLeft(maxBytes, byEditor, own.savedBytes(), all.savedBytes()) - bytes;
     long authorsLeft = roomLeft(maxAuthors, byEditor, own.savedAuthors(), all.savedAuthors()) - 1;
     if (bytesLeft < 0) {
       return new Excess(Limit.BYTES_PER_STORY, false);
     } else if (known == 0 && authorsLeft < 0) {
       return new Excess(Limit.AUTHORS_PER_STORY, false);
     }
-    // Each of the other homes may have taken as much again that this one has yet to hear of.
-    if (bytesLeft < Placement.HOMES * SAVED_BYTES_PER_UNSAVED * own.unsavedBytes()) {
+    if (bytesLeft < ROOM_PER_UNSAVED * own.pendingBytes(bytes >= LARGE_BYTES)) {
       return new Excess(Limit.BYTES_PER_STORY, true);
-    } else if (known == 0 && authorsLeft < (long) Placement.HOMES * own.newAuthors()) {
+    } else if (known == 0 && authorsLeft < (long) ROOM_PER_UNSAVED * own.newAuthors()) {
       return new Excess(Limit.AUTHORS_PER_STORY, true);
     }
     return null;

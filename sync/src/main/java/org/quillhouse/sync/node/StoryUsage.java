@@ -12,6 +12,8 @@ final class StoryUsage {
   static final class Account {
     private long savedBytes;
     private long unsavedBytes;
+    private long smallPendingBytes;
+    private long largePendingBytes;
     private int savedAuthors;
     private int newAuthors;
 
@@ -25,6 +27,11 @@ final class StoryUsage {
       return unsavedBytes;
     }
 
+    /// The most that the unsaved edits can come to take once they are saved.
+    long pendingBytes(boolean withLargeTransactions) {
+      return smallPendingBytes + (withLargeTransactions ? largePendingBytes : 0);
+    }
+
     /// Those with a saved step.
     int savedAuthors() {
       return savedAuthors;
@@ -35,9 +42,17 @@ final class StoryUsage {
       return newAuthors;
     }
 
+    private void addUnsaved(Track.Unsaved entry, int mostBytes, int sign) {
+      unsavedBytes += sign * entry.bytes();
+      if (entry.graceMillis() > 0) {
+        largePendingBytes += (long) sign * mostBytes;
+      } else {
+        smallPendingBytes += (long) sign * mostBytes;
+      }
+    }
+
     private void add(Account other, int sign) {
       savedBytes += sign * other.savedBytes;
-      unsavedBytes += sign * other.unsavedBytes;
       savedAuthors += sign * other.savedAuthors;
       newAuthors += sign * other.newAuthors;
     }
@@ -64,21 +79,31 @@ final class StoryUsage {
 
   /// Counts `user`'s part of a page.
   void addPacked(String user, long bytes) {
-    users.computeIfAbsent(user, _ -> new Account()).savedBytes += bytes;
+    account(user).savedBytes += bytes;
     total.savedBytes += bytes;
   }
 
-  /// Must follow every change to `track`.
-  void recount(Track track, long moreUnsavedBytes) {
+  /// @param sign 1 for an edit that has become unsaved, and -1 for one that no longer is
+  void countUnsaved(Track.Unsaved entry, int sign) {
+    int mostBytes = History.mostBytesFor(entry.edit());
+    account(entry.edit().author().user()).addUnsaved(entry, mostBytes, sign);
+    total.addUnsaved(entry, mostBytes, sign);
+  }
+
+  /// Must follow every change to how far `track` is applied or saved.
+  void recount(Track track) {
     Account own = track.usage;
-    Account user = users.computeIfAbsent(track.author.user(), _ -> new Account());
+    Account user = account(track.author.user());
     user.add(own, -1);
     total.add(own, -1);
     own.savedBytes = track.saved() == 0 ? 0 : TRACK_BYTES + saved.sizeBytes(track.author);
-    own.unsavedBytes += moreUnsavedBytes;
     own.savedAuthors = track.saved() > 0 ? 1 : 0;
     own.newAuthors = track.saved() == 0 && track.applied() > 0 ? 1 : 0;
     user.add(own, 1);
     total.add(own, 1);
+  }
+
+  private Account account(String user) {
+    return users.computeIfAbsent(user, _ -> new Account());
   }
 }

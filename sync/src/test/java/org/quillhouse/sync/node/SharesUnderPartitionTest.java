@@ -1,0 +1,80 @@
+package org.quillhouse.sync.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quotas;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.Edit;
+import org.quillhouse.text.Side;
+import org.quillhouse.text.Stamp;
+
+/// R17 while homes do not hear each other: what they let in meanwhile must all be taken afterwards.
+class SharesUnderPartitionTest {
+  private static final Quotas QUOTAS =
+      new Quotas(
+          Map.of(Limit.BYTES_PER_STORY, 8L << 20, Limit.AUTHORS_PER_STORY, 1_000L),
+          1 << 30,
+          () -> 0);
+
+  private int made;
+
+  @Test
+  void authorsThatTwoStaleHomesLetInLeaveRoomForOthers() {
+    assertRoomIsLeft(nonce -> typed(new Author("mallory", nonce), "x"));
+  }
+
+  @Test
+  void soDoWideCharacters() {
+    assertRoomIsLeft(nonce -> typed(new Author("mallory", nonce), "🙂".repeat(10_000)));
+  }
+
+  @Test
+  void aKeyIsNotKeptWaitingByItsUsersUnsavedPaste() {
+    var copy = new Copy(new Checksum(1));
+    var ana = new Author("ana", 1);
+    var stamp = new Stamp(0, List.of(), 1_000_000);
+    String half = "x".repeat(500_000);
+    copy.addUnsaved(
+        List.of(
+            new Edit.Insert(ana, 0, stamp, null, Side.RIGHT, half),
+            new Edit.Insert(ana, 500_000, null, null, Side.RIGHT, half)),
+        0,
+        true);
+
+    assertThat(fits(copy, new Edit.Insert(ana, 1_000_000, null, null, Side.RIGHT, "."))).isTrue();
+  }
+
+  private void assertRoomIsLeft(IntFunction<Edit> next) {
+    var takenByStaleHomes = new ArrayList<Edit>();
+    for (int home = 0; home < 2; home++) {
+      var stale = new Copy(new Checksum(1));
+      for (Edit edit = next.apply(made++); fits(stale, edit); edit = next.apply(made++)) {
+        stale.addUnsaved(edit, 0, true);
+        takenByStaleHomes.add(edit);
+      }
+    }
+    var copy = new Copy(new Checksum(1));
+    for (Edit edit = next.apply(made++); fits(copy, edit); edit = next.apply(made++)) {
+      copy.addSaved(edit);
+    }
+
+    takenByStaleHomes.forEach(copy::addSaved);
+
+    assertThat(fits(copy, typed(new Author("ben", 1), "Still here."))).isTrue();
+  }
+
+  private static boolean fits(Copy copy, Edit edit) {
+    return new StoryShares(copy, QUOTAS).judge(List.of(edit), false) == null;
+  }
+
+  private static Edit typed(Author author, String text) {
+    return new Edit.Insert(author, 0, null, null, Side.RIGHT, text);
+  }
+}
