@@ -62,6 +62,9 @@ class AttemptTest {
         case Attempt.Write write ->
             write.values().forEach(it -> unsaved.add(replica.setField(author, Turns.FIELD, it, 0)));
         case Attempt.Send send -> {
+          assertThat(send.edits().getFirst().transactionSteps())
+              .as("one put is one transaction")
+              .isEqualTo(send.edits().getLast().end());
           send.edits().forEach(replica::apply);
           unsaved.addAll(send.edits());
         }
