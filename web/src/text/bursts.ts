@@ -34,6 +34,8 @@ export class Bursts {
   readonly #sawEnds: number[] = [];
   /** Pairs of an author's index and a step. */
   readonly #saw: number[] = [];
+  /** For each burst that opens inside a transaction, the one that began it. */
+  readonly #leaders = new Map<number, number>();
   readonly #frontier = new Frontier();
   /** By author's index, how many of their steps any stamp has named. */
   readonly #namedCounts = new Map<number, number>();
@@ -65,6 +67,9 @@ export class Bursts {
     this.#transactionSteps.push(stamp.transactionSteps);
     this.#lamports.push(lamport + 1);
     this.#sawEnds.push(this.#saw.length);
+    if (log.count < log.transactionEnd)
+      this.#leaders.set(this.count - 1, this.leader(log.lastBurst));
+    else log.transactionEnd = log.count + stamp.transactionSteps;
     log.lastBurst = this.#authors.length - 1;
     log.lastBurstStart = log.count;
     this.#frontier.moveToFront(log);
@@ -79,6 +84,16 @@ export class Bursts {
   /** For a burst that was opened here in this turn, and that nobody has been given yet. */
   setTransactionSteps(burst: number, steps: number): void {
     this.#transactionSteps[burst] = steps;
+    for (let later = burst + 1; later < this.count; later++) {
+      if (this.authorOf(later) === this.authorOf(burst)) {
+        this.#leaders.set(later, burst);
+      }
+    }
+  }
+
+  /** The burst that began the transaction in which `burst` opens, or else `burst` itself. */
+  leader(burst: number): number {
+    return this.#leaders.get(burst) ?? burst;
   }
 
   /** The index of the burst's author. */

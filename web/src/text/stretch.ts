@@ -10,6 +10,8 @@ export interface Deed {
   readonly timeMillis: number;
   /** The burst's number, which means something only in the replica that gave it. */
   readonly burst: number;
+  /** The same, but for a transaction of several bursts it is the first of them. */
+  readonly leadingBurst: number;
 }
 
 const NONE: readonly Deed[] = [];
@@ -56,7 +58,13 @@ export class Stretch {
 }
 
 export function deed({ author }: AuthorLog, step: number, burst: number, bursts: Bursts): Deed {
-  return { author, step, timeMillis: 1000 * bursts.epochSeconds(burst), burst };
+  return {
+    author,
+    step,
+    timeMillis: 1000 * bursts.epochSeconds(burst),
+    burst,
+    leadingBurst: bursts.leader(burst),
+  };
 }
 
 function lastStepOn({ from, to }: Piece, { log, step }: Deletion): number {

@@ -138,3 +138,22 @@ test("restoring a figure takes out the one that replaced it, and nothing else", 
 
   expect(changed(drafts[2] as string, restored)).toBe("Dead: 12. More to come.");
 });
+
+test("an edit of several bursts is one revision, where it was made and where it arrived", () => {
+  const [ana, ben] = AUTHORS as [Author, Author];
+  const [maker, reader] = [new Replica(), new Replica()];
+  maker.insert(ben, 0, "He is not guilty of any of the charges.", 0);
+  maker.transact(ana, 60, () => {
+    maker.insert(ana, 0, "Verdict: ", 60);
+    maker.delete(ana, 15, 40, 70);
+  });
+  for (const edit of maker.history.lacking(() => 0, Infinity)) reader.apply(edit);
+
+  expect(maker.history.bursts.count).toBe(3);
+  for (const replica of [maker, reader]) {
+    expect(new Timeline(storyOf(replica)).revisions).toMatchObject([
+      { user: "ben" },
+      { added: 9, cut: 25 },
+    ]);
+  }
+});

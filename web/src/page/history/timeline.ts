@@ -52,7 +52,8 @@ interface Life {
 /**
  * A story's past as a list of revisions, worked out from its characters and markers, so it needs no
  * node. They are in the order in which this laptop got them, since clocks order nothing, and a burst
- * (ten seconds at most) is never split between two. Later edits do not change it. Making one, and
+ * (ten seconds at most) or a transaction is never split between two.
+ * Later edits do not change it. Making one, and
  * showing a revision, each cost O(story).
  */
 export class Timeline {
@@ -71,7 +72,7 @@ export class Timeline {
       .filter(({ name }) => Object.hasOwn(FIELD_LABELS, name) && !isSection(name));
     const bursts = new Map<number, { deed: Deed; cut: number }>();
     const note = (deed: Deed, cut: number) =>
-      bursts.set(deed.burst, { deed, cut: cut + (bursts.get(deed.burst)?.cut ?? 0) });
+      bursts.set(deed.leadingBurst, { deed, cut: cut + (bursts.get(deed.leadingBurst)?.cut ?? 0) });
     for (const { stretch, text } of stretches) {
       note(stretch.typed, 0);
       for (const deed of stretch.deleted) note(deed, text.length);
@@ -79,7 +80,7 @@ export class Timeline {
     for (const { set } of fieldChanges) note(set, 0);
 
     const indexes = this.#group([...bursts.values()].sort((a, b) => a.deed.burst - b.deed.burst));
-    const indexOf = ({ burst }: Deed) => indexes.get(burst) as number;
+    const indexOf = ({ leadingBurst }: Deed) => indexes.get(leadingBurst) as number;
     const revision = (index: number) => this.revisions[index] as Revision;
     for (const { name, value, set } of fieldChanges) {
       revision(indexOf(set)).fields.set(name as FieldName, value);
@@ -138,7 +139,7 @@ export class Timeline {
         });
       }
       previous = deed;
-      indexes.set(deed.burst, this.revisions.length - 1);
+      indexes.set(deed.leadingBurst, this.revisions.length - 1);
     }
     return indexes;
   }

@@ -36,15 +36,27 @@ export function had(story: Causality, later: Deed, earlier: Deed): boolean {
 /** The typing of a stretch, or of its part in `range`. */
 export function typing(stretch: Stretch, range?: Range): Effect {
   const first = range ? stretch.typedAt(range.from) : stretch.typed;
-  const { author, step, burst, timeMillis } = range
+  const { author, step, burst, leadingBurst, timeMillis } = range
     ? stretch.typedAt(range.to - 1)
     : stretch.typedLast;
-  return { author, step, burst, timeMillis, kind: "typed", first: first.step, stretch };
+  return {
+    author,
+    step,
+    burst,
+    leadingBurst,
+    timeMillis,
+    kind: "typed",
+    first: first.step,
+    stretch,
+  };
 }
 
-export function deleting(stretch: Stretch, { author, step, burst, timeMillis }: Deed): Effect {
+export function deleting(
+  stretch: Stretch,
+  { author, step, burst, leadingBurst, timeMillis }: Deed,
+): Effect {
   const first = step - (stretch.typedLast.step - stretch.typed.step);
-  return { author, step, burst, timeMillis, kind: "deleted", first, stretch };
+  return { author, step, burst, leadingBurst, timeMillis, kind: "deleted", first, stretch };
 }
 
 /**

@@ -19,8 +19,8 @@ class ProofTest {
 
   @Test
   void wordsThatNoScreenEverShowedCannotBeSignedOff() {
-    story.insert(ANA, 0, "Found not", 0);
-    story.insert(BEN, 9, " guilty", 0);
+    type(ANA, "Found not");
+    type(BEN, " guilty");
 
     assertThat(proof(9, 7, "Found not guilty").text()).isEqualTo("Found not guilty");
     assertThat(proof(5, 0, "Found").text()).isEqualTo("Found");
@@ -29,11 +29,26 @@ class ProofTest {
 
   @Test
   void aVersionMustHaveAllThatItsDeletesRemove() {
-    story.insert(ANA, 0, "Found not", 0);
-    story.delete(BEN, 5, 9, 0);
+    type(ANA, "Found not");
+    for (int key = 0; key < 4; key++) {
+      story.delete(BEN, 5, 6, 0);
+    }
 
     assertThat(proof(7, 2, "Found").text()).isEqualTo("Found");
     assertThatThrownBy(() -> proof(7, 3, "Found")).hasMessageContaining("refers to");
+  }
+
+  @Test
+  void aVersionMustHaveAllOfAPasteOrNone() {
+    type(ANA, "Found");
+    story.insert(BEN, 5, " guilty of nothing", 0);
+
+    assertThat(proof(5, 18, "Found guilty of nothing").text()).endsWith("nothing");
+    assertThatThrownBy(() -> proof(5, 7, "Found guilty")).hasMessageContaining("part of an edit");
+  }
+
+  private void type(Author author, String keys) {
+    keys.chars().forEach(key -> story.insert(author, story.length(), Character.toString(key), 0));
   }
 
   private Proof.Range proof(int anasSteps, int bensSteps, String text) {

@@ -8,7 +8,8 @@ import org.quillhouse.text.Transactions;
 
 /// Weighs lists of edits, and cuts them to fit messages.
 final class Batches {
-  /// Between two rounds. Faster than this, a receiver would fall behind with every story's messages.
+  /// Between two rounds. Faster than this, a receiver would fall behind with every story's
+  /// messages.
   static final int ROUND_MILLIS = 8;
 
   private static final int MESSAGE_WEIGHT = 32 << 10;
