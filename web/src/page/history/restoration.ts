@@ -93,7 +93,7 @@ function placeOf(story: Source, { author, step }: Character): { from: number; to
       ({ typed, typedLast }) =>
         typed.author === author && typed.step <= step && step <= typedLast.step,
     );
-  const width = own ? own.length / (own.typedLast.step - own.typed.step + 1) : 0;
+  const width = own?.length ? ([...own.text][step - own.typed.step] as string).length : 0;
   return { from: to - width, to };
 }
 

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.laptop;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ final class Rebase {
     }
     long steps = splices.stream().mapToLong(Splice::steps).sum();
     // What is too much for one transaction was several to begin with.
-    if (0 < steps && steps <= Wire.MAX_TRANSACTION_RANGES) {
+    if (steps > 0 && fitsOneTransaction(splices, steps)) {
       after.beginTransaction((int) steps);
     }
     for (Splice splice : splices) {
@@ -75,6 +76,17 @@ final class Rebase {
       }
     }
     return after.history().editsOf(author, 0, Integer.MAX_VALUE);
+  }
+
+  private boolean fitsOneTransaction(List<Splice> splices, long steps) {
+    long deleted = splices.stream().mapToLong(Splice::deleted).sum();
+    long ranges =
+        Arrays.stream(Section.values())
+            .mapToLong(section -> after.idsBetween(section, 0, after.length(section)).size())
+            .sum();
+    // Each splice may cut one range in two, and adds an insert.
+    return steps - deleted <= Wire.MAX_TRANSACTION_CHARACTERS
+        && Math.min(deleted, ranges) + 2L * splices.size() <= Wire.MAX_TRANSACTION_RANGES;
   }
 
   /// The characters that both texts have are in the same order in both.
