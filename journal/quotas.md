@@ -46,7 +46,7 @@ no user is known. Honest saves had a p99 of 273 ms during that attack. With only
 | Attack | 6,627 | 6 | 69 |
 | Calm, after | 684 | 2 | 11 |
 
-The calm rounds differ by more than the attack does, so this does not show that saves stay as fast, and I think that their tail does not. In two earlier runs the attack round had a p99 of 146 and 128 ms, against 17 to 55 when calm.
+The calm rounds differ by more than the attack does, so this does not show that saves stay as fast, and I think that their tail does not. In two earlier runs the attack round had a p99 of 146 and 128 ms, against 17 to 55 when calm; with TLS on three nodes it had 224 ms, against 31 and 35.
 One cause is known: a message is never interrupted, and one offer of 9,000 authors held keys up for about 0.2 s. The charge for time bounds how often that can happen, and not how long it takes.
 
 ## Honest use
