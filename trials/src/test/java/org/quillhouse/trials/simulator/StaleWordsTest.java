@@ -147,6 +147,31 @@ class StaleWordsTest {
     assertThat(three.read(three.c)).isIn(NOT_NOW, "");
   }
 
+  /// The newcomer was down while the replacement ran, so it cannot find the first disk out.
+  @Test
+  void norIsSuchADiskCopiedFromByANewcomer() {
+    d.crash(true);
+    Platter original = c.platter();
+    scene.restartWith(c, new Platter());
+    assertThat(scene.awaitVouching(c, 5_000)).isTrue();
+    scene.cut(a, b);
+    scene.cut(c, b);
+    Author author = scene.offer(a, "not guilty");
+    scene.pass(2_000);
+    assertThat(scene.isSaved(author)).isTrue();
+    c.crash(true);
+    d.start();
+    scene.pass(2_000);
+
+    scene.join(d, c);
+    scene.partition(List.of(b, c, d));
+    scene.cut(c, b);
+    scene.restartWith(c, original.copy());
+    scene.pass(5_000);
+
+    assertThat(scene.read(d)).isEqualTo(NOT_NOW);
+  }
+
   /// The guest `d` gets `c`'s vote, while its offers to the others are held up. Then `c` loses its
   /// disk, and is refilled without those words.
   private Author getAVoteFromALostDisk(boolean powerCut) {
