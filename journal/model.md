@@ -4,7 +4,7 @@ Beside the simulator we keep a small model of the replication rules, in Java, an
 
 ## The problem
 
-The simulator runs the real code, but only samples its behaviours, and only those that its saboteur was written to cause. It passed 102,000 seeds on code in which one wiped disk could give an old read. That takes five cuts in one order.
+The simulator runs the real code, but only samples its behaviours, and only those that its saboteur was written to cause. It passed 102,000 seeds on code in which one wiped disk could give an old read. That takes several cuts in one order.
 A first model of one id in one shard found it, and [a stale vote](stale-words.md), within 151,000 states.
 
 ## The options

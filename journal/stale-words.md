@@ -50,5 +50,5 @@ Of the seeds below 2,000 that have the trouble:
 The second row takes out pledges too, because with them a stale vote cannot put an edit on one disk: the model holds without the news, for a guest. It still lets three "votes" save what nobody has pledged, which a staged test shows. Those four seeds pass with only pledges taken out.
 With nothing taken out, seeds 0 to 11,999 passed at be5b257.
 
-The overlap found one fault of its own at once (seed 2996). A restored folder had caught up with both other homes, and another disk was then lost. Then a node that had been cut off told the first that its disk was old, so it gave up its marks, and the shard needed an operator.
+The overlap found one fault of its own at once (seed 2996). A restored folder had caught up with both other homes. Seconds later a node that had been cut off told it that its disk was old, so it gave up its marks. Just then a disk was lost in another rack, and the shard needed an operator.
 A copy that has begun to catch up now disregards such latecomers.

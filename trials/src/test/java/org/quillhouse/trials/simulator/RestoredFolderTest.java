@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quillhouse.trials.simulator.Scene.NOT_NOW;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.node.Meter;
 
 /// R16. While `b` is down, `a` and `c` save a correction. Then `a` dies, `c` goes back to an
 /// earlier disk, and `b` returns. No node that runs has ever heard of what `c` has lost.
@@ -58,6 +60,27 @@ class RestoredFolderTest {
     scene.pass(3_000);
 
     assertThat(scene.read(scene.a)).isEqualTo(NOT_NOW);
+  }
+
+  /// Another disk may have been lost by then, and the shard would need an operator.
+  @Test
+  void aCopyThatHasCaughtUpIsNotRefilledAgainOnALatecomersWord() {
+    var six = new Scene(6, 1);
+    Platter earlier = six.c.platter().copy();
+    Server latecomer = six.spareBeside(six.c);
+    // Only the latecomer hears the run that is lost.
+    six.partition(List.of(six.c, latecomer));
+    six.c.crash(true);
+    six.c.start();
+    six.pass(2_000);
+    six.partition(List.of(latecomer));
+    six.restartWith(six.c, earlier.markedAsCopied());
+    assertThat(six.awaitVouching(six.c, 5_000)).isTrue();
+
+    six.partition();
+    six.pass(5_000);
+
+    assertThat(Scene.nodeOf(six.c).meter(Meter.OLD_DISKS_TOTAL)).isZero();
   }
 
   @Test
