@@ -33,6 +33,14 @@ The three differ by one line each. The times are the best of 15 on a busy machin
 at is 1,500 kB, so this is missed. What remains is not the count but the cut: a paste that continues its author's run
 used to join it, and now starts an edit of its own, with an author, a size and a head.
 
+`bench text` merges 40,000 offline edits in as well, and loads the order of the text. With the counts left out and then in:
+
+| Figure | Without | With | Target |
+| --- | --: | --: | --: |
+| Size on the wire, kB | 1,515 | 1,559 | 1,500, missed both ways |
+| Memory when loaded, MB | 12.4 | 15.3 | 16 |
+| Memory when received live, MB | 13.3 | 16.2 | 16, now missed |
+
 Two cheaper ways were only reasoned:
 
 - **Count only what is large or has several edits, and never cut a small edit.** It costs the big story
