@@ -38,3 +38,9 @@ Only the chosen ones were built.
   found that in 3 of its first 500 seeds.
 - **Two uploads of a large edit that began alike were joined**, and each sender was acknowledged for the mixture: 10 of 4,000 seeds. A node now compares the parts that overlap.
   A resumed upload skips parts altogether, so a laptop also sends a hash of the whole edit, and can take up only an upload that has the same one.
+
+## What is left
+
+Offers between nodes carry no checksum of the steps before them. A home that finds a guest's edit to differ takes no later one of that author from the guest. But if it had only held or refused the edit, and the twin's steps
+then fill the gap, it takes the next edit on top of those. The clone is told nothing false, but makes that edit again, so its words would be there twice. The simulator checks for that and has not met it. Sending
+that checksum with each offer would close it.
