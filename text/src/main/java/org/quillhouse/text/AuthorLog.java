@@ -222,6 +222,20 @@ final class AuthorLog {
     return spans[span * STRIDE + BURST];
   }
 
+  /// The span that opens `burst`, which must be this author's. Bursts rise from span to span.
+  int firstSpanOf(int burst) {
+    int low = 0;
+    for (int high = spanCount - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (burst(middle) < burst) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   int lastBurst() {
     return spanCount == 0 ? Bursts.NONE : burst(spanCount - 1);
   }

@@ -228,6 +228,20 @@ public final class History implements Known {
     return edits;
   }
 
+  /// How many of the author's first `count` steps are here, less a transaction that `count` cuts.
+  public int wholeStepsWithin(Author author, int count) {
+    AuthorLog log = logs.find(author);
+    if (log == null || count == 0 || count >= log.count()) {
+      return Math.min(count, count(author));
+    }
+    int burst = log.burst(log.spanOf(count - 1));
+    if (burst == Bursts.NONE) {
+      return count;
+    }
+    int start = log.start(log.firstSpanOf(burst));
+    return start + bursts.stamp(burst).transactionSteps() > count ? start : count;
+  }
+
   /// The authors who are `user`, in their order.
   public List<Author> authorsOf(String user) {
     return logs.authorsOf(user);

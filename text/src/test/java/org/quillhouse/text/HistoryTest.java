@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HistoryTest {
@@ -13,6 +14,18 @@ class HistoryTest {
   private static final Author BEN = new Author("ben", 1);
 
   private final History history = new History();
+
+  @Test
+  void aCountInsideATransactionIsRoundedDownToItsStart() {
+    var replica = new Replica();
+    var author = new Author("ana", 9);
+    replica.insert(author, 0, "a", 0);
+    replica.insert(author, 0, "paste", 0);
+    replica.insert(author, 5, "z", 0);
+
+    assertThat(IntStream.rangeClosed(0, 8).map(n -> replica.history().wholeStepsWithin(author, n)))
+        .containsExactly(0, 1, 1, 1, 1, 1, 6, 7, 7);
+  }
 
   @Test
   void aResendAddsOnlyWhatIsNew() {
