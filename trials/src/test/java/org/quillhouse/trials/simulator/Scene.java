@@ -62,6 +62,11 @@ final class Scene {
     return author;
   }
 
+  /// Closes the connections of all those authors.
+  void hangUp() {
+    intruder.leave();
+  }
+
   /// Whether any node has called the author's words saved.
   boolean isSaved(Author author) {
     return world.oracle.script(STORY).published.containsKey(author);
