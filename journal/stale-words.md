@@ -52,3 +52,6 @@ With nothing taken out, seeds 0 to 11,999 passed at be5b257.
 
 The overlap found one fault of its own at once (seed 2996). A restored folder had caught up with both other homes. Seconds later a node that had been cut off told it that its disk was old, so it gave up its marks. Just then a disk was lost in another rack, and the shard needed an operator.
 A copy that has begun to catch up now disregards such latecomers.
+
+Seed 9851 was the simulator's own mistake. It called an original disk that had been put back "made good" because the node vouched, though the one peer that knew better had not been heard yet. It then took that peer's disk too. That is two lost disks,
+and the shard rightly waited for an operator. Such a loss now lasts until the node has met every other, which was the rule for all losses before.
