@@ -5,6 +5,15 @@ import { groupBy } from "./effects";
 const LATE_SECONDS = 3;
 /** A backlog may come in slices, of which only some have a stamp. */
 const SLICE_GAP_MILLIS = 1_000;
+/** If more than this are late in one slice, it is this page that stood still, or saving did. */
+const MAX_LATE_TOGETHER = 4;
+
+interface LateSteps {
+  from: number;
+  to: number;
+  /** When the last of them arrived. */
+  millis: number;
+}
 
 /**
  * The steps that colleagues made some time before they arrived here: what a reporter did offline.
@@ -13,15 +22,17 @@ const SLICE_GAP_MILLIS = 1_000;
 export class LateArrivals {
   /** By user, the least that a stamp has been behind this clock, which is about their clock's error. */
   readonly #leastAges = new Map<string, number>();
-  readonly #late = new Map<Author, { from: number; to: number; millis: number }[]>();
+  readonly #late = new Map<Author, LateSteps[]>();
 
   constructor(user: string, story: Pick<Story, "onArrival">, onLate: () => void) {
     story.onArrival((edits) => {
-      let isAnyLate = false;
-      for (const [author, own] of groupBy(edits, (edit) => edit.author)) {
-        if (author.user !== user && this.#note(author, own)) isAnyLate = true;
-      }
-      if (isAnyLate) onLate();
+      const colleagues = edits.filter(({ author }) => author.user !== user);
+      const late = [...groupBy(colleagues, ({ author }) => author)].filter(([author, own]) =>
+        this.#isLate(author, own),
+      );
+      if (late.length === 0 || late.length > MAX_LATE_TOGETHER) return;
+      for (const [author, own] of late) this.#record(author, own);
+      onLate();
     });
   }
 
@@ -37,23 +48,34 @@ export class LateArrivals {
     this.#late.clear();
   }
 
-  #note(author: Author, edits: Edit[]): boolean {
-    const now = Date.now() / 1000;
-    const ages = edits.flatMap(({ stamp }) => (stamp ? Math.floor(now) - stamp.epochSeconds : []));
+  #isLate(author: Author, edits: Edit[]): boolean {
+    const now = Math.floor(Date.now() / 1000);
+    const ages = edits.flatMap(({ stamp }) => (stamp ? now - stamp.epochSeconds : []));
+    const follows = this.#runningOn(author, edits) !== undefined;
+    if (ages.length === 0) return follows;
     const known = this.#leastAges.get(author.user);
     const least = ages.reduce((a, b) => Math.min(a, b), known ?? Infinity);
-    if (ages.length > 0) this.#leastAges.set(author.user, least);
-    const [from, to] = [edits[0]?.number ?? 0, edits.at(-1)?.end ?? 0];
-    const millis = performance.now();
-    const ranges = this.#late.get(author) ?? [];
-    const last = ranges.at(-1);
-    const follows = last?.to === from && millis - last.millis < SLICE_GAP_MILLIS;
+    this.#leastAges.set(author.user, least);
     // Until an edit has come on time, a colleague's clock is taken to be right.
     const usual = known === undefined || follows ? Math.min(least, 0) : least;
-    const isLate = ages.length > 0 ? ages.some((age) => age - usual >= LATE_SECONDS) : follows;
-    if (!isLate) return false;
-    if (follows) Object.assign(last, { to, millis });
-    else this.#late.set(author, [...ranges, { from, to, millis }]);
-    return true;
+    return ages.some((age) => age - usual >= LATE_SECONDS);
+  }
+
+  #record(author: Author, edits: Edit[]): void {
+    const range = {
+      from: edits[0]?.number ?? 0,
+      to: edits.at(-1)?.end ?? 0,
+      millis: performance.now(),
+    };
+    const last = this.#runningOn(author, edits);
+    if (last) Object.assign(last, range, { from: last.from });
+    else this.#late.set(author, [...(this.#late.get(author) ?? []), range]);
+  }
+
+  /** The late steps that these are the next slice of. */
+  #runningOn(author: Author, edits: Edit[]): LateSteps | undefined {
+    const last = this.#late.get(author)?.at(-1);
+    const isNext = last !== undefined && last.to === edits[0]?.number;
+    return isNext && performance.now() - last.millis < SLICE_GAP_MILLIS ? last : undefined;
   }
 }
