@@ -1,5 +1,7 @@
+import { execFileSync } from "node:child_process";
 import { expect, onTestFinished, test } from "vitest";
 import { expectNothingFromAxe } from "./support/axe";
+import { LAUNCHER } from "./support/cluster";
 import { JavaLaptop } from "./support/java-laptop";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/newsroom";
 import type { Tab } from "./support/tab";
@@ -267,6 +269,29 @@ test("those who stayed are shown what a returning reporter changed", async () =>
   const late = ben.page.getByRole("region", { name: "Made offline" });
   expect(await late.textContent()).toContain("deleted “12”, typed “30”");
   await ben.marks([]);
+});
+
+test("a Java laptop's offline edits are marked and shown too, and a put in its turn is not", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  const java = new JavaLaptop(cluster);
+  onTestFinished(() => java.stop());
+  await java.call("start", { token: tokenOf("cleo"), servers: [cluster.node(2).url] });
+  await java.call("open", { story });
+  await java.call("offline");
+  await java.call("type", { story, at: DRAFT.indexOf("resign"), text: "not " });
+  await replace(ana, "said", "denied");
+  await ana.page.waitForTimeout(3_100);
+
+  await java.call("online");
+
+  await ben.page.getByText("cleo changed 1 place.").waitFor();
+  await ben.marks([GARBLED]);
+  await replace(ana, "gilty", "guilty");
+  await ana.says("Saved");
+  const wanted = (await savedText()).replace("May", "June");
+  execFileSync(LAUNCHER, ["put", story, "--dir", cluster.dir], { input: wanted, stdio: "pipe" });
+  await ben.shows(wanted);
+  await (await arrive("dev")).marks([GARBLED]);
 });
 
 test("colleagues are told when somebody wipes most of the story", async () => {

@@ -9,8 +9,6 @@ import { deedRow, passage, shortened } from "./passage";
 import type { Range } from "./sentences";
 import type { Wording } from "./wordings";
 
-/** A card tells of the start of a long mark, and of a few of the people in it. */
-const MAX_SENTENCES_TOLD = 8;
 const MAX_CLASHES_TOLD = 32;
 const MAX_ROWS = 4;
 
@@ -18,10 +16,9 @@ const MAX_ROWS = 4;
 export function describeMark(
   text: Story,
   range: Range,
-  all: readonly Examination[],
+  sentences: readonly Examination[],
   standing: Standing,
 ): Child[] {
-  const sentences = all.slice(0, MAX_SENTENCES_TOLD);
   const clashes = sentences.flatMap((each) => each.clashes.some(standing, MAX_CLASHES_TOLD));
   const own = new Set(sentences.flatMap((each) => each.own));
   const here = clashes.filter(({ one, other }) => own.has(one) && own.has(other));

@@ -1,5 +1,5 @@
 import type { EditorView } from "@codemirror/view";
-import type { Laptop, Section, Story } from "../../laptop";
+import type { Laptop, Section, Story, StoryVersion } from "../../laptop";
 import { button, type Child, element } from "../element";
 import type { ReviewAnnotations } from "./annotations";
 import type { Standing } from "./clashes";
@@ -8,6 +8,9 @@ import type { Examination, Mark, Marks } from "./marks";
 import { SECTIONS_IN_ORDER, Stepper } from "./stepper";
 import { RESOLVE } from "./unseen-edits";
 import { wordingsOf } from "./wordings";
+
+/** A card tells only of the start of a mark that has more. */
+const MAX_SENTENCES_DRAWN = 24;
 
 const HEADINGS: Record<Standing, { title: string; noun: string; remark: string }> = {
   unchecked: {
@@ -46,7 +49,7 @@ export class MarkList {
   readonly #standing: Standing;
   readonly #options: MarkListOptions;
   /** What the card shows. A check covers that, and not what has arrived since it was drawn. */
-  #shown: Examination[] = [];
+  #shown: { mark: Mark; version: StoryVersion } | undefined;
 
   constructor(standing: Standing, options: MarkListOptions) {
     const { title, noun, remark } = HEADINGS[standing];
@@ -78,18 +81,21 @@ export class MarkList {
     const { laptop, story } = this.#options;
     const standing = this.#standing;
     const text = story.section(mark.text.sectionName);
-    this.#shown = this.#examine(mark);
-    const passage = describeMark(text, mark, this.#shown, standing);
+    this.#shown = { mark, version: story.version() };
+    const sentences = this.#examine(mark, MAX_SENTENCES_DRAWN);
+    const passage = describeMark(text, mark, sentences, standing);
     const mayCheck =
       standing === "unchecked"
         ? laptop.role !== "reader"
         : standing === "checked" && laptop.isEditor;
     if (!mayCheck) return { passage, actions: [] };
-    const wordings = standing === "unchecked" ? wordingsOf(text, this.#shown, standing) : [];
+    const isWhole = mark.finding.length <= MAX_SENTENCES_DRAWN;
+    const wordings =
+      standing === "unchecked" && isWhole ? wordingsOf(text, sentences, standing) : [];
     const buttons = element(
       "div",
       { class: "card-actions" },
-      button({ class: "button primary" }, () => this.#check(this.#shown), "Checked"),
+      button({ class: "button primary" }, () => this.#checkShown(), "Checked"),
       button({ class: "button" }, () => this.#edit(), "Edit"),
       this.stepper.size > 1 && button({ class: "tool" }, () => this.#checkAll(), "Check all"),
     );
@@ -100,15 +106,20 @@ export class MarkList {
   }
 
   /** Sentences of other standings may lie between those of a mark. */
-  #examine(mark: Mark): Examination[] {
-    const sentences = this.#options.marks[mark.text.sectionName].examine(mark);
+  #examine(mark: Mark, most = Infinity): Examination[] {
+    const { to } = mark.finding[most - 1] ?? mark;
+    const sentences = this.#options.marks[mark.text.sectionName].examine({ from: mark.from, to });
     return sentences.filter(({ clashes }) => clashes.standing() === this.#standing);
   }
 
-  #check(sentences: readonly Examination[]): void {
+  #checkShown(): void {
+    if (this.#shown) this.#check(this.#examine(this.#shown.mark), this.#shown.version);
+  }
+
+  #check(sentences: readonly Examination[], seen = this.#options.story.version()): void {
     const { annotations, laptop, onChecked } = this.#options;
     annotations.check(
-      sentences.flatMap(({ effects }) => effects),
+      sentences.flatMap(({ effects }) => effects.filter((effect) => seen.has(effect))),
       laptop.isEditor,
     );
     onChecked();

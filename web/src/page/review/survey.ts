@@ -34,7 +34,7 @@ export interface Findings<Finding> {
 export type Finder<Finding> = (range: Range) => Findings<Finding>;
 
 const START: Caret = { left: undefined };
-const SWEEP_LENGTH = 4_096;
+const SWEEP_LENGTH = 2_048;
 /** With changes in half this many places, it is cheaper to sweep the whole text again. */
 const MAX_WAITING = 2_048;
 /** Changes this close together are looked at as one. */
