@@ -245,8 +245,8 @@ test("an editor who loses the role while offline still gets her words saved, and
   await ana.page.close();
 
   const [asReporter] = cluster.tokens(["ana"], "--role", "reporter");
-  const demoted = await ana.machine.open(asReporter);
   ana.line.mend();
+  const demoted = await ana.machine.open(asReporter);
 
   await demoted.says("Saved");
   expect(await savedText()).toContain("guilty");

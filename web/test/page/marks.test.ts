@@ -1,6 +1,7 @@
 import { describe, expect, test } from "vitest";
 import { typing } from "../../src/page/review/effects";
 import { sentencesOf } from "../../src/page/review/sentences";
+import { Survey } from "../../src/page/review/survey";
 import type { Stretch } from "../../src/text";
 import { Reviewer } from "./support/reviewer";
 
@@ -234,6 +235,25 @@ test.each([", ", ". "])("a live tally whose entries end in '%s' has one mark", (
   expect(hub.receive(...typists).marked()).toHaveLength(1);
   expect(hub.check(true).marked()).toEqual([]);
   expect(hub.marked("checked")).toEqual([]);
+});
+
+test("a survey ends though its finder's places depend on where it looks", () => {
+  const [ana] = desk("x".repeat(10_000));
+  const survey = new Survey(ana.story, (range) => {
+    const found = [];
+    for (let from = range.from; from < range.to; from += 300)
+      found.push({ from, to: Math.min(from + 300, range.to), finding: true });
+    return { searched: range, settled: range.to, found };
+  });
+
+  for (const sweep of [1, 2]) {
+    ana.splice(0, 0, "y".repeat(77 * sweep));
+    survey.sweep();
+    for (let steps = 0; steps < 20; steps++) survey.step();
+
+    expect(survey.finished).toBe(true);
+    expect(survey.places.at(-1)?.to).toBe(ana.text.length);
+  }
 });
 
 describe("a check", () => {

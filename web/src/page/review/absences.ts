@@ -1,7 +1,9 @@
-import type { Deed, Story, StoryVersion } from "../../laptop";
+import type { Author, Deed, Story, StoryVersion } from "../../laptop";
 
 /** A move to another node is over sooner than this, and is not worth a word. */
 const MIN_ABSENCE_MILLIS = 2_000;
+/** Unless somebody did more meanwhile than they could have typed, as a returning reporter does. */
+const MAX_STEPS_UNTOLD = 200;
 const MAX_ABSENCES = 8;
 
 /** The times when this copy was not live, each as its version before and after catching up. */
@@ -48,7 +50,11 @@ export class Absences {
   #return(): boolean {
     const absence = this.#current;
     this.#current = undefined;
-    if (!absence || performance.now() - absence.sinceMillis < MIN_ABSENCE_MILLIS) return false;
+    if (!absence) return false;
+    const isMuch = ([author, count]: [Author, number]) =>
+      count > MAX_STEPS_UNTOLD && !absence.before.has({ author, step: count - MAX_STEPS_UNTOLD });
+    const isBrief = performance.now() - absence.sinceMillis < MIN_ABSENCE_MILLIS;
+    if (isBrief && ![...this.#story.counts()].some(isMuch)) return false;
     const ended = { before: absence.before, after: this.#story.version() };
     this.#ended = [...this.#ended, ended].slice(-MAX_ABSENCES);
     return true;

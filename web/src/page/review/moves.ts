@@ -62,8 +62,8 @@ export class Moves {
   readonly #moves = new Map<Author, Set<Move>>();
   /** By user, the cuts that have a possible clash, whether or not they have been pasted yet. */
   readonly #cuts = new Map<string, Map<string, FollowedCut>>();
-  /** What those users have inserted, as far as `#searched`. */
-  readonly #runs = new Map<string, Run[]>();
+  /** All that each of those users has inserted, as one string. It rules out nearly every search. */
+  readonly #inserted = new Map<string, string>();
   #searched: ReadonlyMap<Author, number>;
 
   /** @param onStale hears of places that must be looked at again */
@@ -102,12 +102,11 @@ export class Moves {
     const before = this.#searched;
     this.#searched = this.#story.counts();
     for (const [author, count] of this.#searched) {
-      const known = this.#runs.get(author.user);
-      if (!known || count === before.get(author)) continue;
+      const inserted = this.#inserted.get(author.user);
+      if (inserted === undefined || count === before.get(author)) continue;
       const runs = this.#story.runs(author, before.get(author) ?? 0, MIN_LENGTH);
-      const grown = known.findLastIndex(({ typed }) => typed.author === author);
-      if (known[grown]?.typed.step === runs[0]?.typed.step && grown >= 0) known.splice(grown, 1);
-      for (const run of runs) known.push(run);
+      if (runs.length === 0) continue;
+      this.#inserted.set(author.user, inserted + textOf(runs));
       for (const { sentences } of this.#cuts.get(author.user)?.values() ?? []) {
         const pasted = sentences.find((sentence) => this.#copiesOf(sentence, runs).length > 0);
         if (pasted) this.#onStale(pasted.place, pasted.place);
@@ -160,7 +159,7 @@ export class Moves {
     const key = `${cut.burst} ${typed.author.key} ${typed.step}`;
     const cuts = this.#cuts.get(user) ?? new Map<string, FollowedCut>();
     const old = cuts.get(key)?.moves ?? [];
-    const runs = sentences.length === 0 ? [] : this.#runsOf(user);
+    const runs = sentences.length === 0 ? [] : this.#runsFor(user, sentences);
     const moves = sentences
       .flatMap((sentence) => this.#copiesOf(sentence, runs).map((copy) => ({ ...sentence, copy })))
       .filter(({ copy }) => this.#story.positionOf(endsOf(copy)[0]) !== undefined);
@@ -177,16 +176,15 @@ export class Moves {
     }
   }
 
-  #runsOf(user: string): Run[] {
-    const runs =
-      this.#runs.get(user) ??
-      [...this.#searched]
-        .filter(([author]) => author.user === user)
-        .flatMap(([author, count]) =>
-          this.#story.runs(author, 0, MIN_LENGTH).filter(({ typed }) => typed.step < count),
-        );
-    this.#runs.set(user, runs);
-    return runs;
+  /** The runs of a user that may hold a copy of one of these. */
+  #runsFor(user: string, sentences: readonly CutSentence[]): Run[] {
+    const all = () =>
+      [...this.#searched.keys()]
+        .filter((author) => author.user === user)
+        .flatMap((author) => this.#story.runs(author, 0, MIN_LENGTH));
+    const inserted = this.#inserted.get(user) ?? textOf(all());
+    this.#inserted.set(user, inserted);
+    return sentences.some(({ text }) => inserted.includes(text)) ? all() : [];
   }
 
   /** The sentences of a cut in which people did not simply take turns. */
@@ -271,6 +269,10 @@ export class Moves {
     }
     return copies;
   }
+}
+
+function textOf(runs: readonly Run[]): string {
+  return runs.map(({ text }) => text).join("\n");
 }
 
 function endsOf({ author, from, to }: IdRange): [Caret, Caret] {

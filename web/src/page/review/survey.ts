@@ -155,7 +155,11 @@ export class Survey<Finding> {
   /** Replaces the places in a range with what the finder finds there now. */
   #look(from: number, to: number): Findings<Finding> {
     const { text } = this;
-    const findings = this.#finder({ from, to: Math.min(to, text.length) });
+    const touched = this.between(from, to);
+    const findings = this.#finder({
+      from: Math.min(from, touched[0]?.from ?? from),
+      to: Math.min(Math.max(to, touched.at(-1)?.to ?? to), text.length),
+    });
     const { searched, found } = findings;
     const first = firstWhere(
       this.#places,
