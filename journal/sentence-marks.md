@@ -83,6 +83,31 @@ is marked; and it compares screens that followed the edits with one that opens t
 
 - **A deleted sentence passed its clash to the next.** Deletes at a sentence's edge were grouped by author, so one word deleted from a sentence that somebody else then cut looked like the first word of the sentence after. Each delete is now read in the text that its author had.
 - **A late paste was missed.** If the colleague's delete arrived between the cut and the paste, the paste had seen it, though the clipboard had not. The cut now stands for the copy.
-- **Screens disagreed**, in about one random history of a thousand. A look at a few sentences could see half of a cut, and what it learned was never taken back. A cut is now always read whole, and its moves are replaced.
+- **Screens disagreed.** A look at a few sentences could see half of a cut, and what it learned was never taken back. A cut is now always read whole, and its moves are replaced.
+- **A move rested on itself.** A copy can lie among the markers of its own original, and then the survey never ended. A move now inherits only from earlier ones.
 - **A wrong model.** At first it required each *sentence* to have been a sentence on somebody's screen. Typing a letter before "Mr." ends a sentence there without changing a word of the next, so it now asks only that the wording was on a screen.
 
+The five properties then passed 5,000 histories each.
+
+## A composition
+
+CodeMirror keeps an input method alive only if the text node that it composes in is untouched. We had been told that only a colleague's key *at* the composition broke it. In Chromium a key just before it, just after it, or in the
+middle of its line each left "つな" in the story. Changing that node by hand would need CodeMirror's private parts, and was not built. An edit that would land in the node now waits until the composition ends.
+
+## Cost
+
+`./quillhouse bench browser --nodes 3 --runs 1 --seconds 20`, old and new side by side, while other work held the machine at a load of 60 to 90 on 32 cores. So the times are noisy, and CPU time is the better guide.
+It is that of the page's main thread for 200 keys among 150 typists, and includes the first sweep of two million characters.
+
+| Version | Old, CPU s | New, CPU s | Old, p99 ms | New, p99 ms |
+| --- | --: | --: | --: | --: |
+| As first written | 6.0 | 9.5 | 34 | 39 |
+| The sweep comes before changes, and a user's inserts are kept for searching | 7.2 | 10.5 | 33 | 38 |
+| Changes gather for 20 times as long as the last lot took, up to 2 s | 6.5 | 8.0 | 35 | 39 |
+| No work for 24 ms after the user's key | 7.0 | 8.5 | 30 | 32 |
+
+The first version looked cheaper than the second only because its sweep never finished: it showed 1,258 marks of about 3,800. In the last run the worst key during the merge took 35 ms (old: 33), and
+a first open 1,591 ms (old: 1,688). **Neither version met the target for opening at that load, and the new one missed that for p99 by 0.3 ms.**
+
+A story with no sentence ends is one sentence, and looking at it whole for each key would take most of a second (reasoned, not run). So a sentence is cut into overlapping parts where it has 4,096 characters on each side,
+at spaces chosen by a hash of what precedes them, which every copy finds alike.
