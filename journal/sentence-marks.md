@@ -111,3 +111,4 @@ a first open 1,591 ms (old: 1,688). **Neither version met the target for opening
 
 A story with no sentence ends is one sentence, and looking at it whole for each key would take most of a second (reasoned, not run). So a sentence is cut into overlapping parts where it has 4,096 characters on each side,
 at spaces chosen by a hash of what precedes them, which every copy finds alike.
+With the story as one paragraph and no stops, the page took 13.1 s of CPU (old: 11.8 s), and p99 was 61 ms (old: 100 ms), in one run each: both missed.
