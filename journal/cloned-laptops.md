@@ -34,6 +34,7 @@ Only the chosen ones were built.
 - **Nothing may be sent that builds on an unacknowledged step of another author**, such as one from before a restart. The node would take it for the twin's character, and a delete would remove the twin's words.
   It costs a round trip for each such author.
 - **The new edits must be on the laptop's disk before they are sent.** Otherwise a crash has them made a third time. In a browser, the tab that replaces the log first wins, and the others reload.
+- **Keys that both typed alike, in the same place and second, are the same steps**, and are saved once. Nothing tells them from what was typed before the machine was cloned.
 - **The new author may be the twin's too**, since both draw the same numbers. Then it forks again. Our first count of rebases that were not yet on disk went below zero in that case, and the laptop never sent again. The simulator
   found that in 3 of its first 500 seeds.
 - **Two uploads of a large edit that began alike were joined**, and each sender was acknowledged for the mixture: 10 of 4,000 seeds. A node now compares the parts that overlap.

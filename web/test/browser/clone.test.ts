@@ -21,7 +21,8 @@ test("a cloned browser keeps its words and its caret, and its twin's words are n
   clone.line.cut();
   await twin.type("He is guilty as charged.");
   await twin.says("Saved");
-  await clone.type("He is free.");
+  // The same first keys in the same second would be the same steps, and so be saved only once.
+  await clone.type("She is free.");
   await clone.press("ArrowLeft", "free.".length);
 
   clone.line.mend();
@@ -31,7 +32,7 @@ test("a cloned browser keeps its words and its caret, and its twin's words are n
   await clone.says("Saved");
 
   const text = await savedText();
-  expect(text.replace("He is now free.", "")).toBe("He is guilty as charged.");
+  expect(text.replace("She is now free.", "")).toBe("He is guilty as charged.");
   await Promise.all([twin.shows(text), clone.shows(text)]);
   await clone.page.reload();
   await clone.shows(text);
