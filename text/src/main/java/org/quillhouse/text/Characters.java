@@ -15,23 +15,28 @@ final class Characters {
   private static final byte[] NONE = {};
   private static final byte[][] NO_CHUNKS = {};
 
-  /// The chunks before the last, whose lengths tell their widths.
-  private byte[][] full = NO_CHUNKS;
+  /// All the chunks, once there are two. The length of a full one tells its width.
+  private byte[][] chunks = NO_CHUNKS;
 
   private int fullCount;
   private int fullBytes;
   private byte[] last = NONE;
   private int lastWidth = 1;
 
+  /// Until one is, a read need not ask which chunk it is in, a branch that cannot be predicted.
+  private boolean isAnyWide;
+
   Characters() {}
 
   /// For reading what `other` has now, in its own arrays.
   Characters(Characters other) {
-    full = other.full;
+    // The last entry changes as that chunk grows or widens.
+    chunks = other.fullCount == 0 ? NO_CHUNKS : other.chunks.clone();
     fullCount = other.fullCount;
     fullBytes = other.fullBytes;
     last = other.last;
     lastWidth = other.lastWidth;
+    isAnyWide = other.isAnyWide;
   }
 
   /// Stores the `length` characters of `text` from `slot` on.
@@ -127,10 +132,13 @@ final class Characters {
   }
 
   private byte[] chunk(int slot) {
-    return slot >>> CHUNK_BITS == fullCount ? last : full[slot >>> CHUNK_BITS];
+    return fullCount == 0 ? last : chunks[slot >>> CHUNK_BITS];
   }
 
   private int width(int slot) {
+    if (!isAnyWide) {
+      return 1;
+    }
     return slot >>> CHUNK_BITS == fullCount ? lastWidth : chunk(slot).length >>> CHUNK_BITS;
   }
 
@@ -157,20 +165,27 @@ final class Characters {
     }
     int part = Math.min(to, chunkEnd(from)) - from;
     if ((offset(from) + part) * lastWidth > last.length) {
-      last = Arrays.copyOf(last, Math.min(CHUNK, offset(from) + part + from / 4 + 4) * lastWidth);
+      setLast(Arrays.copyOf(last, Math.min(CHUNK, offset(from) + part + from / 4 + 4) * lastWidth));
     }
     return part;
   }
 
   private void closeChunk() {
-    if (fullCount == full.length) {
-      full = Arrays.copyOf(full, 2 * fullCount + 2);
+    if (fullCount + 2 > chunks.length) {
+      chunks = Arrays.copyOf(chunks, 2 * fullCount + 2);
     }
     int bytes = CHUNK * lastWidth;
-    full[fullCount++] = last.length == bytes ? last : Arrays.copyOf(last, bytes);
+    chunks[fullCount++] = last.length == bytes ? last : Arrays.copyOf(last, bytes);
     fullBytes += bytes;
-    last = NONE;
+    setLast(NONE);
     lastWidth = 1;
+  }
+
+  private void setLast(byte[] bytes) {
+    last = bytes;
+    if (fullCount > 0) {
+      chunks[fullCount] = bytes;
+    }
   }
 
   /// Stores the low bytes in a loop with no branch, and says whether that was all there was.
@@ -215,7 +230,8 @@ final class Characters {
         widened[slot * wider + i] = last[slot * lastWidth + i];
       }
     }
-    last = widened;
+    setLast(widened);
+    isAnyWide = true;
     lastWidth = wider;
   }
 }
