@@ -45,7 +45,7 @@ Homes see no tokens. A guest therefore names the editors among its users (`Edito
 
 ## A part of a version
 
-A laptop whose version passes 512 KB gives its own user's authors and then those with the most steps. It is sent the pages of the others again, which is harmless. On three real nodes a thief's 25,088
+A laptop whose version passes 512 KB gives its own user's authors and then those with the most steps. It is sent the pages of the others again, which is harmless. On three real nodes a thief's
 authors made a version of 1,103,932 bytes, and an editor's typing in Chromium was saved before and after a reload.
 
 ## What is left

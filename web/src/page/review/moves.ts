@@ -12,6 +12,11 @@ const AFTER_MILLIS = 3_600_000;
 /** A cut is followed across this many stretches that it did not hit. */
 const MAX_SKIPPED = 256;
 const MAX_COPIES = 8;
+/**
+ * Of one user's cuts, this many sentences with a possible clash are followed. Each move is carried
+ * into the later ones, so thousands of overlapping cuts would otherwise hang the page.
+ */
+const MAX_FOLLOWED_SENTENCES = 256;
 
 /** A sentence, or part of one, that somebody cut and put in again. */
 export interface Move {
@@ -64,6 +69,8 @@ export class Moves {
   readonly #cuts = new Map<string, Map<string, FollowedCut>>();
   /** All that each of those users has inserted, as one string. It rules out nearly every search. */
   readonly #inserted = new Map<string, string>();
+  /** By user, how many sentences those cuts have. */
+  readonly #followed = new Map<string, number>();
   #searched: ReadonlyMap<Author, number>;
 
   /** @param onStale hears of places that must be looked at again */
@@ -152,11 +159,15 @@ export class Moves {
   }
 
   #follow({ cut, among }: Cut): void {
-    const sentences = this.#contested(cut, among);
     const { user } = cut.author;
-    if (sentences.length === 0 && !this.#cuts.has(user)) return;
     const { typed } = among[0] as Stretch;
     const key = `${cut.burst} ${typed.author.key} ${typed.step}`;
+    const ofOtherCuts =
+      (this.#followed.get(user) ?? 0) - (this.#cuts.get(user)?.get(key)?.sentences.length ?? 0);
+    const room = MAX_FOLLOWED_SENTENCES - ofOtherCuts;
+    const sentences = room > 0 ? this.#contested(cut, among).slice(0, room) : [];
+    if (sentences.length === 0 && !this.#cuts.has(user)) return;
+    this.#followed.set(user, ofOtherCuts + sentences.length);
     const cuts = this.#cuts.get(user) ?? new Map<string, FollowedCut>();
     const old = cuts.get(key)?.moves ?? [];
     const runs = sentences.length === 0 ? [] : this.#runsFor(user, sentences);

@@ -1,0 +1,36 @@
+import { expect, test } from "vitest";
+import { Author } from "../../src/text";
+import { deleteEdit, fieldEdit, insertEdit } from "../../src/text/edit";
+import { idRange } from "../../src/text/id";
+import { Reviewer } from "./support/reviewer";
+
+const STAMP = { epochSeconds: 0, saw: [], transactionSteps: 0 };
+const [RUNS, LENGTH] = [60, 256];
+
+/** How often a review asks who had seen what, of a text that one user has cut `cuts` times. */
+function questionsFor(cuts: number): number {
+  const { replica, story, marks } = new Reviewer("eve");
+  const author = (nonce: number) => Author.of("mallory", String(nonce).padStart(16, "0"));
+  const typist = author(0);
+  for (let run = 0, step = 0; run < RUNS; run++, step += LENGTH + 1) {
+    replica.apply(insertEdit(typist, step, STAMP, undefined, "right", "x".repeat(LENGTH)));
+    replica.apply(fieldEdit(typist, step + LENGTH, STAMP, "slug", ""));
+  }
+  for (let cut = 1; cut <= cuts; cut++) {
+    const start = (cut % RUNS) * (LENGTH + 1);
+    const target = idRange(typist, start + ((cut * 37) % (LENGTH - 8)), start + LENGTH);
+    replica.apply(deleteEdit(author(cut), 0, STAMP, target, false));
+  }
+  let questions = 0;
+  const { concurrent } = story;
+  story.concurrent = (a, b) => {
+    questions++;
+    return concurrent(a, b);
+  };
+  while (!marks.survey.finished) marks.survey.step();
+  return questions;
+}
+
+test("overlapping cuts that all look like moves cost a review no more than their number", () => {
+  expect(questionsFor(1_200)).toBeLessThan(4 * questionsFor(300));
+});
