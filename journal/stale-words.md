@@ -48,7 +48,7 @@ Of the seeds below 2,000 that have the trouble:
 | The seal | `lone_witness` | 382 | 11 |
 
 The second row takes out pledges too, because with them a stale vote cannot put an edit on one disk: the model holds without the news, for a guest. It still lets three "votes" save what nobody has pledged, which a staged test shows. Those four seeds pass with only pledges taken out.
-With nothing taken out, seeds 0 to 11,999 passed at be5b257.
+With nothing taken out, seeds 0 to 11,999 passed at be5b257, and 20,000 to 24,999 at 9a92f6d.
 
 The overlap found one fault of its own at once (seed 2996). A restored folder had caught up with both other homes. Seconds later a node that had been cut off told it that its disk was old, so it gave up its marks. Just then a disk was lost in another rack, and the shard needed an operator.
 A copy that has begun to catch up now disregards such latecomers.
