@@ -60,6 +60,18 @@ A sign-off used to reach open pages as an edit. Neither of the first two options
 | Also write a small edit into the draft | A kill would load the draft again. |
 | **The node tells the other nodes, and they tell their laptops** | Chosen. It is only a hint, so a page also asks when it reconnects, and every 30 s. |
 
+At first each page then fetched the whole list, and an editor's page does that before a kill. Now a listing has a cursor, and the next has only what has changed since.
+Editors also have their own places among the requests, and a page rests half a second between two. We measured one sign-off in a story that had 500, with 1,200 readers
+asking three nodes at once, four times each way. The machine was overloaded, so the times are noisy.
+
+| | Sent | The nodes' CPU | A kill made meanwhile |
+| --- | --: | --: | --: |
+| The whole list | 460 MB | 34 to 44 s | 8.6 to 10.6 s |
+| **What has changed** | 1.6 to 2.0 MB | 1.2 to 2.7 s | 68 to 255 ms |
+
+The cursor is a count and a hash of the ids. A version would have grown with every node that ever signed, and a time would have missed a sign-off that was saved late.
+Those two were only reasoned. A page still fetches the whole list when it opens.
+
 The desk's rows need no message. `_signoffs@verdict` is placed by the part after the `@`, so the home that lists a story has its sign-offs on the same disk.
 
 ## A kill with a fast clock

@@ -53,6 +53,7 @@ export interface Listing {
   now: string;
   signOffs: SignOff[];
   items: Item[];
+  cursor: string;
 }
 
 /** The desk said no. Any other failure leaves it unknown what became of a request. */
@@ -66,8 +67,16 @@ export class SignOffs {
     this.#path = `/api/stories/${story}/sign-offs`;
   }
 
-  async list(): Promise<Listing> {
-    return (await this.#ask("")).json();
+  /** All of them. Only what has changed since `earlier` is fetched. */
+  async list(earlier: Listing | undefined): Promise<Listing> {
+    const answer = await this.#ask(earlier ? `?after=${earlier.cursor}` : "");
+    const news: Listing & { partial: boolean } = await answer.json();
+    if (!earlier || !news.partial) return news;
+    return {
+      ...news,
+      signOffs: lastOfEach([...earlier.signOffs, ...news.signOffs], ({ id }) => id),
+      items: lastOfEach([...earlier.items, ...news.items], ({ uri }) => uri),
+    };
   }
 
   /** Sending the same approval again is safe. */
@@ -91,4 +100,8 @@ export class SignOffs {
     const { detail } = await answer.json();
     throw answer.status < 500 ? new Refusal(detail) : new Error(detail);
   }
+}
+
+function lastOfEach<T>(all: T[], keyOf: (one: T) => string): T[] {
+  return [...new Map(all.map((one) => [keyOf(one), one])).values()];
 }

@@ -7,6 +7,9 @@ const RETRY_MILLIS = 2_000;
 /** A node says when there is a new sign-off, but one that dies at that moment may not. */
 const RECHECK_MILLIS = 30_000;
 
+/** However fast sign-offs come, as in a kill of every item, a page asks no more often than this. */
+const REST_MILLIS = 500;
+
 /** An item with its sign-offs. */
 export interface ItemHistory extends Item {
   /** Earliest first. */
@@ -26,8 +29,13 @@ export class WireRecord {
   trouble: string | undefined;
   readonly #story: Story;
   readonly #listeners: (() => void)[] = [];
+  #listing: Listing | undefined;
+  #hasNews = false;
+  #isFollowingNews = false;
   #aheadMillis = 0;
   #asked = 0;
+  /** The latest of those requests that has been answered. */
+  #answered = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(story: Story) {
@@ -38,7 +46,7 @@ export class WireRecord {
       if (story.live && !wasLive) this.refresh();
       wasLive = story.live;
     });
-    story.onSignOff(() => this.refresh());
+    story.onSignOff(() => this.#followNews());
     document.addEventListener("visibilitychange", () => this.#refreshIfWatched());
     this.#refreshIfWatched();
   }
@@ -60,10 +68,12 @@ export class WireRecord {
   async fetch(): Promise<{ now: string; items: ItemHistory[] }> {
     const asked = ++this.#asked;
     try {
-      const listing = await this.signOffs.list();
+      const listing = await this.signOffs.list(this.#listing);
       const items = itemsOf(listing);
-      if (asked === this.#asked) {
+      if (asked > this.#answered) {
+        this.#answered = asked;
         this.#aheadMillis = Date.parse(listing.now) - Date.now();
+        this.#listing = listing;
         this.items = items;
         const lifts = items.flatMap(({ until }) => (until ? [Date.parse(until)] : []));
         this.#settle(undefined, Math.min(RECHECK_MILLIS, Math.min(...lifts) - this.nowMillis + 50));
@@ -76,6 +86,18 @@ export class WireRecord {
       }
       throw failure;
     }
+  }
+
+  async #followNews(): Promise<void> {
+    this.#hasNews = true;
+    if (this.#isFollowingNews) return;
+    this.#isFollowingNews = true;
+    while (this.#hasNews) {
+      this.#hasNews = false;
+      await this.fetch().catch(() => {});
+      await new Promise((wake) => setTimeout(wake, REST_MILLIS));
+    }
+    this.#isFollowingNews = false;
   }
 
   #settle(trouble: string | undefined, againMillis: number): void {

@@ -33,8 +33,6 @@ public final class SignOffRoutes {
   /// For the words joined, as a string, and as the bytes of the answer.
   private static final int BYTES_A_CHARACTER = 8;
 
-  private record Listing(Instant now, List<SignOffs.Summary> signOffs, List<WireItem> items) {}
-
   private final Archive archive;
   private final ArchivedStories archived;
   private final Feed feed;
@@ -49,6 +47,7 @@ public final class SignOffRoutes {
   private final Hatch shortWords = new Hatch(32);
   private final Hatch longWords = new Hatch(2);
   private final Hatch lists = new Hatch(16);
+  private final Hatch editorsLists = new Hatch(16);
   private final Hatch proofs = new Hatch(4);
 
   public SignOffRoutes(
@@ -65,7 +64,7 @@ public final class SignOffRoutes {
   public List<Route> routes() {
     return List.of(
         Route.post(SIGN_OFFS, Role.EDITOR, this::sign),
-        Route.get(SIGN_OFFS, Role.READER, lists.serving(this::list)),
+        Route.get(SIGN_OFFS, Role.READER, this::list),
         Route.get(
             "/api/stories/{story}/proof",
             Role.READER,
@@ -81,7 +80,15 @@ public final class SignOffRoutes {
   /// Under way or waiting. Any thread may ask.
   public int requests() {
     return Stream.of(
-            signingWords, holdsAndKills, polls, lookUps, shortWords, longWords, lists, proofs)
+            signingWords,
+            holdsAndKills,
+            polls,
+            lookUps,
+            shortWords,
+            longWords,
+            lists,
+            editorsLists,
+            proofs)
         .mapToInt(Hatch::crowd)
         .sum();
   }
@@ -134,10 +141,13 @@ public final class SignOffRoutes {
     return origin.equals(archived.originOf(story)) ? signOffs : signOffsOf(story);
   }
 
+  /// An editor looks at the list before every kill, so must not wait behind those who only watch.
   private Response list(Request request) throws InterruptedException, CoreBusyException {
-    SignOffs signOffs = signOffsOf(request.name("story"));
-    Instant now = clock.instant();
-    return Response.json(new Listing(now, signOffs.summaries(), signOffs.items(now)));
+    String after = request.query().getOrDefault("after", List.of("")).getFirst();
+    Hatch hatch = request.hasRole(Role.EDITOR) ? editorsLists : lists;
+    return hatch.serve(
+        request,
+        () -> Response.json(Listing.of(signOffsOf(request.name("story")), after, clock.instant())));
   }
 
   private Response proof(Request request) throws InterruptedException, CoreBusyException {

@@ -4,11 +4,14 @@ import static java.util.Comparator.comparing;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -45,13 +48,16 @@ public final class SignOffs {
       boolean withdrawn) {}
 
   private final Map<String, Statement> byId = new TreeMap<>();
+  private final List<String> idsAsSaved = new ArrayList<>();
   private final Map<String, List<String>> followers = new HashMap<>();
 
   SignOffs(List<Edit.SignOff> edits) {
     for (Edit.SignOff edit : edits) {
       Statement statement = Statement.decode(edit.statement());
+      String id = statement.id();
+      idsAsSaved.add(id);
       // Two attempts at one request may have come either side of an embargo's end.
-      byId.merge(statement.id(), statement, (a, b) -> a.withdraws() == null ? b : a);
+      byId.merge(id, statement, (a, b) -> a.withdraws() == null ? b : a);
     }
     byId.forEach((id, statement) -> {
       if (statement.follows() != null) {
@@ -73,18 +79,59 @@ public final class SignOffs {
   /// The state of each item, in the order of their first releases. A kill is never followed, so it
   /// wins over whatever was done unaware of it.
   public List<WireItem> items(Instant now) {
+    return items(_ -> true, now);
+  }
+
+  /// The items that have one of these sign-offs, or an embargo that ends between the two times.
+  List<WireItem> itemsChanged(Set<String> ids, Instant then, Instant now) {
+    var origins = new HashSet<String>();
+    byId.forEach((id, it) -> {
+      if (ids.contains(id) || it.isEmbargoedAt(then) != it.isEmbargoedAt(now)) {
+        origins.add(originOf(id, it).id());
+      }
+    });
+    return items(origins::contains, now);
+  }
+
+  private List<WireItem> items(Predicate<String> byOrigin, Instant now) {
     var byUri = new LinkedHashMap<String, WireItem>();
     BinaryOperator<WireItem> winner =
         (earlier, later) -> later.state().compareTo(earlier.state()) >= 0 ? later : earlier;
     byId.entrySet().stream()
-        .filter(entry -> followersOf(entry.getKey()).isEmpty())
-        .map(Map.Entry::getValue)
+        .filter(it -> byOrigin.test(originOf(it.getKey(), it.getValue()).id()))
+        .filter(it -> followersOf(it.getKey()).isEmpty())
         .sorted(
-            comparing((Statement it) -> it.first().signedAt())
-                .thenComparingInt(Statement::revision))
-        .map(latest -> WireItem.of(latest, now))
+            comparing((Map.Entry<String, Statement> it) ->
+                    originOf(it.getKey(), it.getValue()).signedAt())
+                .thenComparingInt(it -> it.getValue().revision()))
+        .map(latest -> WireItem.of(latest.getValue(), now))
         .forEach(item -> byUri.merge(item.uri(), item, winner));
     return List.copyOf(byUri.values());
+  }
+
+  /// As [Statement#first], which would hash the statement again.
+  private static Statement.Origin originOf(String id, Statement statement) {
+    Statement.Origin origin = statement.origin();
+    return origin == null ? new Statement.Origin(id, statement.signedAt()) : origin;
+  }
+
+  /// In the order in which this node got them. One that was saved twice is there twice.
+  List<String> idsAsSaved() {
+    return Collections.unmodifiableList(idsAsSaved);
+  }
+
+  /// These, and those whose summaries they change: the ones that they follow or conflict with.
+  Set<String> withRelatives(List<String> ids) {
+    var all = new HashSet<>(ids);
+    for (String id : ids) {
+      find(id)
+          .map(Statement::follows)
+          .ifPresent(earlier -> {
+            all.add(earlier);
+            all.addAll(followersOf(earlier));
+          });
+    }
+    return all;
   }
 
   Optional<Statement> findFirst(Predicate<Statement> test) {
@@ -104,7 +151,13 @@ public final class SignOffs {
 
   /// Earliest first, in an order that all nodes agree on.
   List<Summary> summaries() {
-    return byId.values().stream()
+    return summaries(byId.keySet());
+  }
+
+  List<Summary> summaries(Set<String> ids) {
+    return ids.stream()
+        .sorted()
+        .flatMap(id -> find(id).stream())
         .sorted(comparing(Statement::signedAt).thenComparingInt(Statement::revision))
         .map(this::summaryOf)
         .toList();
