@@ -2,6 +2,16 @@ import { ROLES, type Role } from "./wire/reply";
 
 /** Whom a token names. Only a node can check that, but a laptop must work without one. */
 export function claimsOf(token: string): { user: string; role: Role } {
+  const { user, role } = read(token);
+  return { user, role: ROLES.find((known) => known === role) ?? "reporter" };
+}
+
+/** Whether it is a customer's, with which no laptop can connect. */
+export function isForFeed(token: string): boolean {
+  return read(token).role === "wire";
+}
+
+function read(token: string): { user: string; role: unknown } {
   let claims: { sub?: unknown; role?: unknown } | undefined;
   try {
     const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
@@ -12,5 +22,5 @@ export function claimsOf(token: string): { user: string; role: Role } {
   }
   if (typeof claims?.sub !== "string" || !claims.sub)
     throw new RangeError("the token names no user");
-  return { user: claims.sub, role: ROLES.find((role) => role === claims.role) ?? "reporter" };
+  return { user: claims.sub, role: claims.role };
 }

@@ -1,5 +1,5 @@
 import { Laptop } from "../laptop";
-import { claimsOf } from "../laptop/token";
+import { claimsOf, isForFeed } from "../laptop/token";
 import { storyIdIn } from "./addresses";
 import { findNodesWith } from "./api";
 import { showCluster } from "./cluster/cluster-page";
@@ -28,6 +28,7 @@ async function start(): Promise<void> {
   if (earlier !== undefined && earlier !== currentUser()) return;
   const token = currentToken() ?? (await askToSignIn());
   if (earlier === undefined) leaveWhenSignedOut(claimsOf(token).user, () => running);
+  if (isForFeed(token)) return showFeedOnly(claimsOf(token).user);
   const id = storyIdIn(location.pathname);
   if (id === undefined && /^\/stories\/./.test(location.pathname)) return showBadAddress();
   if (location.pathname === "/cluster") return showCluster(token);
@@ -43,6 +44,24 @@ async function start(): Promise<void> {
   // Both are missing on plain HTTP to another machine, where the page needs a network to load.
   await navigator.serviceWorker?.register("/service-worker.js").catch(console.warn);
   await navigator.storage?.persist().catch(console.warn);
+}
+
+function showFeedOnly(user: string): void {
+  onNewToken(() => location.reload());
+  document.body.replaceChildren(
+    masthead(),
+    element(
+      "main",
+      { class: "message" },
+      element("h1", {}, "This account is for the wire feed"),
+      element(
+        "p",
+        {},
+        `You are signed in as ${user}, a customer. Your wire system can read the feed at /api/wire, but the desk and its drafts are for the newsroom. If you work there, ask an operator for another role.`,
+      ),
+      button({ class: "button primary" }, signOut, "Sign out"),
+    ),
+  );
 }
 
 function showBadAddress(): void {

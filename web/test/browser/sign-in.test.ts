@@ -22,7 +22,7 @@ beforeAll(async () => {
     scope: "profile groups",
     userClaim: "sub",
     groupsClaim: "groups",
-    roles: { staff: "reader", newsroom: "reporter", subeditors: "editor" },
+    roles: { clients: "wire", staff: "reader", newsroom: "reporter", subeditors: "editor" },
     validForSeconds: 3600,
   };
   for (const file of files) writeFileSync(file, JSON.stringify(settings));
@@ -48,14 +48,14 @@ async function codeFor(username: string, claims: object) {
   return { code, verifier };
 }
 
-async function logIn(page: Page, user: string): Promise<void> {
+async function logIn(page: Page, user: string, group = "newsroom"): Promise<void> {
   await page.locator("[name=username]").fill(user);
-  await page.locator("[name=claims]").fill(JSON.stringify({ groups: ["newsroom"] }));
+  await page.locator("[name=claims]").fill(JSON.stringify({ groups: [group] }));
   await page.locator("[type=submit]").click({ noWaitAfter: true });
 }
 
 test("a sign-in begun on one node ends on another, with the best role of its groups", async () => {
-  const back = await codeFor("dara", { groups: ["choir", "subeditors", "staff"] });
+  const back = await codeFor("dara", { groups: ["choir", "clients", "subeditors", "staff"] });
   const { token } = await (await post(1, "finish", back)).json();
 
   expect(claimsOf(token)).toEqual({ user: "dara", role: "editor" });
@@ -107,4 +107,25 @@ test("a reporter signs in, is signed out mid-story, signs in again and loses not
   await expect.poll(() => savedText()).toBe("Signed in. Signed out.");
   await expect.poll(() => popup.isClosed()).toBe(true);
   await expect.poll(() => tab.page.getByRole("dialog").count()).toBe(0);
+});
+
+test("a customer who signs in is told what the account is for, and gets only the feed", async () => {
+  const { token } = await (
+    await post(1, "finish", await codeFor("gus", { groups: ["clients"] }))
+  ).json();
+  const headers = { Authorization: `Bearer ${token}` };
+  const statusOf = async (path: string) =>
+    (await fetch(cluster.node(2).url + path, { headers })).status;
+  expect([await statusOf("/api/wire"), await statusOf("/api/stories")]).toEqual([200, 403]);
+
+  const machine = await Machine.start();
+  await machine.context.route(/fonts\.googleapis|favicon/, (route) => route.fulfill());
+  const tab = await machine.visit(`${cluster.node(0).url}/stories/${story}`);
+  await tab.button("Sign in with Agency ID").click();
+  await logIn(tab.page, "gus", "clients");
+
+  await tab.page.getByRole("heading", { name: "This account is for the wire feed" }).waitFor();
+  expect(await tab.editor.count()).toBe(0);
+  await tab.button("Sign out").click();
+  await tab.button("Sign in with Agency ID").waitFor();
 });
