@@ -4,6 +4,9 @@ import type { Notices } from "../notices";
 
 const CARRIED_ON = "carried-on";
 
+/** Keys that are pressed while another page loads are lost, so this one waits for a pause. */
+const PAUSE_MILLIS = 5_000;
+
 /**
  * When an operator archives the story, this laptop's copy is erased and the page goes on to the
  * story that carries its text on. With unsent edits it stays, since they exist nowhere else.
@@ -11,11 +14,20 @@ const CARRIED_ON = "carried-on";
 export function followIfArchived(story: Story, notices: Notices): void {
   explainArrival(notices);
   let isLeaving = false;
+  let typing: ReturnType<typeof setTimeout> | undefined;
+  const onKey = () => {
+    clearTimeout(typing);
+    typing = setTimeout(() => {
+      typing = undefined;
+      void check();
+    }, PAUSE_MILLIS);
+  };
+  for (const event of ["keydown", "beforeinput"]) addEventListener(event, onKey, true);
   const check = async () => {
     const { archived } = story;
     if (!archived || isLeaving) return;
     const address = storyAddress(archived.successor);
-    if (!archived.readable && story.unsaved === 0) {
+    if (!archived.readable && story.unsaved === 0 && typing === undefined) {
       isLeaving = true;
       if (story.isBlank) return location.replace(`${address}?${CARRIED_ON}`);
       // The page reloads when the copy is gone, and comes here again with a blank one.
@@ -27,7 +39,9 @@ export function followIfArchived(story: Story, notices: Notices): void {
       title: "An operator has archived this story.",
       detail: archived.readable
         ? "Only admins can read it, and nobody can change it."
-        : "Your latest edits did not reach it. Copy what you need into the story that carries it on.",
+        : story.unsaved === 0
+          ? "Stop typing here. The story that carries it on will open in a moment."
+          : "Your latest edits did not reach it. Copy what you need into the story that carries it on.",
       actions: { [`Open ${archived.successor}`]: () => open(address) },
     });
   };
