@@ -79,3 +79,11 @@ Each bug in code that had been committed or was thought finished, in the order i
 | After a cut, each laptop shook hands with three or four nodes, just when they were busiest. | All its dials got through together, and only a welcome ended the others. | Profiling `desk-cut`: see [healing.md](healing.md) |
 | On a full machine a node took seconds to get once round its laptops. | They had a millisecond of each turn, however long the rest took. | The record of `desk-cut`; `PublicPortTest` |
 | A laptop that was used to a busy cluster could stay 3.6 s more on a connection that a cut had stalled. | Any message ended a silence, even the only one that TCP got through. | Two stragglers in `desk-cut` at full size; `LaptopFailsOverTest` |
+| An editor who had been offline sent "guilty" with no embargo, after a colleague had made it "innocent" and set one. | A request gets through before the socket is back, and a node signs off any saved version. The dialog now waits for a live copy, and refuses if catching up changed the story. | Trying it in a browser; `sign-off.test.ts` |
+| "Kill all" left an item live, and said nothing. | A colleague had sent it while the dialog was open. The editor is now asked about it, after the kill has gone. | The same |
+| Escape during "Sending…" neither stopped a sign-off nor let the editor learn that a kill had failed. | The dialog closed, and the request went on. It now stays open until there is an outcome. | Reading, and then trying it; `sign-off.test.ts` |
+| With 1,200 watchers of a story that had 500 sign-offs, a kill took 10 s. | Every page fetched the whole list after each sign-off, and the editor's waited behind them: see [wire-apart.md](wire-apart.md#telling-everybody). | Measuring it; `ListingTest` |
+| Somebody who was typing when a story was archived lost a word from the middle of a sentence. | Between two keys all was saved, so the page left for the new story, and keys fell on a page that was loading. It now waits for a pause. | Trying it in a browser; `archive.test.ts` |
+| A customer who signed in was told "You are signed out", and invited to keep writing. | The page took an unknown role for a reporter's. | The same; `sign-in.test.ts` |
+| An embargo typed as 02:30 on the night that the clocks skip that hour read 02:30 in its field, and was 03:30. | The field kept what was typed, and not what was stored. | The same; `sign-off.test.ts` |
+| An excerpt was retyped, with a private line under it, and "Correct" offered only the private line. | What replaces a passage stands before its deleted characters, so they were on the last new line. Then there is now no default. | The same |

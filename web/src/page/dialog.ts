@@ -15,3 +15,21 @@ export function openDialog(kind: string, title: string, ...children: Child[]): H
   dialog.showModal();
   return dialog;
 }
+
+/** Keeps the user from closing the dialog that has `content` until `work` is over. */
+export async function keepOpen(content: Element, work: Promise<void>): Promise<void> {
+  const dialog = content.closest("dialog");
+  const close = dialog?.querySelector(".pane-head button");
+  const refuse = (event: Event) => event.preventDefault();
+  // A browser that knows `closedby` lets a page refuse only the first Escape without it.
+  dialog?.setAttribute("closedby", "none");
+  dialog?.addEventListener("cancel", refuse);
+  close?.setAttribute("disabled", "");
+  try {
+    await work;
+  } finally {
+    dialog?.removeAttribute("closedby");
+    dialog?.removeEventListener("cancel", refuse);
+    close?.removeAttribute("disabled");
+  }
+}

@@ -1,6 +1,8 @@
-import { execFileSync } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
+import { promisify } from "node:util";
 import { expect, test } from "vitest";
 import { LAUNCHER } from "./support/cluster";
+import { onTheWire } from "./support/customer";
 import { arrive, cluster, savedText, story } from "./support/newsroom";
 
 const archive = () =>
@@ -33,4 +35,53 @@ test("when a story is archived, its readers go on in the next, and unsent edits 
   expect(await ben.download("Download the file")).toContain("It is back.");
   await ben.button("Remove them from this laptop").click();
   await ben.shows("LISBON: The jury is out.");
+});
+
+test("somebody who is typing when the story is archived loses no key", async () => {
+  const ana = await arrive("ana");
+  await ana.type("One. ");
+  await ana.says("Saved");
+  const archiving = promisify(execFile)(LAUNCHER, ["archive", story, "--dir", cluster.dir]);
+  // Keys that change nothing, so that the news is sure to come when all is saved.
+  const notice = ana.page.getByText(/An operator has archived/);
+  while (!(await notice.isVisible())) await ana.page.keyboard.press("End", { delay: 100 });
+
+  await ana.type("Two. Three.", 100);
+
+  await ana.page.getByText("Your latest edits did not reach it.").waitFor();
+  await ana.shows("One. Two. Three.");
+  expect(await savedText((await archiving).stdout.trim())).toBe("One. ");
+});
+
+test("what the old story sent can be corrected and killed from the new one", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("12 dead in crash\nNOTES");
+  await ana.select("12 dead in crash");
+  await ana.button("Wire").click();
+  await ana.button("Sign off…").click();
+  await ana.button("Send to the wire").click();
+  await ana.button("Correct").waitFor();
+  archive();
+  await ana.page.getByText("The story carries on here.").waitFor();
+  await ana.select("12");
+  await ana.type("14");
+  await ana.select("14 dead in crash");
+  await ana.button("Wire").click();
+
+  await ana.button("Correct").click();
+  await ana.page.getByText("The excerpt cannot be found").waitFor();
+  await ana.page.getByLabel("The selection").check();
+  await ana.page.getByText("These may not be the words that went out.").waitFor();
+  await ana.page.getByLabel("Send these words in its place").check();
+  await ana.page.getByLabel("Reason").fill("The toll");
+  await ana.button("Send the correction").click();
+  await ana.page.getByText("2 · Correction").waitFor();
+  await ana.button("Kill").click();
+  await ana.page.getByLabel("Reason").fill("A hoax");
+  await ana.button("Send the kill").click();
+
+  await ana.page.getByRole("heading", { name: "Killed" }).waitFor();
+  const sent = await onTheWire();
+  expect(sent.map(({ text }) => text)).toEqual(["12 dead in crash", "14 dead in crash", ""]);
+  expect(new Set(sent.map(({ uri }) => uri)).size).toBe(1);
 });

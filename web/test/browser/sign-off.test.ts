@@ -1,3 +1,4 @@
+import type { Route } from "playwright-core";
 import { expect, test } from "vitest";
 import { Machine } from "../laptop/support/machine";
 import { expectNothingFromAxe } from "./support/axe";
@@ -272,4 +273,138 @@ test("an update that a colleague's kill has overtaken is not sent", async () => 
 
   await ana.page.getByText(/ben has sent version 2 \(killed\).*Nothing was sent/).waitFor();
   expect(await onTheWire()).toMatchObject([{ kind: "release" }, { kind: "kill" }]);
+});
+
+test("a copy that has fallen behind cannot be signed off without what it has missed", async () => {
+  const [ana, ben] = await Promise.all([editorWith("Smith is guilty."), arrive("ben", 1)]);
+  await ben.shows("Smith is guilty.");
+  await ana.button("Sign off…").waitFor();
+  // Requests get through before the socket is back, as they do after any cut.
+  await ana.page.evaluate(() => {
+    WebSocket.prototype.send = new Proxy(WebSocket.prototype.send, {
+      apply: (send, socket, message) => "isMuted" in window || Reflect.apply(send, socket, message),
+    });
+    Object.assign(window, { isMuted: true });
+  });
+  ana.line.cut();
+  await ana.says(/^Offline/);
+  ana.line.mend();
+  await ben.select("guilty");
+  await ben.type("innocent");
+  await ben.says("Saved");
+  await ana.button("Sign off…").click();
+
+  await ana.button("Send to the wire").click();
+  await ana.page.getByText(/This copy of the story may be old.*Nothing was sent/).waitFor();
+  await ana.page.evaluate(() => Reflect.deleteProperty(window, "isMuted"));
+  await ana.shows("Smith is innocent.");
+  await ana.says("Saved");
+  await ana.button("Send to the wire").click();
+
+  await ana.page.getByText(/changed while this copy was behind.*Nothing was sent/).waitFor();
+  expect(await onTheWire()).toEqual([]);
+});
+
+test("a kill asks about an item that a colleague sent while it was being written", async () => {
+  const [ana, ben] = await Promise.all([editorWith("Nine dead"), arrive("ben", 1)]);
+  await release(ana);
+  await ana.button("Kill").click();
+  await ana.page.getByLabel("Reason").fill("A hoax");
+  await ben.button("Wire").click();
+  await release(ben, "Separate item…");
+
+  await ana.button("Send the kill").click();
+
+  await ana.page.getByText("Meanwhile ben has sent this.").waitFor();
+  await showsState(ben, "Killed", "Released");
+  await send(ana);
+  await showsState(ben, "Killed");
+});
+
+test("the dialog stays open until it can say what became of a sign-off", async () => {
+  const ana = await editorWith("Nine dead", { serviceWorkers: "block" });
+  await release(ana);
+  const requests: Route[] = [];
+  await ana.page.route("**/sign-offs", (route) =>
+    route.request().method() === "POST" ? requests.push(route) : route.continue(),
+  );
+  await ana.button("Kill").click();
+  await ana.page.getByLabel("Reason").fill("A hoax");
+  await ana.press("Enter");
+  await expect.poll(() => requests.length).toBeGreaterThan(0);
+
+  await ana.press("Escape", 3);
+  expect(await dialogOf(ana).count()).toBe(1);
+  expect(await dialogOf(ana).getByRole("button", { name: "Close" }).isDisabled()).toBe(true);
+
+  await ana.page.route("**/sign-offs", (route) => route.abort());
+  for (const request of requests) await request.abort();
+  await ana.page.getByText("It may have gone out").waitFor();
+  await ana.press("Escape");
+  await dialogOf(ana).waitFor({ state: "detached" });
+});
+
+test("a headline or a note that is forged as a field is neither shown nor sent", async () => {
+  const ana = await editorWith("The jury is out.");
+  const script = await new Machine(tokenOf("dev"), cluster.node(1).url).tab();
+  const draft = await script.laptop.open(story);
+  for (const name of ["headline", "note", "slug"]) draft.setField(name as "slug", "FORGED");
+  await expect.poll(() => ana.page.getByLabel("Slug").inputValue()).toBe("FORGED");
+
+  await ana.button("Sign off…").click();
+
+  expect(await dialogOf(ana).locator("dd").allTextContents()).toEqual([
+    "FORGED",
+    "No headline",
+    "No embargo",
+  ]);
+  await send(ana);
+  expect((await onTheWire()).map(({ fields }) => fields)).toEqual([{ slug: "FORGED" }]);
+});
+
+test("an embargo in the hour that the clocks skip is shown as it was stored", async () => {
+  const ana = await editorWith("Rates rise.", { timezoneId: "America/New_York", locale: "en-US" });
+  await ana.page.getByLabel("Embargo").focus();
+  await ana.type("030820990230A");
+  await ana.editor.focus();
+
+  await ana.page.getByText("Embargo · UTC−4").waitFor();
+  expect(await ana.page.getByLabel("Embargo").inputValue()).toBe("2099-03-08T03:30");
+});
+
+test("a watcher fetches only what is new of a story's sign-offs", async () => {
+  const [ana, rui] = await Promise.all([editorWith("Nine dead"), arrive("rui", 2)]);
+  await rui.button("Wire").click();
+  await release(ana);
+  await release(ana, "Separate item…");
+  await rui.page.locator(".card.signed").nth(1).waitFor();
+  const fetched = new Set<string>();
+  rui.page.on("response", async (answer) => {
+    if (!answer.url().includes("/sign-offs")) return;
+    for (const { uri } of (await answer.json()).signOffs) fetched.add(uri);
+  });
+
+  await release(ana, "Update…");
+
+  await rui.page.getByText("2 · Update").waitFor();
+  await expect.poll(() => fetched.size).toBe(1);
+  expect(await rui.page.locator(".versions strong").allTextContents()).toEqual([
+    "2 · Update",
+    "1 · Release",
+    "1 · Release",
+  ]);
+});
+
+test("an excerpt that was retyped as several lines is not guessed at", async () => {
+  const ana = await editorWith("Draft.\n12 dead in crash\nNOTES");
+  await ana.select("12 dead in crash");
+  await release(ana);
+  await ana.select("12 dead in crash");
+  await ana.type("14 killed\nNot for the wire");
+
+  await ana.button("Correct").click();
+
+  await ana.page.getByText("Follows version 1").waitFor();
+  expect(await shownWords(ana)).toEqual([""]);
+  await ana.page.getByText("The excerpt cannot be found").waitFor();
 });

@@ -89,6 +89,11 @@ export function embargoField(story: Story, readOnly: boolean): HTMLElement[] {
 
   // The parts of a date send no input event until all are there.
   for (const event of ["input", "keyup", "blur"]) control.addEventListener(event, store);
+  // A time that the clocks skip was stored as the one an hour later.
+  control.addEventListener("blur", () => {
+    const embargo = readEmbargo(story.field("embargo"));
+    if (embargo.kind === "time") control.value = localValue(embargo);
+  });
   story.onFields(show);
   show();
   return [field, trouble];

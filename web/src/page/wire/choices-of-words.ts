@@ -54,7 +54,7 @@ export function choicesOfWords(story: Story, proof: Proof, situation: Situation)
   if (wasPart) {
     const hint = excerpt
       ? undefined
-      : "The excerpt is no longer in the story. Select its words first.";
+      : "The excerpt cannot be found in the story. Select its words first.";
     return { choices, first: excerpt, hint };
   }
   if (selected && !earlier) {

@@ -43,6 +43,8 @@ export class CopyToApprove {
   readonly elements: HTMLElement[];
   /** Why these words cannot be sent, whatever is confirmed. */
   readonly obstacle: string | undefined;
+  /** Whether the copy was behind when these words were taken from it, and has since found changes. */
+  missedChanges = false;
   readonly #options: CopyOptions;
   readonly #proof: Proof;
   readonly #galley = new Galley("Words to sign off");
@@ -65,8 +67,21 @@ export class CopyToApprove {
       { class: "remark", role: "status", hidden: "" },
       "The story has changed since you opened this. Only what is shown here will go out.",
     );
-    const onChange = () => stale.removeAttribute("hidden");
-    this.#stopListening = [story.onChange(onChange), story.onFields(onChange)];
+    // Listeners may hear of the last changes of a catch-up just after it has ended.
+    let wasLive = story.live;
+    const onStatus = () =>
+      setTimeout(() => {
+        wasLive ||= story.live;
+      });
+    const onChange = () => {
+      stale.hidden = false;
+      this.missedChanges ||= !wasLive;
+    };
+    this.#stopListening = [
+      story.onChange(onChange),
+      story.onFields(onChange),
+      story.onStatus(onStatus),
+    ];
     const chosen = choices.find(({ label }) => label === options.chosen) ?? first;
     this.elements = [
       element(
@@ -182,7 +197,9 @@ export class CopyToApprove {
     const went =
       length === 0 ? "the headline alone" : `an excerpt of ${count(length, "character")}`;
     return warning(
-      "This is more than went out.",
+      codePoints(this.#textOf(choice)) > length
+        ? "This is more than went out."
+        : "These may not be the words that went out.",
       `Version ${earlier.revision} was ${went}.`,
       confirmation("Send these words in its place"),
     );

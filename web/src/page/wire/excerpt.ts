@@ -8,7 +8,7 @@ export interface Range {
 
 /**
  * Where an excerpt that was signed off stands in `text`, the story as it is now. Undefined if this
- * copy does not have its characters.
+ * copy does not have its characters, or if they are all gone and several lines stand in their place.
  *
  * It runs from its first character to its last, and takes in what has since been typed against
  * either end on the same line, as a replaced figure is. It never takes in a new paragraph beyond
@@ -20,6 +20,8 @@ export function findExcerpt(story: Story, text: string, excerpt: Excerpt): Range
   const before = excerpt.before === null ? { to: 0 } : placeOf(story, excerpt.before);
   const after = excerpt.after === null ? { from: text.length } : placeOf(story, excerpt.after);
   if (!first || !last || !before || !after) return undefined;
+  const isGone = first.from === last.to;
+  if (isGone && text.slice(before.to, after.from).includes("\n")) return undefined;
   const lineStart = first.from === 0 ? 0 : text.lastIndexOf("\n", first.from - 1) + 1;
   const endsWithLine = last.to > last.from && text[last.from] === "\n";
   const lineEnd = endsWithLine ? last.to : text.indexOf("\n", last.to);

@@ -3,20 +3,24 @@ import { readEmbargo, zonedTime } from "../embargo";
 import { FIELD_LABELS, FIELD_NAMES, inWords } from "../fields";
 import { revealed } from "./revealed";
 
-/** The fields that go out with a sign-off. The embargo is always stated, even when there is none. */
+/** The fields that go out with a sign-off. It says so if there is no headline, or no embargo. */
 export function fieldList(
   fields: Record<string, string | undefined>,
   nowMillis: number,
 ): HTMLElement {
   const rows = FIELD_NAMES.flatMap((name) => {
     const value = fields[name] ?? "";
-    if (value === "" && name !== "embargo") return [];
-    return [
-      element("dt", { class: "eyebrow" }, FIELD_LABELS[name]),
-      name === "embargo"
-        ? embargoLine(value, nowMillis)
-        : element("dd", { class: name, dir: "auto" }, ...revealed(inWords(name, value))),
-    ];
+    const label = element("dt", { class: "eyebrow" }, FIELD_LABELS[name]);
+    if (name === "embargo") return [label, embargoLine(value, nowMillis)];
+    if (value !== "") {
+      return [
+        label,
+        element("dd", { class: name, dir: "auto" }, ...revealed(inWords(name, value))),
+      ];
+    }
+    return name === "headline"
+      ? [label, element("dd", { class: "headline none" }, "No headline")]
+      : [];
   });
   return element("dl", { class: "signed-fields" }, ...rows);
 }

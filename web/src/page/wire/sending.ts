@@ -1,3 +1,4 @@
+import { keepOpen } from "../dialog";
 import { type Child, element, say } from "../element";
 import { type Approval, Refusal } from "./sign-offs";
 import type { ItemHistory, WireRecord } from "./wire-record";
@@ -62,7 +63,8 @@ export function sendingForm(sending: Sending, ...contents: Child[]): HTMLFormEle
     controls.disabled = send.disabled = true;
     status.classList.remove("failed");
     say(status, "Sending…");
-    attempt()
+    // Closing it would not stop the request, and would hide a failure.
+    keepOpen(form, attempt())
       .then(onSent, explain)
       .finally(() => record.refresh());
   });

@@ -16,7 +16,7 @@ import { Refusal } from "./sign-offs";
 import { confirmation, warning } from "./warning";
 import { type ItemHistory, titleOf, type WireRecord } from "./wire-record";
 
-/** How long words that were just typed get to be saved, which a node needs before it takes them. */
+/** How long the copy gets to catch up, and words that were just typed to be saved. */
 const SAVING_MILLIS = 3_000;
 
 type WordsKind = "release" | "update" | "correction";
@@ -88,9 +88,14 @@ export function askToSignOff(
       obstacle: copy.obstacle ?? (isSecureContext ? undefined : "Signing off words needs HTTPS."),
       prepare: async (signedAt, items) => {
         refuseIfOvertaken(item, known, items);
-        await saving(story);
+        await inStep(story);
+        // A node takes the words and the embargo of an old version as readily as the latest.
+        if (!story.live) throw new Refusal("This copy of the story may be old. Wait for “Saved”.");
         if (story.field("embargo") !== copy.embargo) {
           throw new Refusal("The embargo has changed since you opened this. Close this and look.");
+        }
+        if (copy.missedChanges) {
+          throw new Refusal("The story changed while this copy was behind. Close this and look.");
         }
         const words = await copy.words();
         return [
@@ -175,14 +180,16 @@ function refuseIfOvertaken(
   );
 }
 
-function saving(story: Story): Promise<void> {
+/** Waits a while for the copy to have all that the desk has, and the desk all that it has. */
+function inStep(story: Story): Promise<void> {
+  const isInStep = () => story.live && story.isAcknowledged;
   return new Promise((resolve) => {
     const finish = () => {
       stop();
       resolve();
     };
-    const stop = story.onStatus(() => story.isAcknowledged && finish());
-    setTimeout(finish, story.isAcknowledged ? 0 : SAVING_MILLIS);
+    const stop = story.onStatus(() => isInStep() && finish());
+    setTimeout(finish, isInStep() ? 0 : SAVING_MILLIS);
   });
 }
 

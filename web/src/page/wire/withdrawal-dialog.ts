@@ -4,6 +4,7 @@ import { count, moment } from "../phrases";
 import { stateTags } from "../wire-state";
 import { revealed } from "./revealed";
 import { reasonField, sendingForm } from "./sending";
+import { warning } from "./warning";
 import { extentOf, type ItemHistory, titleOf, type WireRecord } from "./wire-record";
 
 const WORDING = {
@@ -14,13 +15,27 @@ const WORDING = {
 /**
  * Asks an editor to hold or kill an item. If the story has others that would stay out, the editor
  * has to say whether they go too: either guess could be the wrong one, and a kill is final.
+ *
+ * @param lastReason given if the item came out while the editor was withdrawing the others
  */
-export function askToWithdraw(record: WireRecord, kind: "hold" | "kill", item: ItemHistory): void {
+export function askToWithdraw(
+  record: WireRecord,
+  kind: "hold" | "kill",
+  item: ItemHistory,
+  lastReason?: string,
+): void {
   const needsIt = ({ state }: ItemHistory) =>
     state !== "killed" && (kind === "kill" || state !== "held");
   const others = (record.items ?? []).filter((it) => it.uri !== item.uri && needsIt(it));
   const [every, only] = [radio(), radio()];
   const [reason, reasonLabel] = reasonField(true);
+  reason.value = lastReason ?? "";
+  const shown = new Set([item, ...others].map(({ uri }) => uri));
+  const askAboutNewItem = async () => {
+    const { items = [] } = await record.fetch().catch(() => record);
+    const unseen = items.find((it) => !shown.has(it.uri) && needsIt(it));
+    if (unseen) askToWithdraw(record, kind, unseen, reason.value);
+  };
   const form = sendingForm(
     {
       record,
@@ -40,8 +55,16 @@ export function askToWithdraw(record: WireRecord, kind: "hold" | "kill", item: I
             reason: reason.value.toWellFormed(),
           }));
       },
-      onSent: () => dialog.close(),
+      onSent: () => {
+        dialog.close();
+        if (!only.checked) void askAboutNewItem();
+      },
     },
+    lastReason !== undefined &&
+      warning(
+        `Meanwhile ${item.head.by} has sent this.`,
+        `Your ${kind} has gone, but did not include it.`,
+      ),
     itemList([item]),
     others.length > 0 &&
       element(
@@ -59,7 +82,8 @@ export function askToWithdraw(record: WireRecord, kind: "hold" | "kill", item: I
     reasonLabel,
   );
   const dialog = openDialog("brief", WORDING[kind].title, form);
-  reason.focus();
+  // The Enter that sent the last one must not send this too.
+  if (lastReason === undefined) reason.focus();
 }
 
 function radio(): HTMLInputElement {
