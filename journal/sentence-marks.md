@@ -105,9 +105,10 @@ It is that of the page's main thread for 200 keys among 150 typists, and include
 | The sweep comes before changes, and a user's inserts are kept for searching | 7.2 | 10.5 | 33 | 38 |
 | Changes gather for 20 times as long as the last lot took, up to 2 s | 6.5 | 8.0 | 35 | 39 |
 | No work for 24 ms after the user's key | 7.0 | 8.5 | 30 | 32 |
+| The same again, at a load of 41 | 6.8 | 8.2 | 29 | 29 |
 
-The first version looked cheaper than the second only because its sweep never finished: it showed 1,258 marks of about 3,800. In the last run the worst key during the merge took 35 ms (old: 33), and
-a first open 1,591 ms (old: 1,688). **Neither version met the target for opening at that load, and the new one missed that for p99 by 0.3 ms.**
+The first version looked cheaper than the second only because its sweep never finished: it showed 1,258 marks of about 3,800. In the last run the worst key during the merge took 32 ms (old: 29), and
+a first open 1,247 ms (old: 1,256). **Neither version met the target for opening in any of these runs, and the new one met that for p99 only in the last.**
 
 A story with no sentence ends is one sentence, and looking at it whole for each key would take most of a second (reasoned, not run). So a sentence is cut into overlapping parts where it has 4,096 characters on each side,
 at spaces chosen by a hash of what precedes them, which every copy finds alike.
