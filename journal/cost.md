@@ -40,7 +40,7 @@ It found three faults that nobody had reported.
 | A node tried a thousand held edits again at each step of the author that they waited for. MB allocated: | 3,332 | 121 |
 | The review carried each of thousands of overlapping moves into all later ones. Seconds: | over 30 | 7 |
 
-The last is bounded by following 256 contested sentences of each user's cuts. Beyond that a clash is marked only at the passage's old place.
+The last is bounded by following 256 contested sentences of each user's cuts. Beyond that a clash is marked only at the passage's old place, and which 256 are followed depends on what a copy looked at first.
 
 ### The worst ratios
 
@@ -69,8 +69,8 @@ its browser managed 12 tries, and its nodes' search missed the case above, which
 | Editor: ns of CPU | 7,392,678 | 364,695 |
 | Editor: bytes kept | 29,069 | 4,626 |
 
-Five minutes with seed 3 found somewhat worse: on three nodes 10,840 ns and 3,739 bytes allocated for each plain byte, and **3,427 bytes kept for each byte sent**; on the Java laptop 445 allocated and 50 kept for each plain byte. In the editor it
-found the review's hang, and has not been run as long since. What now wins is deflated emoji, tiny fields, and chains of authors that each wait for a save. A new author costs the editor about 5 KB, mostly its blind spot.
+Five minutes with seed 3 found somewhat worse: on three nodes 10,840 ns and 3,739 bytes allocated for each plain byte, and 3,427 bytes kept for each byte sent; on the Java laptop 445 allocated and 50 kept for each plain byte. In the editor it
+found the review's hang; 200 seconds more after the fix gave 462,962 ns and **5,229 bytes kept for each byte sent**, the worst of any part. What now wins is deflated emoji, tiny fields, and chains of authors that each wait for a save. A new author costs the editor about 5 KB, mostly its blind spot.
 
 ## The price
 
