@@ -12,6 +12,7 @@ public final class PartialTransaction {
   private static final int OVERHEAD_BYTES = 64;
 
   private final List<Edit> parts = new ArrayList<>();
+  private final AuthorInterner authors = new AuthorInterner();
   private int reached;
   private long sizeBytes;
 
@@ -44,7 +45,7 @@ public final class PartialTransaction {
   }
 
   public long sizeBytes() {
-    return sizeBytes;
+    return sizeBytes + authors.sizeBytes();
   }
 
   /// The last of them may run on past the transaction's end.
@@ -86,7 +87,7 @@ public final class PartialTransaction {
   }
 
   private void append(Edit edit) {
-    parts.add(edit);
+    parts.add(authors.intern(edit));
     reached = edit.end();
     sizeBytes += bytesToKeep(edit);
   }

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -69,6 +70,34 @@ class UploadsTest implements Clock {
   void aTransactionThatIsTooLargeIsRefusedForGood() {
     assertThat(new Laptop("eve", 1, "x").send(100).refusals).containsExactly(false);
     assertThat(meters.get(Meter.UPLOADS_BYTES)).isZero();
+  }
+
+  @Test
+  void theAuthorsThatAnUploadNamesCountTowardsItsSize() {
+    var eve = new Laptop("eve", 1, "x");
+
+    for (int step = 1; step <= 1_000; step++) {
+      uploads.add(eve.upload, List.of(keyAfter(new Author("g".repeat(128), step), eve, step)));
+    }
+
+    assertThat(meters.get(Meter.UPLOADS_BYTES)).isGreaterThan(1_000 * 256);
+  }
+
+  @Test
+  void anUploadKeepsEachAuthorOnceHoweverOftenItIsDecoded() {
+    var eve = new Laptop("eve", 1, "x");
+
+    for (int step = 1; step <= 2; step++) {
+      uploads.add(eve.upload, List.of(keyAfter(new Author("ana", 1), eve, step)));
+    }
+
+    assertThat(eve.upload.transaction.parts().subList(1, 3))
+        .map(part -> requireNonNull(((Edit.Insert) part).parent()).author())
+        .satisfies(authors -> assertThat(authors.getFirst()).isSameAs(authors.getLast()));
+  }
+
+  private static Edit keyAfter(Author other, Laptop typist, int step) {
+    return new Edit.Insert(typist.first.author(), step, null, new Id(other, 0), Side.RIGHT, "x");
   }
 
   @Test
