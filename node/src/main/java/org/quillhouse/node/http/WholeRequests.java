@@ -8,17 +8,17 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import org.quillhouse.node.net.Visit;
 import org.quillhouse.sync.Role;
-import org.quillhouse.sync.wire.Wire;
 
 /// Joins a request to its body. One that is too large is left to the [Conversation] to refuse,
 /// since Netty's own refusal is not a problem document.
 ///
 /// An editor who says how long the body is may send more than others, since a sign-off names a
-/// version, and that may be as long as any with which a laptop can open a story.
+/// version, and that may list every author that a story can have.
 final class WholeRequests extends HttpObjectAggregator {
   static final int MAX_BODY_BYTES = 64 << 10;
 
-  static final int MAX_EDITOR_BYTES = Wire.MAX_REQUEST_BYTES * 3 / 2;
+  /// Holds 32,768 authors with the longest names, in base64.
+  static final int MAX_EDITOR_BYTES = 6 << 20;
 
   private final Router router;
   private final Visit visit;

@@ -71,7 +71,8 @@ final class WireDesk implements AutoCloseable {
   Story typeFromManyTabs(String id, int tabs) {
     var replica = new Replica();
     for (int done = 0; done < tabs; done += TABS_A_USER) {
-      String user = "stringer-" + done;
+      // As long as a name can be, and so is the story's version.
+      String user = "stringer-%0119d".formatted(done);
       Laptop theirs = laptopOf(user, "reporter");
       Story story = theirs.open(id).join();
       for (int tab = done; tab < Math.min(tabs, done + TABS_A_USER); tab++) {
