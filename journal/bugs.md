@@ -87,3 +87,7 @@ Each bug in code that had been committed or was thought finished, in the order i
 | A customer who signed in was told "You are signed out", and invited to keep writing. | The page took an unknown role for a reporter's. | The same; `sign-in.test.ts` |
 | An embargo typed as 02:30 on the night that the clocks skip that hour read 02:30 in its field, and was 03:30. | The field kept what was typed, and not what was stored. | The same; `sign-off.test.ts` |
 | An excerpt was retyped, with a private line under it, and "Correct" offered only the private line. | What replaces a passage stands before its deleted characters, so they were on the last new line. Then there is now no default. | The same |
+| One reporter stopped the feed, all sign-offs, pastes and new stories on three nodes in 40 s. | Six stories, each well within its share, grew past half the heap. Memory was rationed only when a story was loaded, and a key now and then kept each from giving way. Now whoever has written more of the big stories than is left must pause in one that is in the way. | An attack on real nodes; `HostileWriterTest` |
+| One reporter killed a node with an unfinished transaction that counted as 25 MB. | Its stamps named 1.8 million made-up authors, whose names were not counted. An upload now keeps each author once, and counts it. | An attack on real nodes; `UploadsTest` |
+| Forking 500 authors at a time stopped a story's reads, saves and sign-offs, also after the attack had ended. | Each dispute renewed every link, which forgot the other disputes and offered all their steps again. They are now settled together, and a user who has had 100 in a story is refused. | An attack on real nodes; `HostileWriterTest` |
+| A reporter with a name of 52 letters made a story impossible to sign off, with 413. | 24,000 authors fitted in her share, and their version did not fit in a request. | An attack on real nodes; `SignOffTest` |

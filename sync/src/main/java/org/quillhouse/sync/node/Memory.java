@@ -36,6 +36,17 @@ public final class Memory {
     return storiesBytes() > heapBytes / 8;
   }
 
+  /// Whether big stories that have grown since they were let in must make room for ordinary ones.
+  boolean isCrowded() {
+    return storiesBytes() > heapBytes / 16 * 7;
+  }
+
+  /// The most that one user may have written of the big stories, and go on while others need room:
+  /// no more than is left, though a sixteenth of what stories may fill is always allowed.
+  long fairShareBytes() {
+    return Math.max(heapBytes / 2 - storiesBytes(), heapBytes / 32);
+  }
+
   boolean isExhausted() {
     return storiesBytes() > heapBytes / 2;
   }

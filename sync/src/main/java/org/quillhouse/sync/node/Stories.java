@@ -28,6 +28,7 @@ final class Stories {
   private final Map<String, Story> loaded = new LinkedHashMap<>();
   private final Map<String, List<Waiter>> loading = new HashMap<>();
   private final Set<Story> watched = new LinkedHashSet<>();
+  private Set<String> heavyWriters = Set.of();
 
   Stories(Node node) {
     this.node = node;
@@ -40,6 +41,11 @@ final class Stories {
         .mapToLong(measure)
         .max()
         .orElse(0);
+  }
+
+  /// Whether the user has written more than a fair share of the big stories that are in memory.
+  boolean isHeavyWriter(String user) {
+    return heavyWriters.contains(user);
   }
 
   int size() {
@@ -92,6 +98,17 @@ final class Stories {
   void sweep() {
     boolean memoryIsShort = node.memory.isShort();
     List.copyOf(loaded.values()).forEach(story -> story.sweep(memoryIsShort));
+    var big = new ArrayList<>(loaded.values());
+    big.removeIf(story -> !story.footprint.isBig());
+    findHeavyWriters(big);
+    if (node.memory.isCrowded()) {
+      big.sort(comparingLong(story -> -story.footprint.usedBytes()));
+      for (Story story : big) {
+        if (node.memory.isCrowded() && isMostlyByHeavyWriter(story)) {
+          story.dropIfQuiet();
+        }
+      }
+    }
     if (node.memory.isExhausted()) {
       // A guest's copy grows by what other nodes take in. Its laptops can go elsewhere.
       loaded.values().stream()
@@ -99,6 +116,22 @@ final class Stories {
           .max(comparingLong(story -> story.footprint.usedBytes()))
           .ifPresent(Story::drop);
     }
+  }
+
+  private void findHeavyWriters(List<Story> big) {
+    var written = new HashMap<String, Long>();
+    for (Story story : big) {
+      story.copy.usage().forEachUser((user, bytes) -> written.merge(user, bytes, Long::sum));
+    }
+    long fairBytes = node.memory.fairShareBytes();
+    written.values().removeIf(bytes -> bytes <= fairBytes);
+    heavyWriters = written.keySet();
+  }
+
+  private boolean isMostlyByHeavyWriter(Story story) {
+    return heavyWriters.stream()
+        .anyMatch(
+            user -> 2 * story.copy.usage().of(user).savedBytes() > story.footprint.usedBytes());
   }
 
   private void load(String id, Footprint footprint) {

@@ -34,12 +34,14 @@ final class StoryShares {
   private final Copy copy;
   private final long maxBytes;
   private final long maxAuthors;
+  private final long maxDisputes;
   private final Set<String> editors = new LinkedHashSet<>();
 
   StoryShares(Copy copy, Quotas quotas) {
     this.copy = copy;
     maxBytes = quotas.valueOf(Limit.BYTES_PER_STORY);
     maxAuthors = quotas.valueOf(Limit.AUTHORS_PER_STORY);
+    maxDisputes = quotas.valueOf(Limit.DISPUTES_PER_STORY);
   }
 
   /// The users who have offered edits with an editor's token, here or on a guest that said so.
@@ -62,6 +64,10 @@ final class StoryShares {
     }
     StoryUsage.Account own = copy.usage().of(last.author().user());
     StoryUsage.Account all = copy.usage().total();
+    // Each dispute holds up the story's readers for a moment, and its bar is kept for good.
+    if (own.barredAuthors() >= maxDisputes) {
+      return new Excess(Limit.DISPUTES_PER_STORY, false);
+    }
     long bytes = 0;
     for (Edit part : parts) {
       bytes += History.mostBytesFor(part);

@@ -2,11 +2,13 @@ package org.quillhouse.sync.node;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import org.quillhouse.text.Author;
 import org.quillhouse.text.History;
 
 /// How much of one story each user has written, in bytes and in authors. It follows from the edits
 /// in a [Copy], so it needs no place on disk, and copies with the same edits roughly agree on it.
-/// Every operation is O(1).
+/// Counting is O(1).
 final class StoryUsage {
   /// The sums for one author, one user or the whole story.
   static final class Account {
@@ -16,6 +18,7 @@ final class StoryUsage {
     private long largePendingBytes;
     private int savedAuthors;
     private int newAuthors;
+    private int barredAuthors;
 
     /// About the memory that the saved edits take, in the history and in the pages.
     long savedBytes() {
@@ -40,6 +43,11 @@ final class StoryUsage {
     /// Those with only unsaved steps.
     int newAuthors() {
       return newAuthors;
+    }
+
+    /// Those that have given one id two contents. See [Disputes].
+    int barredAuthors() {
+      return barredAuthors;
     }
 
     private void addUnsaved(Track.Unsaved entry, int mostBytes, int sign) {
@@ -77,6 +85,11 @@ final class StoryUsage {
     return users.getOrDefault(user, EMPTY);
   }
 
+  /// Tells `each` the saved bytes of every user.
+  void forEachUser(ObjLongConsumer<String> each) {
+    users.forEach((user, account) -> each.accept(user, account.savedBytes));
+  }
+
   /// Counts `user`'s part of a page.
   void addPacked(String user, long bytes) {
     account(user).savedBytes += bytes;
@@ -88,6 +101,11 @@ final class StoryUsage {
     int mostBytes = History.mostBytesFor(entry.edit());
     account(entry.edit().author().user()).addUnsaved(entry, mostBytes, sign);
     total.addUnsaved(entry, mostBytes, sign);
+  }
+
+  void countBarred(Author author) {
+    account(author.user()).barredAuthors++;
+    total.barredAuthors++;
   }
 
   /// Must follow every change to how far `track` is applied or saved.

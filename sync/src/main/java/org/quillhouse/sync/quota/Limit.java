@@ -19,7 +19,8 @@ public enum Limit {
   CORE_MILLIS_PER_SECOND("this user is causing more work than a node allows"),
   WRITTEN_BYTES_PER_DAY("this user has written more than a node allows in a day"),
   BYTES_PER_STORY("this user has used up their share of the story's size limit"),
-  AUTHORS_PER_STORY("this user has written in the story from too many laptops");
+  AUTHORS_PER_STORY("this user has written in the story from too many laptops"),
+  DISPUTES_PER_STORY("too many of this user's laptops have sent different edits under one id");
 
   private final String refusal;
 
@@ -60,6 +61,7 @@ public enum Limit {
       // A story beyond three eighths of the heap could not be loaded again.
       case BYTES_PER_STORY -> Math.min(176L << 20, heapBytes / 32 * 11);
       case AUTHORS_PER_STORY -> 32_768;
+      case DISPUTES_PER_STORY -> 100;
     };
   }
 }

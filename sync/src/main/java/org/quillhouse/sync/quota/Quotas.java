@@ -38,7 +38,8 @@ public final class Quotas {
         case WINDOWS_PER_STORY,
             WEIGHT_PER_SECOND,
             CORE_MILLIS_PER_SECOND,
-            WRITTEN_BYTES_PER_DAY -> {
+            WRITTEN_BYTES_PER_DAY,
+            DISPUTES_PER_STORY -> {
           // Each user has the whole of these.
         }
         case BYTES_PER_STORY, AUTHORS_PER_STORY -> {

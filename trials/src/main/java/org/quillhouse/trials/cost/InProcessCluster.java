@@ -53,6 +53,10 @@ final class InProcessCluster implements Clock, Supervisor {
   private long planned;
 
   InProcessCluster(int size, Map<Limit, Long> limits) {
+    this(size, limits, HEAP_BYTES);
+  }
+
+  InProcessCluster(int size, Map<Limit, Long> limits, long heapBytes) {
     List<Member> members =
         IntStream.range(0, size)
             .mapToObj(i -> new Member("n" + i, "rack" + i % 3, "http://n" + i))
@@ -62,7 +66,7 @@ final class InProcessCluster implements Clock, Supervisor {
       disk.apply(Layout.firstMarks(member.name(), members));
       var node =
           new Node(
-              new Charter(member, members, members, 1, HEAP_BYTES, limits),
+              new Charter(member, members, members, 1, heapBytes, limits),
               new Surroundings(
                   this,
                   new SplittableRandom(names.size()),
@@ -99,6 +103,11 @@ final class InProcessCluster implements Clock, Supervisor {
       return manuscript;
     }
     throw new IllegalStateException("a read of " + story + " gives " + answers);
+  }
+
+  /// How many messages, timers and disk operations there have been.
+  long events() {
+    return planned;
   }
 
   void runFor(long millis) {
