@@ -12,6 +12,7 @@ import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.sync.laptop.LaptopMachine;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.laptop.Settings;
+import org.quillhouse.sync.node.Layout;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.Version;
 
@@ -110,6 +111,23 @@ final class ClonedLaptop {
 
   void online() {
     Objects.requireNonNull(machine).online();
+  }
+
+  void offline() {
+    Objects.requireNonNull(machine).offline();
+  }
+
+  String storyId() {
+    return script.story;
+  }
+
+  /// Whether it has unsaved edits, and a living node has barred an author of its user.
+  boolean isInDispute() {
+    return open != null
+        && open.unsaved() > 0
+        && world.cluster.servers().stream()
+            .flatMap(server -> Layout.barred(server.platter().read(script.prefix)).stream())
+            .anyMatch(author -> author.user().equals(user));
   }
 
   void crash(boolean powerCut) {

@@ -137,6 +137,12 @@ final class Cluster {
     return placementOf(story).names().stream().map(this::server).anyMatch(Server::isGone);
   }
 
+  boolean hasThreeVouchingHomes(String story) {
+    return placementOf(story).names().stream()
+        .map(name -> server(name).node())
+        .allMatch(node -> node.isPresent() && node.get().shards().get(Shards.of(story)).vouches());
+  }
+
   Server add(String rack) {
     Member member = member(servers.size(), rack);
     members = Stream.concat(members.stream(), Stream.of(member)).toList();
