@@ -40,8 +40,24 @@ Only the chosen ones were built.
 - **Two uploads of a large edit that began alike were joined**, and each sender was acknowledged for the mixture: 10 of 4,000 seeds. A node now compares the parts that overlap.
   A resumed upload skips parts altogether, so a laptop also sends a hash of the whole edit, and can take up only an upload that has the same one.
 
+## One laptop's end on the other's beginning
+
+An edit's number says how many steps come before it, but not which. Offers between nodes once said no more than that. We knew of the gap, and left it because the simulator had not met it.
+Then seeds 1,030,249 and 1,069,503 did, at commit d9f7519, and each ended with a clone's character in the story twice.
+
+In the first, a home had steps 3 and 4 of one laptop waiting. The twin's steps 0 to 2 came through another node, and the home applied the two on top of them. That mixture, which nobody had typed, was saved.
+The laptop was rightly told that step 0 had other content, and made all its edits again, steps 3 and 4 included. The second seed is the same, but the waiting steps came from a home and not from a guest.
+
+| To keep the two apart | Why not, or why |
+| --- | --- |
+| Take no more of an author from a guest whose edit was found to differ | That was the rule. An edit that is held or refused has not been compared yet, and homes were exempt. |
+| Have the laptop leave out of its rebase the steps that were saved | They would sit among the twin's words, and a delete would have removed the twin's characters. |
+| **Send the author's checksum with each edit that a node passes on** | A home adds the edit only if it then has the same checksum, whatever came in between. Nodes keep these sums for their votes anyway. |
+
+That is the message Forward. It costs 8 bytes an edit between nodes, and a second checksum of the edit at each home; we have not measured the time. A held edit keeps its checksum until it wakes. Laptops send
+none, since the key is secret and their node compares their steps in order. `ForkedRunTest` stages the first seed's case, and fails without the check. Both seeds pass with it, but that shows
+little, since any change moves a seed's course. The model follows a single step, so it cannot have this fault.
+
 ## What is left
 
-Offers between nodes carry no checksum of the steps before them. A home that finds a guest's edit to differ takes no later one of that author from the guest. But if it had only held or refused the edit, and the twin's steps
-then fill the gap, it takes the next edit on top of those. The clone is told nothing false, but makes that edit again, so its words would be there twice. The simulator checks for that and has not met it. Sending
-that checksum with each offer would close it.
+A clone whose ids are in dispute, with no content saved for them, waits while its story has a dead home. The simulator [counts that as an excuse](simulator.md).

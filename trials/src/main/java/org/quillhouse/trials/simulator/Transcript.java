@@ -33,6 +33,9 @@ final class Transcript {
     if (request instanceof Request.Offer offer) {
       return "Offer[link=" + offer.link() + "] " + (offer.standalone() ? of(offer.batch()) : "");
     }
+    if (request instanceof Request.Forward forward) {
+      return "Forward[link=" + forward.link() + "] " + of(forward.batch());
+    }
     return request instanceof Request.Ping || request instanceof Request.Compare
         ? ""
         : request.toString();

@@ -1,0 +1,66 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.simulator.Scene.STORY;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// R5. A home never joins the end of what one laptop typed to the beginning of what its clone typed
+/// under the same ids. The laptop would make all its edits again, and that end would be there
+/// twice.
+class ForkedRunTest {
+  private static final String USER = Intruder.FORGER + "-clone";
+  private static final long SAME_AUTHORS = 7;
+
+  private final Scene scene = new Scene(6, 1);
+  private final Server guest = scene.spareBeside(scene.a);
+  private final ClonedLaptop twin = startOffline(guest);
+  private final ClonedLaptop clone = startOffline(scene.b);
+
+  @Test
+  void aHeldEditIsNotAppliedOnTopOfTheClonesSteps() {
+    scene.cut(scene.b, scene.a);
+    scene.cut(scene.b, scene.c);
+    scene.offer(scene.a, ">");
+    twin.online();
+    scene.pass(8_000);
+    assertThat(twin.story().replica().text()).isEqualTo(">");
+
+    // Only home b hears of these, and it holds them, since it lacks the ">".
+    scene.cut(guest, scene.a);
+    scene.cut(guest, scene.c);
+    type(twin, 1, "not ");
+    type(twin, 5, "guilty");
+
+    // As many steps as the twin's first edit, which its second was waiting for.
+    type(clone, 0, "free");
+    clone.online();
+    scene.pass(8_000);
+    scene.partition(List.of(guest));
+    scene.pass(3_000);
+    scene.partition();
+    scene.pass(5_000);
+
+    assertThat(scene.read(scene.a)).isIn("free>not guilty", ">not guiltyfree");
+    scene.world.clones.forEach(ClonedLaptop::checkSettled);
+  }
+
+  private void type(ClonedLaptop laptop, int at, String words) {
+    laptop.story().insert(at, words);
+    scene.pass(50);
+  }
+
+  /// Starts a laptop that can reach only `server`.
+  private ClonedLaptop startOffline(Server server) {
+    var laptop = new ClonedLaptop(scene.world, STORY, USER);
+    for (Server other : scene.world.cluster.servers()) {
+      if (other != server) {
+        scene.world.wires.cut(new Wires.Cut(List.of(laptop.host), List.of(other.host)));
+      }
+    }
+    laptop.start(SAME_AUTHORS, true);
+    scene.pass(1_000);
+    return laptop;
+  }
+}
