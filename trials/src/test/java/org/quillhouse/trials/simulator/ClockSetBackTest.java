@@ -1,0 +1,37 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.node.Meter;
+import org.quillhouse.text.Author;
+
+/// R15. While a node's clock is behind, two of its disks each count on from the same last run.
+/// Peers must still tell their runs apart.
+class ClockSetBackTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void theOriginalDiskIsFoundOldAfterAnotherHasSavedInItsPlace(int seed) {
+    var scene = new Scene(3, seed);
+    scene.a.host.clockErrorMillis = -3_600_000;
+    Platter original = scene.a.platter().copy();
+    scene.restartWith(scene.a, new Platter());
+    assertThat(scene.awaitVouching(scene.a, 5_000)).isTrue();
+    scene.partition(List.of(scene.b));
+    Author author = scene.offer(scene.a, "not guilty");
+    scene.pass(1_000);
+    assertThat(scene.isSaved(author)).isTrue();
+
+    scene.partition(List.of(scene.c));
+    scene.restartWith(scene.a, original);
+    scene.pass(5_000);
+
+    assertThat(scene.read(scene.b)).isEqualTo(Scene.NOT_NOW);
+    assertThat(Scene.nodeOf(scene.a).meter(Meter.OLD_DISKS_TOTAL)).isOne();
+    scene.partition();
+    scene.pass(5_000);
+    assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+  }
+}
