@@ -45,6 +45,10 @@ The memory can also be wiped out before it is used: a peer that dials first hear
 And the disk itself could outrun the memory. Each start writes a higher run, so an old disk that started, and died before it had heard anybody, looked newer than all that its peers
 remembered. It was never found out. The disk now keeps the end of each run (`Pedigree`), and a peer's memory must be among them. Seed 60001483 found it, and `OldDiskTest` stages it.
 
+Two disks could also have the same run. Its number was the time of day, or the last run plus one if the clock was behind. So an empty disk counted on from what its peers remembered, the original counted on
+from the same run when it was put back, and each passed for the other. In seed 1003804 (at d9f7519) that showed only as a shard that stayed stopped, with two unfit homes. `ClockSetBackTest` turns it into
+a read that lacks a saved edit. Each new run now adds a random step of up to a million, and a millisecond counts as a million, so two such disks get the same number about once in a million.
+
 ## R11: a pause looked like everybody else's silence
 
 A home may go ahead without a peer that has been silent for a second. By the clock, that is true of every peer after a pause of its own. Silence is counted in ticks.
@@ -60,8 +64,12 @@ since every old pair includes one of them; and a newcomer copies from just such 
 With three rivals, each old home may take another. Once one of them has heard the other two say so, each fit, it knows that no rival ever had two homes, and so that nothing was saved
 under any. It renumbers the one with the lowest fingerprint, so all who see the tie end it alike. A home keeps its mark between rivals, even if one of them replaced it.
 
-With two rivals and the third old home wiped, neither rival gets a second fit home, and the wiped one may have taken either. That needs `cluster recover`, and `RareMovesTest` stages it.
-Ending it unaided would take the word of both newcomers that they never voted, which is one more rule for two lost stores at once, and was not built.
+With two rivals and the third old home dead or wiped, neither rival gets a second fit home, and the third may have taken either. This was first left to `cluster recover`, in the belief
+that ending it needs the word of both newcomers. Seeds 1033121 and 2115 (at d9f7519) ran into it, and one newcomer's word turned out to be enough. If it has never vouched, all that its placement saved is on two of
+the old homes, as if the shard had not moved, so the rival is an ordinary move from there. The newcomer *gives way*: it gives the rival the next number, and fsyncs that before it tells anybody.
+
+The first version let a newcomer give way only if one of its two fellow homes had taken the rival. That passed 1033121, but not 2115, in which the dead home stays in both placements. `InterruptedMovesTest` stages both.
+A newcomer that has restarted does not know whether it vouched for a single story. If neither can give way, the shard still needs `cluster recover`, and `RareMovesTest` stages that.
 
 ## R13: a seat could be passed on empty
 
@@ -71,3 +79,7 @@ home is now replaced only when it is fit, or has been silent for the whole wait 
 What is left is two lost disks. D may have voted with B for a story that it had copied ahead of the rest, so while D is silent nobody can answer without it, by any rule. If D returns,
 C and D together do have all. To use that, a placement would have to name every holder of the seat since the last fit one, and each would need a second kind of mark, for "unfit but has lost nothing".
 That is a second way to become fit, for the return of a node that was declared dead, and was not built. `cluster recover` ends it, and C and D then hand over what they have.
+
+One case of it needs no new mark, and seed 1040419 (at d9f7519) found it. D was taken for lost, C took its own seat back, and A died before C was fit again, so the shard stopped although
+only A's disk was gone. C still has all that it had when it left, and D can tell from its request to join, which is on its disk, that it has all its own votes. So D calls itself *partial*, and C may count it as a source.
+C does not keep this across a restart. `InterruptedMovesTest` stages it, and checks that the shard says "not now" if either has lost its disk.

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
@@ -19,6 +20,9 @@ final class Moves {
   private static final int FIT_FOR_MILLIS = 1_000;
 
   private static final int REPEAT_MILLIS = 1_000;
+
+  /// How long a newcomer leaves rival placements to the old homes, who can usually settle them.
+  private static final int GIVE_WAY_MILLIS = 1_000;
 
   private final Shard shard;
   private final Node node;
@@ -37,6 +41,7 @@ final class Moves {
   /// The rival under which each node has said that it is fit. It takes no other with this number.
   private final Map<String, Placement> rivalTakenBy = new HashMap<>();
 
+  private long rivalSeenAtMillis;
   private long proposeAtMillis;
   private long handOverAtMillis;
 
@@ -89,6 +94,9 @@ final class Moves {
 
   /// Another placement has this one's number, which only a register that lost its data can cause.
   void onRival(Placement rival) {
+    if (rivals.isEmpty()) {
+      rivalSeenAtMillis = node.clock.nowMillis();
+    }
     rivals.put(rival.fingerprint(), rival);
   }
 
@@ -116,6 +124,8 @@ final class Moves {
   void tick() {
     if (!rivals.isEmpty() && shard.standing() == Standing.FIT) {
       lookForSupport();
+    } else if (!rivals.isEmpty() && shard.mayWithdraw()) {
+      considerGivingWay();
     }
     if (isFormerHome() && shard.otherHomes().stream().allMatch(this::holds)) {
       // This disk has not changed since it stopped being a home's, so old confirmations still hold.
@@ -159,6 +169,28 @@ final class Moves {
     if (taken.size() == Placement.HOMES) {
       node.learn(taken.getFirst().renumber());
     }
+  }
+
+  /// This newcomer has cast no vote, so whatever was saved under its placement is on two of the old
+  /// homes, as if the shard had not moved. One old home took this placement and another the rival,
+  /// so no third placement has two. The rival may therefore take the next number, whatever the last
+  /// old home took.
+  private void considerGivingWay() {
+    Placement own = shard.placement();
+    if (own.newest().since() != own.number() || own.namesBefore().stream().noneMatch(this::isFit)) {
+      return;
+    }
+    own.namesBefore().stream()
+        .flatMap(home -> Stream.ofNullable(rivalTakenBy.get(home)))
+        .filter(rival -> rival.hasSameOrigin(own) && hasWaitedFor(rival))
+        .findFirst()
+        .ifPresent(rival -> shard.withdraw(rival.renumber()));
+  }
+
+  /// One of two newcomers waits twice as long, or they might both give way and be rivals again.
+  private boolean hasWaitedFor(Placement rival) {
+    int turn = rival.fingerprint() < shard.fingerprint() ? 1 : 2;
+    return node.clock.nowMillis() - rivalSeenAtMillis >= (long) turn * GIVE_WAY_MILLIS;
   }
 
   /// A home that is replaced before it is fit leaves its successor nothing to copy, so that one
