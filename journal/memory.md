@@ -34,6 +34,15 @@ two homes, so each node can be full of stories that wait for the others.
 With that the test passes, a wiped node's refill included. What is left: a node that is full of big stories in which people are typing lets in no other big one,
 nor repairs one, until some fall quiet. Its laptops move on to other nodes.
 
+## Transactions went uncounted
+
+At d9f7519 `FullMemoryTest` failed in a full suite: a wiped node vouched for no shard. It passed when run again, but on two cores a node died of `OutOfMemoryError` in three runs of three, as the
+forty stories were opened. A wiped node needs both other homes, and a dead node's metrics read as 0, so either death looks the same to the test.
+
+Since [transactions](transactions.md), a copy keeps the pages of a paste back until the last has come, and `Footprint` measured only the history. So each of three threads that read from disk could hold 6 MB of parts and then
+build the story from them, all before it first asked for room. A download that broke off kept its parts too, uncounted, and was not seen to be big. Now parts count, and a read from disk gathers none, since
+nobody sees its copy before the end. `FootprintTest` has both cases.
+
 ## The heap is bounded, and resident memory is not under 512 MB
 
 One run each, on a shared machine at a load average of 120 to 190, with the default heap of 512 MB:

@@ -46,6 +46,11 @@ public final class Reassembler {
     return waiting.isEmpty();
   }
 
+  /// About the memory that the edits that are kept back take.
+  public long sizeBytes() {
+    return isEmpty() ? 0 : waiting.values().stream().mapToLong(PartialTransaction::sizeBytes).sum();
+  }
+
   /// The edits that are kept back, each author's in order.
   public List<Edit> parts() {
     return isEmpty()

@@ -72,7 +72,7 @@ final class Footprint {
   }
 
   private void measure(Copy copy) {
-    usedBytes = EMPTY_BYTES + copy.usage().total().savedBytes();
+    usedBytes = EMPTY_BYTES + copy.usage().total().savedBytes() + copy.arrivingBytes();
   }
 
   private boolean tryHold(long bytes) {
