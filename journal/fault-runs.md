@@ -206,6 +206,9 @@ so at this size it proves the five seconds for only some of the stories. The oth
 - Its verdict took ten minutes, with one restart, because each load's nine wire systems read all 26,630 sign-offs, a page of about 40 at a time.
 - TWO_DISKS and HEALS are not checked in this mode.
 
+At d9f7519 the power was cut again, on 9 servers with TLS and 1,000 laptops on 2 more machines: to one rack, then twice to all servers, and then to all servers and the laptops' machines, whose loads
+went on with `--resume`. Every promise held, and copies matched within 0.1 s. NOTHING_LOST had 44,806, 37,131, 12,686 and 12,515 cases in the four records, and LAPTOP_DISK had 19 in each of two.
+
 ## Planted bugs
 
 `trials/planted/run-faults` gives each the same rounds on 6 nodes with 120 laptops. With nothing planted, the ten that there were at first all held.
