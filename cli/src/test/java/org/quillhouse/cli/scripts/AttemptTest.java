@@ -1,6 +1,7 @@
 package org.quillhouse.cli.scripts;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.time.InstantSource;
@@ -106,6 +107,20 @@ class AttemptTest {
           .filteredOn(edit -> edit instanceof Edit.Insert it && it.text().contains("guilty"))
           .hasSize(1);
     }
+  }
+
+  @Test
+  void aPutThatChangesMoreThan300000PiecesIsRefusedBeforeItWritesAnything() {
+    var ana = new Author("ana", 1);
+    // Each goes before the last, so no two are one piece.
+    for (int pieces = 0; pieces < 300_001; pieces++) {
+      saved.insert(ana, 0, "x", 0);
+    }
+    Version before = saved.history().version();
+
+    assertThatThrownBy(() -> runToTheEnd(new Try())).hasMessageContaining("at most 300,000");
+
+    assertThat(saved.history().version()).isEqualTo(before);
   }
 
   private static void runToTheEnd(Try alone) {

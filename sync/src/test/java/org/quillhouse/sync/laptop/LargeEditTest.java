@@ -1,6 +1,7 @@
 package org.quillhouse.sync.laptop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +136,33 @@ class LargeEditTest {
     }
 
     assertThat(heard).containsExactly("3 -13 +lied...", "9 -0 +s");
+  }
+
+  @Test
+  void aDeleteOfMoreThan300000PiecesIsRefusedAndChangesNothing() {
+    OpenStory story = stage.open(stage.start(false), "budget");
+    Call node = stage.calls.getFirst();
+    var bens = new Replica();
+    // Each goes before the last, so no two are one piece.
+    for (int pieces = 0; pieces < 300_001; pieces++) {
+      bens.insert(BEN, 0, "x", 0);
+    }
+    List<Edit> edits = bens.history().lacking(Version.EMPTY, Integer.MAX_VALUE);
+    var table = new AuthorTable();
+    for (int from = 0; from < edits.size(); from += 1_000) {
+      List<Edit> some = edits.subList(from, Math.min(edits.size(), from + 1_000));
+      node.say(new Reply.Edits(1, Batch.encode(some, table)));
+    }
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> story.delete(0, 300_001))
+        .withMessageContaining("300,000");
+    stage.pass(1);
+    assertThat(story.replica().length()).isEqualTo(300_001);
+    assertThat(node.offered).isEmpty();
+
+    story.delete(0, 300_000);
+    assertThat(story.replica().text()).isEqualTo("x");
   }
 
   private static Reply.Chunk chunk(Edit part) {
