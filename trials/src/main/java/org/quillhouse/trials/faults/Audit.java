@@ -122,7 +122,7 @@ final class Audit {
   }
 
   private void poll(WireSystem system) {
-    if (!gaveUp && !system.poll()) {
+    if (!gaveUp && !system.catchUp()) {
       giveUp("the feed");
     }
   }

@@ -206,6 +206,10 @@ final class Desk implements AutoCloseable {
     errands.awaitAnswers();
   }
 
+  void pollFeed() {
+    errands.pollInQuiet();
+  }
+
   void resume() {
     turns.writeLock().unlock();
   }

@@ -20,6 +20,7 @@ final class Errands {
   private final Journalist.Room room;
   private final Random random;
   private final Caller admin;
+  private final WireSystem pollsInQuiets;
 
   /// Each request that is under way holds one permit.
   private final Semaphore busy = new Semaphore(Integer.MAX_VALUE, true);
@@ -36,6 +37,10 @@ final class Errands {
             cluster.adminToken(),
             () -> robots.anyNode(random),
             this::turn);
+    var customer =
+        new Caller(
+            cluster, room.recorder(), cluster.token("wire", "wire"), admin.nodes(), Supplier::get);
+    pollsInQuiets = new WireSystem(customer, room.stories().newId("wire"), "");
   }
 
   void start(int editors, Path dir) {
@@ -55,6 +60,11 @@ final class Errands {
     for (int i = 0; i < editors; i++) {
       repeat(0.3, doorman::tryAVoidToken);
     }
+  }
+
+  /// Has a wire system that is away during every fault read what it has missed.
+  void pollInQuiet() {
+    pollsInQuiets.poll();
   }
 
   /// In a quiet, waits until no request is under way.

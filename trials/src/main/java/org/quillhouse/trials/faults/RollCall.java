@@ -27,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// It asks each home for its own copy and each laptop for its digest, neither of which starts any
 /// repair. Each says when it last changed, so it does not matter how long the looking takes. Only
-/// after all that does it read the saved texts, as one more copy each.
+/// after all that does it read the saved texts, as one more copy each, and then the feed.
 final class RollCall {
   /// @param changedMicros null if the holder has no copy, or gave none
   private record Copy(String digest, @Nullable Long changedMicros) {}
@@ -41,6 +41,7 @@ final class RollCall {
   private static final int PATIENCE_SECONDS = 20;
 
   private final ClusterDirectory cluster;
+  private final Desk desk;
   private final Recorder recorder;
   private final Map<Story, List<Journalist>> openOn = new HashMap<>();
   private final Set<Story> stories = new LinkedHashSet<>();
@@ -53,6 +54,7 @@ final class RollCall {
   /// Covers the stories that are open, and those edited since the given time.
   RollCall(ClusterDirectory cluster, Desk desk, Recorder recorder, long editedSinceMicros) {
     this.cluster = cluster;
+    this.desk = desk;
     this.recorder = recorder;
     startMicros = recorder.nowMicros();
     stories.add(desk.stories().hot());
@@ -84,6 +86,7 @@ final class RollCall {
         });
     following.forEach(CompletableFuture::join);
     Together.forEach(stories, STORIES_AT_ONCE, this::confirm);
+    desk.pollFeed();
     recorder.add(new Entry.Settled(recorder.nowMicros()));
     recorder.note(
         "looked at %,d stories in %.1f s"

@@ -7,6 +7,8 @@ import tools.jackson.databind.JsonNode;
 /// A customer of the feed, who takes each page from another node and fetches the words of its last
 /// item. One thread calls it.
 final class WireSystem {
+  private static final int DELAY_SECONDS = 5;
+
   private final Caller caller;
   private final String name;
   private String cursor;
@@ -19,7 +21,6 @@ final class WireSystem {
 
   /// Reads to the end of the feed, and says whether it got there with no item delayed.
   boolean poll() {
-    long deadlineMicros = caller.recorder().after(Caller.PATIENCE_SECONDS);
     while (true) {
       Call call = caller.insist(Purpose.FEED, name, Caller.object().put("cursor", cursor));
       if (call.status() != 200) {
@@ -29,13 +30,21 @@ final class WireSystem {
       page.path("items").valueStream().reduce((_, last) -> last).ifPresent(this::fetch);
       cursor = page.path("cursor").asString();
       if (!page.path("more").asBoolean()) {
-        boolean isWhole = page.path("delayed").asInt(0) == 0;
-        if (isWhole || caller.recorder().nowMicros() > deadlineMicros) {
-          return isWhole;
-        }
-        caller.recorder().sleep(0.2);
+        return page.path("delayed").asInt(0) == 0;
       }
     }
+  }
+
+  /// Polls until no item is delayed, and says whether that was so within five seconds of the first
+  /// poll's end.
+  boolean catchUp() {
+    boolean isWhole = poll();
+    long deadlineMicros = caller.recorder().after(DELAY_SECONDS);
+    while (!isWhole && caller.recorder().nowMicros() < deadlineMicros) {
+      caller.recorder().sleep(0.2);
+      isWhole = poll();
+    }
+    return isWhole;
   }
 
   private void fetch(JsonNode item) {

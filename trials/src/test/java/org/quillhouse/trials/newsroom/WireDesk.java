@@ -141,15 +141,16 @@ final class WireDesk implements AutoCloseable {
         .toList();
   }
 
-  /// Reads the feed from where the last poll ended, on whichever node that was.
+  /// Reads the feed from where the last poll ended, on whichever node that was. Two homes of every
+  /// story must be up, so an item may be delayed for five seconds at most.
   List<JsonNode> poll(Node node) {
     var items = new ArrayList<JsonNode>();
-    JsonNode page;
-    do {
-      page = json(get(node, "/api/wire?cursor=" + cursor, wireToken));
-      page.get("items").forEach(items::add);
-      cursor = page.get("cursor").asString();
-    } while (page.get("more").asBoolean() || page.get("delayed").asInt() > 0);
+    int delayed = readToEnd(node, items);
+    Instant deadline = Instant.now().plusSeconds(5);
+    while (delayed > 0 && Instant.now().isBefore(deadline)) {
+      delayed = readToEnd(node, items);
+    }
+    assertThat(delayed).as("items that are delayed for over five seconds").isZero();
     return items;
   }
 
@@ -171,6 +172,17 @@ final class WireDesk implements AutoCloseable {
   @Override
   public void close() {
     fleet.close();
+  }
+
+  /// Returns how many items are delayed.
+  private int readToEnd(Node node, List<JsonNode> items) {
+    JsonNode page;
+    do {
+      page = json(get(node, "/api/wire?cursor=" + cursor, wireToken));
+      page.get("items").forEach(items::add);
+      cursor = page.get("cursor").asString();
+    } while (page.get("more").asBoolean());
+    return page.get("delayed").asInt();
   }
 
   private Answer send(HttpRequest.Builder request, String token) {

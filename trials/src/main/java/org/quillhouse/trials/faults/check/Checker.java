@@ -98,7 +98,13 @@ public final class Checker {
   private void call(Entry.Call call) {
     switch (call.purpose()) {
       case PROOF -> proofRead(call);
-      case SIGN, SIGN_OFFS, FEED, WORDS -> wire.take(call);
+      case SIGN, SIGN_OFFS, WORDS -> wire.take(call);
+      case FEED -> {
+        wire.take(call);
+        if (quiet != null) {
+          quiet.onFeedPage(call, findings);
+        }
+      }
       case PUT -> puts.put(call);
       case PUT_TEXT -> puts.read(call);
       case REVOKE -> revocations.asked(call);

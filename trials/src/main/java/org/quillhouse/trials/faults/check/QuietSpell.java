@@ -48,6 +48,26 @@ final class QuietSpell {
     }
   }
 
+  /// Nor may the feed put off a page then, or any item.
+  void onFeedPage(Entry.Call call, Findings findings) {
+    if (call.sentMicros() - startMicros < LIMIT_MICROS) {
+      return;
+    }
+    findings.checked(Promise.FIVE_SECONDS, 1);
+    int delayed = call.status() == 200 ? call.json().path("delayed").asInt(0) : 0;
+    if (call.wasPutOff() || delayed > 0) {
+      findings.broken(
+          Promise.FIVE_SECONDS,
+          "%s gave the feed with status %d and %d items delayed, %s into the quiet after %s"
+              .formatted(
+                  call.node(),
+                  call.status(),
+                  delayed,
+                  Edit.time(call.sentMicros() - startMicros),
+                  fault));
+    }
+  }
+
   Outcome check(Function<String, StoryHistory> stories, Findings findings) {
     var latest = Map.entry("", startMicros);
     int lateStories = 0;

@@ -3,8 +3,10 @@ package org.quillhouse.trials.faults.check;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,11 +41,16 @@ final class WireCheck {
     }
   }
 
+  /// One reading to the end of the feed.
+  ///
+  /// @param delayed how many items its last page said were still to come
+  private record Poll(long beganMicros, long endedMicros, int delayed) {}
+
   private static final class WireSystem {
     final Map<String, Long> receivedMicros = new HashMap<>();
 
-    /// For each reading to the end of the feed, when it began and ended.
-    final NavigableMap<Long, Long> polls = new TreeMap<>();
+    /// By when they began.
+    final NavigableMap<Long, Poll> polls = new TreeMap<>();
 
     long pollBeganMicros = Edit.NEVER;
     String cursor = "";
@@ -175,9 +182,10 @@ final class WireCheck {
       }
     }
     system.pollBeganMicros = Math.min(system.pollBeganMicros, call.sentMicros());
-    // A page that says that items are delayed is, for those, the same as "not now".
-    if (!page.path("more").asBoolean() && page.path("delayed").asInt(0) == 0) {
-      system.polls.put(system.pollBeganMicros, call.answeredMicros());
+    if (!page.path("more").asBoolean()) {
+      int delayed = page.path("delayed").asInt(0);
+      system.polls.put(
+          system.pollBeganMicros, new Poll(system.pollBeganMicros, call.answeredMicros(), delayed));
       system.pollBeganMicros = Edit.NEVER;
     }
   }
@@ -205,24 +213,30 @@ final class WireCheck {
     }
   }
 
+  /// A poll may lack only as many of the items that were due as it says are delayed.
   private void checkNoneMissed(String name, WireSystem system) {
+    Map<Poll, List<JsonNode>> missed = new LinkedHashMap<>();
     signOffs.forEach((id, signOff) -> {
       long dueMicros = Math.max(signOff.owedMicros, embargoMicros(signOff) + CLOCKS_DIFFER_MICROS);
-      var poll = system.polls.higherEntry(dueMicros);
-      if (poll != null) {
-        findings.checked(Promise.WHOLE_FEED, 1);
-        long receivedMicros = system.receivedMicros.getOrDefault(id, Edit.NEVER);
-        if (receivedMicros > poll.getValue()) {
-          findings.broken(
-              Promise.WHOLE_FEED,
-              "%s polled at %s and missed what was due at %s (received %s): %s"
-                  .formatted(
-                      name,
-                      Edit.time(poll.getKey()),
-                      Edit.time(dueMicros),
-                      Edit.time(receivedMicros),
-                      signOff.statement));
-        }
+      long receivedMicros = system.receivedMicros.getOrDefault(id, Edit.NEVER);
+      Collection<Poll> polls = system.polls.tailMap(dueMicros, false).values();
+      findings.checked(Promise.WHOLE_FEED, polls.isEmpty() ? 0 : 1);
+      polls.stream()
+          .takeWhile(poll -> poll.endedMicros() < receivedMicros)
+          .forEach(
+              poll -> missed.computeIfAbsent(poll, _ -> new ArrayList<>()).add(signOff.statement));
+    });
+    missed.forEach((poll, items) -> {
+      if (items.size() > poll.delayed()) {
+        findings.broken(
+            Promise.WHOLE_FEED,
+            "%s polled at %s, was told of %d delayed items, and missed %d, such as %s"
+                .formatted(
+                    name,
+                    Edit.time(poll.beganMicros()),
+                    poll.delayed(),
+                    items.size(),
+                    items.getFirst()));
       }
     });
   }

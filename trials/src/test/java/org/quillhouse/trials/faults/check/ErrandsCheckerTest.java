@@ -3,6 +3,7 @@ package org.quillhouse.trials.faults.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.faults.check.Promise.EXACT_PUTS;
 import static org.quillhouse.trials.faults.check.Promise.FIELDS;
+import static org.quillhouse.trials.faults.check.Promise.FIVE_SECONDS;
 import static org.quillhouse.trials.faults.check.Promise.SHUT_OUT;
 import static org.quillhouse.trials.faults.check.Promise.TRUE_SIGN_OFFS;
 import static org.quillhouse.trials.faults.check.Promise.WHOLE_FEED;
@@ -90,6 +91,22 @@ class ErrandsCheckerTest {
   }
 
   @Test
+  void aPollMayLackOnlyAsManyItemsAsItSaysAreDelayed() {
+    assertThat(verdict(delaying(signedTwice(), 2))).isEmpty();
+    assertThat(verdict(delaying(signedTwice(), 1))).containsExactly(WHOLE_FEED);
+    assertThat(verdict(fed(delaying(signed(ITEM), 1), ITEM))).isEmpty();
+    assertThat(verdict(fed(delaying(signed(ITEM), 1), ""))).containsExactly(WHOLE_FEED);
+  }
+
+  @Test
+  void theFeedPutsNothingOffFiveSecondsIntoAQuiet() {
+    assertThat(verdict(delaying(signed(ITEM).quiet().after(4), 1))).isEmpty();
+    assertThat(verdict(delaying(signed(ITEM).quiet().after(5), 1))).containsExactly(FIVE_SECONDS);
+    assertThat(verdict(abc().quiet().after(5).calls(Purpose.FEED, "{}", 503, "")))
+        .containsExactly(FIVE_SECONDS);
+  }
+
+  @Test
   void anEmbargoedItemComesNeitherEarlyNorNever() {
     assertThat(verdict(fed(fed(signed(EMBARGOED), "").after(11), EMBARGOED))).isEmpty();
     assertThat(verdict(fed(signed(EMBARGOED), EMBARGOED))).containsExactly(WHOLE_FEED);
@@ -160,6 +177,17 @@ class ErrandsCheckerTest {
 
   private static HandRecord signed(String item) {
     return abc().calls(Purpose.SIGN, REQUEST, 200, item);
+  }
+
+  private static HandRecord signedTwice() {
+    String request = REQUEST.replace("take 1", "take 2");
+    return signed(ITEM)
+        .calls(Purpose.SIGN, request, 200, item("2", "{}").replace("take 1", "take 2"));
+  }
+
+  private static HandRecord delaying(HandRecord record, int items) {
+    return record.calls(
+        Purpose.FEED, "{}", 200, "{'items':[],'cursor':'c','more':false,'delayed':" + items + "}");
   }
 
   private static HandRecord unanswered() {
