@@ -58,7 +58,15 @@ final class CutBehindBalancer {
       typists.forEach(typist -> annex.type(typist, story, 0, "a"));
       expectBy(deadlineMicros, "everybody behind the balancer saves", annex::isAllSaved);
       expectBy(deadlineMicros, victim.name() + " is not ready", () -> isNotReady(victim));
-      expect("status finds copies missing", !status().contains("All 256 shards"));
+      Launcher.Result status = Launcher.run("status", "--dir=" + cluster.dir());
+      expect("status fails", status.status() == 1);
+      expect("status finds copies missing", status.stdout().contains("shards are short of a copy"));
+      expect(
+          "status shows that " + victim.name() + " is cut off",
+          status
+              .stdout()
+              .lines()
+              .anyMatch(line -> line.startsWith(victim.name() + " ") && line.contains("CUT OFF")));
       recorder.sleep(DROP_SECONDS);
       for (int i = 0; i < machines.all().size(); i++) {
         expect("the balancer serves a read", cluster.text(balancer, story).status() == 200);
@@ -86,10 +94,6 @@ final class CutBehindBalancer {
 
   private boolean isNotReady(Node node) {
     return cluster.get(node, "/ready").join().status() == 503;
-  }
-
-  private String status() {
-    return Launcher.run("status", "--dir=" + cluster.dir()).stdout();
   }
 
   private void expectBy(long deadlineMicros, String what, BooleanSupplier isSo) {

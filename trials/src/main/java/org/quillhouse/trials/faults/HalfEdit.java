@@ -9,30 +9,41 @@ import org.quillhouse.trials.faults.check.Promise;
 
 /// A laptop dies for good while one paste of three million characters is on its way up. From the
 /// paste until three seconds later, every home's own copy and every read must have all of it or
-/// none, and reads must not wait for the rest.
+/// none, and reads must not wait for the rest. If all of it arrived before the kill, that shows
+/// nothing, and it is done again with another story.
 final class HalfEdit {
   private static final String BEFORE = "The verdict is: ";
   private static final int PASTE_CHARACTERS = 3_000_000;
+  private static final int TRIES = 5;
 
   private final Scene scene;
   private final ClusterDirectory cluster;
   private final Recorder recorder;
-  private final String story;
   private final String whole;
 
   HalfEdit(Scene scene, ClusterDirectory cluster) {
     this.scene = scene;
     this.cluster = cluster;
     recorder = scene.recorder();
-    story = scene.desk().stories().newId("verdict");
     // Random, so that it does not shrink on the way.
     int[] letters = scene.random().ints(PASTE_CHARACTERS, 0x4E00, 0x9000).toArray();
     whole = BEFORE + new String(letters, 0, letters.length);
   }
 
   void run() {
+    for (int i = 0; i < TRIES; i++) {
+      if (cutShort(scene.desk().stories().newId("verdict"))) {
+        return;
+      }
+    }
+    recorder.incident(Promise.WHOLE_EDITS, "no kill fell inside a paste, in " + TRIES + " tries");
+  }
+
+  /// Returns whether the laptop died with only a part of the paste sent.
+  private boolean cutShort(String story) {
     List<Node> homes = cluster.homes(story);
     String reporter = scene.desk().stories().newId("reporter");
+    double earlierBytes = uploadsBytes(homes.getFirst());
     try (Annex annex = scene.desk().annex()) {
       annex.start(reporter, homes.subList(0, 1));
       annex.open(reporter, story);
@@ -43,7 +54,7 @@ final class HalfEdit {
           Promise.NO_SILENT_LOSS,
           "the paste to begin",
           () ->
-              cluster.metric(homes.getFirst(), "quillhouse_uploads_bytes") > 1 << 20
+              uploadsBytes(homes.getFirst()) - earlierBytes > 1 << 20
                   || cluster.localText(homes.getFirst(), story).body().length() > BEFORE.length());
     }
     recorder.note("kill -9 a laptop in the middle of a paste");
@@ -59,7 +70,17 @@ final class HalfEdit {
       recorder.incident(
           Promise.WHOLE_EDITS, "beside an unfinished paste, a read got " + last.status());
     }
-    recorder.note(last.body().equals(whole) ? "all of it had arrived" : "none of it was saved");
+    check("the last read", last);
+    // The node keeps the parts for the laptop's return. A paste that is only slow to be saved has
+    // left the uploads.
+    boolean isCutShort =
+        last.body().equals(BEFORE) && uploadsBytes(homes.getFirst()) - earlierBytes > 1 << 20;
+    recorder.note(isCutShort ? "none of it was saved" : "all of it had arrived");
+    return isCutShort;
+  }
+
+  private double uploadsBytes(Node node) {
+    return cluster.metric(node, "quillhouse_uploads_bytes");
   }
 
   private void check(String what, Answer answer) {

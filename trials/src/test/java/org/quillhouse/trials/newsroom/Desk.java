@@ -69,9 +69,11 @@ final class Desk implements AutoCloseable {
           .hasSize(Shards.COUNT)
           .allMatch(it -> it.fit() || !it.homes().contains(node.name()));
     }
-    eventually(() ->
-        assertThat(Launcher.run("status", "--dir", cluster.dir().toString()).stdout())
-            .contains("All 256 shards have three copies"));
+    eventually(() -> {
+      Launcher.Result status = Launcher.run("status", "--dir", cluster.dir().toString());
+      assertThat(status.stdout()).contains("All 256 shards have three copies");
+      assertThat(status.status()).as(status.stderr()).isZero();
+    });
   }
 
   /// Waits until these laptops have nothing unsaved and show what every home holds.
