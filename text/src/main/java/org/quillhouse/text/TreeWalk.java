@@ -4,12 +4,16 @@ import java.util.Arrays;
 import org.quillhouse.text.AuthorLog.Kind;
 
 /// Puts a whole history in order at once, by sorting every span under its parent and walking the
-/// Fugue tree with a stack. It gives what [TextOrder] would, a span at a time, but reads and writes
-/// memory in order, so a story opens several times faster.
+/// Fugue tree. It gives what [TextOrder] would, a span at a time, but reads and writes memory in
+/// order, so a story opens several times faster.
 ///
 /// Spans are numbered here by ascending id, which is how R2 orders most siblings. A span's
 /// characters form a chain, so its subtree reads: for each character, its left children, itself,
 /// and its author's later right children; then others' right children, of the last character first.
+///
+/// A writer can make the tree as wide or as deep as it has spans. So the walk keeps no stack, and
+/// takes 24 bytes a span whatever the shape: going down to a child overwrites the link to it with
+/// one to its parent, as in Schorr and Waite's marking.
 final class TreeWalk {
   // A child is a long: its parent's step, its group under that parent, its place in the group.
   private static final int STEP_SHIFT = 34;
@@ -20,13 +24,12 @@ final class TreeWalk {
 
   // What is kept for each span. Its children end where the next span's begin.
   private static final int AUTHOR = 0;
-  private static final int START = 1;
-  private static final int END = 2;
-  private static final int FIRST_CHILD = 3;
+  private static final int END = 1;
+  private static final int FIRST_CHILD = 2;
+  private static final int REACHED_BY_CHILD = 3;
   private static final int STRIDE = 4;
 
-  /// An item of work is some characters of one span, with their children: see `expand`.
-  private static final int ITEM = 7;
+  private static final int NO_CHILD = -1;
 
   private final AuthorLogs logs;
   private final int[] inOrder;
@@ -35,8 +38,11 @@ final class TreeWalk {
   private final long[] children;
   private final Markers markers;
   private final Visitor visitor;
-  private int[] stack = new int[64 * ITEM];
-  private int top;
+
+  // Where the walk is: the span, the right depth that its step 0 would have, and its left depth.
+  private int current;
+  private int depthAtZero;
+  private int leftDepth;
 
   interface Visitor {
     /// Comes before the pieces of each section, even if it has none.
@@ -127,7 +133,6 @@ final class TreeWalk {
     int child = heapStart;
     for (int span = 0, at = firstAt; span < log.spanCount(); span++, at += STRIDE) {
       spans[at + AUTHOR] = log.index;
-      spans[at + START] = log.start(span);
       spans[at + END] = log.end(span);
       spans[at + FIRST_CHILD] = child;
       while (child < heapEnd && parentStep(children[child]) < log.end(span)) {
@@ -138,103 +143,112 @@ final class TreeWalk {
 
   /// A child of a root has its section's number where another has its parent's step.
   private void walk() {
-    int first = spans[spanCount * STRIDE + FIRST_CHILD];
-    int limit = spans[(spanCount + 1) * STRIDE + FIRST_CHILD];
+    int child = firstChild(spanCount);
+    int limit = firstChild(spanCount + 1);
     for (Section section : Section.values()) {
-      int end = first;
-      while (end < limit && parentStep(children[end]) == section.number()) {
-        end++;
-      }
-      for (int i = end - 1; i >= first; i--) {
-        pushSpan(spanOf(children[i]), 1, section.rootDepth());
-      }
       visitor.begin(section);
-      drain();
-      first = end;
-    }
-  }
-
-  private void drain() {
-    while (top > 0) {
-      top -= ITEM;
-      expand(
-          stack[top],
-          stack[top + 1],
-          stack[top + 2],
-          stack[top + 3],
-          stack[top + 4],
-          stack[top + 5],
-          stack[top + 6]);
-    }
-  }
-
-  /// Takes `author`'s steps from `start` up to `stop`, whose children are those from `first` up to
-  /// `limit`. It emits the characters before any child, and pushes the rest, last first.
-  private void expand(
-      int author, int start, int stop, int first, int limit, int rightDepth, int leftDepth) {
-    int depthAtZero = rightDepth - start;
-    for (int from = first, to; from < limit; from = to) {
-      int step = parentStep(children[from]);
-      to = from + 1;
-      while (to < limit && parentStep(children[to]) == step) {
-        to++;
-      }
-      for (int i = to - 1; i >= from && group(children[i]) == OTHERS_CHILD; i--) {
-        pushSpan(spanOf(children[i]), depthAtZero + step + 1, leftDepth);
-      }
-    }
-    int end = stop;
-    for (int i = limit - 1; i >= first; i--) {
-      long child = children[i];
-      if (group(child) != OTHERS_CHILD) {
-        int own = group(child) == OWN_CHILD ? 1 : 0;
-        int cut = parentStep(child) + own;
-        if (cut < end) {
-          push(author, cut, end, 0, 0, depthAtZero + cut, leftDepth);
-          end = cut;
+      for (; child < limit && parentStep(children[child]) == section.number(); child++) {
+        current = spanCount;
+        depthAtZero = -section.number();
+        leftDepth = section.rootDepth();
+        for (int next = goDown(child); current != spanCount; ) {
+          next = next == NO_CHILD ? goUp() : goDown(next);
         }
-        pushSpan(spanOf(child), depthAtZero + cut, leftDepth + 1 - own);
       }
     }
-    emit(author, start, end, rightDepth, leftDepth);
   }
 
-  private void emit(int author, int from, int to, int rightDepth, int leftDepth) {
+  /// Enters `child` of the current span, and returns the first of its own to enter.
+  private int goDown(int child) {
+    long link = children[child];
+    children[child] = (link >>> GROUP_SHIFT << GROUP_SHIFT) | current;
+    current = spanOf(link);
+    spans[current * STRIDE + REACHED_BY_CHILD] = child;
+    int start = start(current);
+    depthAtZero += cut(link) - start;
+    leftDepth += group(link) == LEFT_CHILD ? 1 : 0;
+    return emitUpToChild(start, firstChild(current));
+  }
+
+  /// Returns to the parent of the current span, and returns the next of its children to enter.
+  private int goUp() {
+    int child = spans[current * STRIDE + REACHED_BY_CHILD];
+    long link = children[child];
+    depthAtZero -= cut(link) - start(current);
+    leftDepth -= group(link) == LEFT_CHILD ? 1 : 0;
+    current = (int) link;
+    if (current == spanCount) {
+      return NO_CHILD;
+    } else if (group(link) != OTHERS_CHILD) {
+      return emitUpToChild(cut(link), child + 1);
+    } else if (child + 1 < firstChild(current + 1) && shareGroup(child, child + 1)) {
+      return child + 1;
+    }
+    return lastOthersBefore(firstOfGroup(child));
+  }
+
+  /// Emits the current span's characters from step `from` until the next child to enter, which it
+  /// returns. The left and own children before `child` are done.
+  private int emitUpToChild(int from, int child) {
+    int limit = firstChild(current + 1);
+    for (int next = child; next < limit; next++) {
+      if (group(children[next]) != OTHERS_CHILD) {
+        emit(from, cut(children[next]));
+        return next;
+      }
+    }
+    emit(from, spans[current * STRIDE + END]);
+    return lastOthersBefore(limit);
+  }
+
+  /// The first child in the current span's last group of others' children before `limit`.
+  private int lastOthersBefore(int limit) {
+    for (int child = limit - 1; child >= firstChild(current); child--) {
+      if (group(children[child]) == OTHERS_CHILD) {
+        return firstOfGroup(child);
+      }
+    }
+    return NO_CHILD;
+  }
+
+  private int firstOfGroup(int child) {
+    int first = child;
+    while (first > firstChild(current) && shareGroup(first - 1, first)) {
+      first--;
+    }
+    return first;
+  }
+
+  private void emit(int from, int to) {
+    if (from == to) {
+      return;
+    }
+    int author = spans[current * STRIDE + AUTHOR];
     int first = logs.get(author).slots.slotOf(from);
     for (int slot = first, limit = first + to - from, end; slot < limit; slot = end) {
       end = markers.stretchEnd(author, slot, Math.min(limit, slot + Piece.roomInBlock(slot)));
       long piece = Piece.of(Piece.key(author, slot), end - slot, markers.isDeleted(author, slot));
-      visitor.visit(piece, rightDepth + slot - first, leftDepth);
+      visitor.visit(piece, depthAtZero + from + slot - first, leftDepth);
     }
   }
 
-  /// Reads the span now, so that the wait for memory overlaps other work.
-  private void pushSpan(int span, int rightDepth, int leftDepth) {
-    int at = span * STRIDE;
-    int first = spans[at + FIRST_CHILD];
-    int limit = spans[at + STRIDE + FIRST_CHILD];
-    push(
-        spans[at + AUTHOR],
-        spans[at + START],
-        spans[at + END],
-        first,
-        limit,
-        rightDepth,
-        leftDepth);
+  private int start(int span) {
+    int before = (span - 1) * STRIDE;
+    boolean follows = span > 0 && spans[before + AUTHOR] == spans[span * STRIDE + AUTHOR];
+    return follows ? spans[before + END] : 0;
   }
 
-  private void push(
-      int author, int from, int to, int first, int limit, int rightDepth, int leftDepth) {
-    if (top == stack.length) {
-      stack = Arrays.copyOf(stack, 2 * top);
-    }
-    stack[top++] = author;
-    stack[top++] = from;
-    stack[top++] = to;
-    stack[top++] = first;
-    stack[top++] = limit;
-    stack[top++] = rightDepth;
-    stack[top++] = leftDepth;
+  private int firstChild(int span) {
+    return spans[span * STRIDE + FIRST_CHILD];
+  }
+
+  private boolean shareGroup(int child, int other) {
+    return children[child] >>> GROUP_SHIFT == children[other] >>> GROUP_SHIFT;
+  }
+
+  /// The parent's first step that is not left of `child`.
+  private static int cut(long child) {
+    return parentStep(child) + (group(child) == LEFT_CHILD ? 0 : 1);
   }
 
   private static int parentStep(long child) {

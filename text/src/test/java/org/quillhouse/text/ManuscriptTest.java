@@ -3,8 +3,12 @@ package org.quillhouse.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ManuscriptTest {
@@ -28,6 +32,34 @@ class ManuscriptTest {
           }
           texts.forEach((manuscript, text) -> assertThat(manuscript.text()).isEqualTo(text));
         });
+  }
+
+  @Test
+  void aTreeAsWideAsItHasSpansIsReadInTheMemoryThatItAsksFor() {
+    assertReadWithinItsEstimate(step -> new Edit.Insert(ANA, step, null, null, Side.RIGHT, "x"));
+  }
+
+  @Test
+  void soIsOneAsDeep() {
+    assertReadWithinItsEstimate(
+        step -> new Edit.Insert(ANA, step, null, new Id(ANA, step - 1), Side.LEFT, "x"));
+  }
+
+  private static void assertReadWithinItsEstimate(IntFunction<Edit> afterTheFirst) {
+    int spans = 200_000;
+    var history = new History();
+    history.apply(new Edit.Insert(ANA, 0, null, null, Side.RIGHT, "x"));
+    IntStream.range(1, spans).mapToObj(afterTheFirst).forEach(history::apply);
+    Manuscript manuscript = history.manuscript();
+    // The first read also loads classes.
+    assertThat(manuscript.text()).hasSize(spans);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    manuscript.text();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .isLessThan(manuscript.bytesToRead());
   }
 
   @Test
