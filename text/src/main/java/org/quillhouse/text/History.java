@@ -228,6 +228,16 @@ public final class History implements Known {
     return edits;
   }
 
+  /// The first of [#editsOf], at the cost of that one alone. The step `from` must be here.
+  public Edit firstEditOf(Author author, int from, int to) {
+    AuthorLog log = logs.find(author);
+    if (log == null || from < 0 || from >= Math.min(to, log.count())) {
+      throw new IllegalArgumentException("the step is not here");
+    }
+    int span = log.spanOf(from);
+    return edit(log, span, from, Math.min(to, log.end(span)));
+  }
+
   /// How many of the author's first `count` steps are here, less a transaction that `count` cuts.
   public int wholeStepsWithin(Author author, int count) {
     AuthorLog log = logs.find(author);

@@ -2,6 +2,8 @@ package org.quillhouse.sync.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.wire.Reply.Vote;
@@ -10,6 +12,7 @@ import org.quillhouse.text.Author;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.IdRange;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.Version;
 
@@ -170,6 +173,24 @@ class SavingTest {
     assertThat(copy.firstDifference(verdict)).isEqualTo(-1);
     assertThat(copy.firstDifference(type(new Replica(), ANA, "now guilty"))).isEqualTo(2);
     assertThat(copy.firstDifference(type(new Replica(), ANA, "not guided"))).isEqualTo(7);
+  }
+
+  @Test
+  void aShortDeleteIsComparedOnlyAsFarAsItsFirstDifference() {
+    int agreed = 100_000;
+    copy.addSaved(type(BEN, "x".repeat(agreed)));
+    copy.addSaved(new Edit.Delete(ANA, 0, null, new IdRange(BEN, 0, agreed), false));
+    for (int step = agreed; step < 2 * agreed; step++) {
+      copy.addSaved(new Edit.Delete(ANA, step, null, new IdRange(BEN, 0, 1), false));
+    }
+    var forged = new Edit.Delete(ANA, 0, null, new IdRange(BEN, 0, 2 * agreed), false);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    int different = copy.firstDifference(forged);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(agreed);
+    assertThat(different).isEqualTo(agreed);
   }
 
   private Edit type(Author author, String text) {
