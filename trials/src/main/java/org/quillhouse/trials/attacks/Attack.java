@@ -199,9 +199,10 @@ public enum Attack {
     attacker
         .open(story)
         .ifPresent(socket -> {
-          for (int from = 0; from < fields; from += 50) {
+          // More at once would be put off by a small node, and offering it again counts too.
+          for (int from = 0; from < fields; from += 10) {
             var edits = new ArrayList<Edit>();
-            while (edits.size() < 50) {
+            while (edits.size() < 10) {
               edits.add(new Edit.Field(author, from + edits.size(), null, "x", value));
             }
             attacker.save(socket, edits);

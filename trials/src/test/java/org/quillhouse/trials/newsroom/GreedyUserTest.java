@@ -145,11 +145,14 @@ final class GreedyUserTest {
   }
 
   @Test
-  void tinyOffersThatContradictLongFieldsAreRefusedCheaply() {
+  void tinyOffersThatContradictLongFieldsAreRefusedCheaply() throws IOException {
+    // A user who has a node alone is not charged for its time.
+    held.add(RawSocket.reading(target, cluster.token("ben", "reader"), BUSY));
+
     Map<String, Integer> refusals = attack(Attack.TINY_CONTRADICTIONS, target).refusals();
 
     // Had each cost what the fields weigh, the user would have been cut off for the core's time.
-    assertThat(refusals).containsEntry("a step has other content", 1_500);
+    assertThat(refusals).isEqualTo(Map.of("a step has other content", 1_500));
   }
 
   @Test
