@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.Meter;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.Side;
@@ -78,6 +79,27 @@ class HostileWriterTest {
     keepBusy(cluster, 6, "x", 120);
 
     returning.awaitLive();
+  }
+
+  @Test
+  void aGuestsOfferIsPutOffOnceAndNotForEachEdit() {
+    var cluster = new InProcessCluster(6, Map.of(Limit.BYTES_PER_STORY, 3L << 20));
+    List<Node> guests = cluster.guestsOf(STORY);
+    var laptops = guests.stream().map(guest -> open(cluster, guest, "mallory", STORY)).toList();
+    int keys = 2_000;
+
+    for (int nonce = 0; nonce < laptops.size(); nonce++) {
+      var author = new Author("mallory", nonce);
+      var edits =
+          IntStream.range(0, keys)
+              .mapToObj(step -> new Edit.Insert(author, step, null, null, Side.RIGHT, "x"));
+      laptops.get(nonce).offer(Offer.of(edits.toList()));
+    }
+    cluster.runFor(2_000);
+
+    assertThat(cluster.read(guests.getFirst(), STORY).text()).hasSize(laptops.size() * keys);
+    assertThat(cluster.homesOf(STORY))
+        .allSatisfy(home -> assertThat(home.meter(Meter.REFUSALS_TOTAL)).isBetween(1L, 20L));
   }
 
   /// Offers each home its own content for the first step of these authors.
