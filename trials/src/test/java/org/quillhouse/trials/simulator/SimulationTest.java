@@ -39,6 +39,7 @@ class SimulationTest {
             "disk: a shard is deleted",
             "disk: gone with its node",
             "disk: rolled back",
+            "disk: rolled back to a snapshot",
             "disk: the original is put back",
             "disk: two lost in one rack",
             "disk: two lost in two racks",
