@@ -43,6 +43,15 @@ Since [transactions](transactions.md), a copy keeps the pages of a paste back un
 build the story from them, all before it first asked for room. A download that broke off kept its parts too, uncounted, and was not seen to be big. Now parts count, and a read from disk gathers none, since
 nobody sees its copy before the end. `FootprintTest` has both cases.
 
+That was not enough. On two cores one run of three still lost a node, and in the other two the refill took over 90 s. So, all in one step:
+
+- Unsaved edits count too, and a paste is logged in several records, so that a read can stop between them.
+- A download that lost its source had begun the paste again from its first page. It now goes on from the parts that it has, as a laptop's does.
+- A download had looked quiet until its last page, and so could be pushed out after 3 s. Each part now counts as activity.
+
+The refill then took 28 s on two cores, in one run at a lower load. **A node may still die.** In a run on six cores, the node that was about to be wiped stopped answering ten seconds early, just after it
+had loaded a paste that it did not know to be saved, and the wipe hid that. The test now looks before it wipes. We suspect that such a paste is relayed whole, twice to each home, into buffers that nothing counts.
+
 ## The heap is bounded, and resident memory is not under 512 MB
 
 One run each, on a shared machine at a load average of 120 to 190, with the default heap of 512 MB:

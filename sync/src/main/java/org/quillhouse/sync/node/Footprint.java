@@ -14,6 +14,7 @@ final class Footprint {
   private final Memory memory;
   private long heldBytes;
   private long usedBytes = EMPTY_BYTES;
+  private long unsavedBytes;
   private long deniedBytes;
 
   Footprint(Memory memory) {
@@ -28,11 +29,14 @@ final class Footprint {
     return heldBytes > Memory.SMALL_BYTES;
   }
 
-  /// Counts what the story has grown by, room or no room.
+  /// Counts what the story has grown by, room or no room, and gives back what edits took before
+  /// they were saved.
   void follow(Copy copy) {
+    long unsavedBefore = unsavedBytes;
     measure(copy);
-    if (usedBytes > heldBytes) {
-      hold(usedBytes);
+    long bytes = Math.max(usedBytes, heldBytes - Math.max(0, unsavedBefore - unsavedBytes));
+    if (bytes != heldBytes) {
+      hold(bytes);
     }
   }
 
@@ -72,7 +76,9 @@ final class Footprint {
   }
 
   private void measure(Copy copy) {
-    usedBytes = EMPTY_BYTES + copy.usage().total().savedBytes() + copy.arrivingBytes();
+    unsavedBytes = BYTES_PER_WEIGHT * copy.unsavedBytes();
+    long savedBytes = copy.usage().total().savedBytes() + copy.arrivingBytes();
+    usedBytes = EMPTY_BYTES + savedBytes + unsavedBytes;
   }
 
   private boolean tryHold(long bytes) {

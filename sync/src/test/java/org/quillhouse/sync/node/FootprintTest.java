@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Batch;
 import org.quillhouse.text.Checksum;
@@ -18,13 +20,14 @@ class FootprintTest {
   private static final Edit PASTE =
       new Replica().insert(new Author("ana", 1), 0, "文".repeat(2 * HALF), 0);
 
-  @Test
-  void aReadFromDiskGivesUpInsideAPasteForWhichThereIsNoRoom() {
+  @ParameterizedTest
+  @EnumSource(names = {"PAGE", "LOG"})
+  void aReadFromDiskGivesUpInsideAPasteForWhichThereIsNoRoom(Layout.Section section) {
     var footprint = new Footprint(new Memory(4 << 20));
-    Iterator<Disk.Entry> pages = List.of(page(0), page(1)).iterator();
+    Iterator<Disk.Entry> halves = List.of(half(section, 0), half(section, 1)).iterator();
 
-    assertThat(Stored.read(pages, CHECKSUM, footprint, 0)).isEmpty();
-    assertThat(pages).hasNext();
+    assertThat(Stored.read(halves, CHECKSUM, footprint, 0)).isEmpty();
+    assertThat(halves).hasNext();
   }
 
   @Test
@@ -42,9 +45,9 @@ class FootprintTest {
     assertThat(footprint.isBig()).isTrue();
   }
 
-  private static Disk.Entry page(int index) {
+  private static Disk.Entry half(Layout.Section section, int index) {
     return new Disk.Entry(
-        Layout.batch("archive", Layout.Section.PAGE, index),
+        Layout.batch("archive", section, index),
         Batch.encode(List.of(PASTE.slice(index * HALF, (index + 1) * HALF))));
   }
 }

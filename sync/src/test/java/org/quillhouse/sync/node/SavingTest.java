@@ -40,6 +40,18 @@ class SavingTest {
   }
 
   @Test
+  void aDownloadThatBreaksOffInsideAPasteGoesOnFromThere() {
+    Edit paste = laptop.insert(ANA, 0, "not guilty", 0);
+
+    copy.addSaved(paste.slice(0, 4));
+    assertThat(savedText()).isEmpty();
+    assertThat(copy.received().count(ANA)).isEqualTo(4);
+
+    copy.addSaved(paste.slice(4, paste.end()));
+    assertThat(savedText()).isEqualTo("not guilty");
+  }
+
+  @Test
   void twoVotesSaveNothingAndTheThirdDoes() {
     Edit verdict = offer(type(ANA, "guilty"));
 

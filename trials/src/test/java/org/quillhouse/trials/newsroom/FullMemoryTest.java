@@ -36,6 +36,7 @@ class FullMemoryTest {
       }
 
       openAllAtOnce(desk, first);
+      assertThat(cluster.nodes()).allMatch(cluster::isRunning);
 
       Node wiped = cluster.nodes().get(1);
       cluster.kill(wiped);
