@@ -91,3 +91,6 @@ Each bug in code that had been committed or was thought finished, in the order i
 | One reporter killed a node with an unfinished transaction that counted as 25 MB. | Its stamps named 1.8 million made-up authors, whose names were not counted. An upload now keeps each author once, and counts it. | An attack on real nodes; `UploadsTest` |
 | Forking 500 authors at a time stopped a story's reads, saves and sign-offs, also after the attack had ended. | Each dispute renewed every link, which forgot the other disputes and offered all their steps again. They are now settled together, and a user who has had 100 in a story is refused. | An attack on real nodes; `HostileWriterTest` |
 | A reporter with a name of 52 letters made a story impossible to sign off, with 413. | 24,000 authors fitted in her share, and their version did not fit in a request. | An attack on real nodes; `SignOffTest` |
+| Reading a story that was within one reporter's share killed every node. | The walk's stack grew with the tree's width or depth, and was not counted. The walk now has none. | An attack on real nodes; `ManuscriptTest` |
+| A delete of 50 bytes stalled a node for 7 s. | Every saved edit that it claimed was built before the first was compared. | An attack on real nodes; `SavingTest` |
+| A home that put off a guest's large offer sent a refusal for each edit in it. | It went on to judge the edits that followed from the refused one. | Counting messages; `HostileWriterTest` |

@@ -73,3 +73,46 @@ Signing out could have encrypted unsent edits under a key from a node. That woul
 
 It allocates the size that a stranger announces, up to 1 MB, for each of 512 connections. The limit is now 96 KB. My first try stopped every node from joining, because Helix has a limit of its own that must be lower.
 Helix's assignment is the one large record. It is compressed above 48 KB, which I saw work with node names of 127 characters.
+
+## The review's attacks, run again
+
+Somebody who had not written the limits ran all 21 of the review's attacks again, on three nodes with the default heap, and counted every reply to see why each failed. All failed. Times are from a machine with a load of 50 to 110 on 32 cores.
+
+| Attack | Why it fails now | Test |
+| --- | --- | --- |
+| Repeated deletes and an emoji stop the feed | All of it is saved. After a restart the feed and a kill answer 200. | `StorySharesTest`, `FeedTest` |
+| Three such stories kill their homes | All of it is saved, and each node reads each story after a restart. | `StorySharesTest` |
+| Repeated deletes freeze a story | 79 million deletes are saved, and then the editor's correction. | `StorySharesTest` |
+| 80,000 deletes hang browsers | They are saved. Opening and typing take 1.3 s, against 1.5 s before. | `cost.test.ts` |
+| Presences kill every node | A second link to a story on one connection is refused. The test also uses 300 connections. | `GreedyUserTest` |
+| Made-up versions kill a node | The same. The test uses a connection for each, and meets `kept_bytes`. | `GreedyUserTest` |
+| Idle connections take every seat | The reader is refused at 6,326, and a reporter gets in 10 times of 10. | `GreedyUserTest` |
+| Empty stories fill the memory | The reader is refused at 21,945, and a reporter saves. | `GreedyUserTest` |
+| Long proofs starve the wire | A customer has a flash's words within 153 ms. | `GreedyUserTest`, `SignOffTest` |
+| Tiny offers stall the core | All 4,000 are compared and refused. The slowest key takes 97 ms. | `GreedyUserTest`, `SavingTest` |
+| Too many authors lock laptops out | Each node puts the offer off part way. The editor saves after a reload. | `StorySharesTest` |
+| An embargo binds no token | A wire token gets 403 from all but the feed, which lacks the words. | `SignOffTest` |
+| A kill with a fast clock breaks an embargo | The kill is taken, and neither it nor the release is listed early. | `SignOffTest` |
+| Hidden characters in a sign-off | The dialog shows all 17, and sends nothing until they are confirmed or removed. | `sign-off.test.ts` |
+| A far embargo breaks the page | The field is saved, and the page opens three times of three. | `sign-off.test.ts` |
+| A sign-off is handed back | Handing back is gone, and its message ends the connection. | `HostileInputTest` |
+| Another site swaps the token | The stored token and the open story stay as they were. | `sign-out.test.ts` |
+| Stories outlive signing out | A made-up token shows nothing, and what is typed is never saved. | `sign-out.test.ts` |
+| A stranger fills the heap through ZooKeeper | All 1,440 connections are accepted and then closed. | `GreedyUserTest` |
+| Local users read the folders | Nothing with a story or a key in it is open to others. | `UserLimitsTest` |
+| A dead node's port yields an admin's token | The listener gets a token, and a live node answers it 401. | `UserLimitsTest` |
+
+Honest use was tried on the same nodes, with another user connected to each. A story of 20 million characters was saved in 15 s, with 29 retryable refusals for the rate. A robot with 1,000 stories
+and 1,000 updates a second was never refused, nor was a backlog of 150,000 edits, which took 1.9 s.
+
+## What new attacks found
+
+- **Six million letters, each at the root, and then reads, killed all three nodes.** The story was within one reporter's share, but the walk that puts it in order had a stack that nobody counted: 28 bytes for each waiting sibling, and three times
+  that while it grew. Counting it would have left such a story unreadable, so the walk now has no stack. That story, and one as deep, are read in 0.4 to 1.3 s. The price is a slower walk where memory is slow:
+  a million words at random places took 360 to 420 ms, against 250 to 320. Reading each child ahead of time gained nothing.
+- **A delete of 50 bytes held other stories' keys for 7.1 s.** It agreed with one long saved delete, and claimed two million short ones after it, which were all built before the first was compared. The slowest key now takes 69 ms.
+  Only 250 ms of any one message is charged, since a longer time may be a pause of the process. So the charge for time does not stop such an attack, and each has to be mended.
+- **Large transactions through several guests at once** made the homes send a refusal for every edit. Our first answer was to wait longer before offering again (096d2b2). With six transactions of 300,000 edits
+  on nine nodes in one process, that saved them in 23.7 s of the nodes' time and not 0.7 s, and still had 865,377 refusals against 881,691. One refusal for an author's consecutive edits makes 3,708, in 0.7 s.
+- **Applying a large transaction is still one turn of the core.** Three of 500,000 edits at once held a key in another story for 1.7 s. This is not mended.
+- 200,000 fields, or as many annotations, stopped neither a sign-off nor a browser.
