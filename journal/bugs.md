@@ -94,3 +94,4 @@ Each bug in code that had been committed or was thought finished, in the order i
 | Reading a story that was within one reporter's share killed every node. | The walk's stack grew with the tree's width or depth, and was not counted. The walk now has none. | An attack on real nodes; `ManuscriptTest` |
 | A delete of 50 bytes stalled a node for 7 s. | Every saved edit that it claimed was built before the first was compared. | An attack on real nodes; `SavingTest` |
 | A home that put off a guest's large offer sent a refusal for each edit in it. | It went on to judge the edits that followed from the refused one. | Counting messages; `HostileWriterTest` |
+| A reader who kept opening a story of 24,000 authors held every key on the node for half a second. | Probes followed each other at once, and each report lists every author. They are now spaced by the authors. | An attack on real nodes; `HostileWriterTest` |

@@ -114,5 +114,7 @@ and 1,000 updates a second was never refused, nor was a backlog of 150,000 edits
   Only 250 ms of any one message is charged, since a longer time may be a pause of the process. So the charge for time does not stop such an attack, and each has to be mended.
 - **Large transactions through several guests at once** made the homes send a refusal for every edit. Our first answer was to wait longer before offering again (096d2b2). With six transactions of 300,000 edits
   on nine nodes in one process, that saved them in 23.7 s of the nodes' time and not 0.7 s, and still had 865,377 refusals against 881,691. One refusal for an author's consecutive edits makes 3,708, in 0.7 s.
+- **A reader who kept opening a story of 24,000 authors** took other stories' keys from a median of 5 ms to 492, and to 390 by reading it over HTTP. Each open has every home report all the authors, and nobody is charged for that.
+  A story's probes are now 1 ms apart for each 64 authors, and the medians are 5 and 7 ms. Under the reads the p90 is still 101 ms, since each copies the list of authors on the core. The bound is for each story, so many such stories would cost more.
 - **Applying a large transaction is still one turn of the core.** Three of 500,000 edits at once held a key in another story for 1.7 s. This is not mended.
 - 200,000 fields, or as many annotations, stopped neither a sign-off nor a browser.

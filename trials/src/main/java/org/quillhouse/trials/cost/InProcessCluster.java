@@ -51,6 +51,7 @@ final class InProcessCluster implements Clock, Supervisor {
   private final Map<Node, String> names = new LinkedHashMap<>();
   private long nowMillis;
   private long planned;
+  private long sentBytes;
 
   InProcessCluster(int size, Map<Limit, Long> limits) {
     this(size, limits, HEAP_BYTES);
@@ -108,6 +109,10 @@ final class InProcessCluster implements Clock, Supervisor {
   /// How many messages, timers and disk operations there have been.
   long events() {
     return planned;
+  }
+
+  long sentBytes() {
+    return sentBytes;
   }
 
   void runFor(long millis) {
@@ -186,6 +191,7 @@ final class InProcessCluster implements Clock, Supervisor {
 
     @Override
     public void send(byte[] message) {
+      sentBytes += message.length;
       if (receiver != null || other.receiver != null) {
         schedule(0, () -> other.tell(to -> to.onMessage(message)));
       }

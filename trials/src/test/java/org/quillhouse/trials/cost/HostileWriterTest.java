@@ -2,15 +2,18 @@ package org.quillhouse.trials.cost;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.Meter;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.Reading;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.Manuscript;
 import org.quillhouse.text.Side;
 
 /// A writer who stays within every story's share still cannot keep the others from working.
@@ -100,6 +103,30 @@ class HostileWriterTest {
     assertThat(cluster.read(guests.getFirst(), STORY).text()).hasSize(laptops.size() * keys);
     assertThat(cluster.homesOf(STORY))
         .allSatisfy(home -> assertThat(home.meter(Meter.REFUSALS_TOTAL)).isBetween(1L, 20L));
+  }
+
+  @Test
+  void readsOfAStoryWithManyAuthorsShareTheHomesReports() {
+    var cluster = new InProcessCluster(3, Map.of());
+    Node home = cluster.homesOf(STORY).getFirst();
+    ScriptedLaptop mallory = open(cluster, home, "mallory", STORY);
+    for (int nonce = 0; nonce < 3_200; nonce++) {
+      mallory.save(typed(new Author("mallory", nonce), 0, "x"));
+    }
+    cluster.runFor(2_000);
+    long before = cluster.sentBytes();
+    cluster.read(home, STORY);
+    long bytesOfOne = cluster.sentBytes() - before;
+    var answers = new ArrayList<Reading<Manuscript>>();
+
+    for (int read = 0; read < 100; read++) {
+      home.readText(STORY, answers::add);
+      cluster.runFor(1);
+    }
+    cluster.runFor(100);
+
+    assertThat(answers).hasSize(100).allMatch(Reading.Found.class::isInstance);
+    assertThat(cluster.sentBytes() - before).isLessThan(10 * bytesOfOne);
   }
 
   /// Offers each home its own content for the first step of these authors.
