@@ -49,8 +49,10 @@ That was not enough. On two cores one run of three still lost a node, and in the
 - A download that lost its source had begun the paste again from its first page. It now goes on from the parts that it has, as a laptop's does.
 - A download had looked quiet until its last page, and so could be pushed out after 3 s. Each part now counts as activity.
 
-The refill then took 28 s on two cores, in one run at a lower load. **A node may still die.** In a run on six cores, the node that was about to be wiped stopped answering ten seconds early, just after it
-had loaded a paste that it did not know to be saved, and the wipe hid that. The test now looks before it wipes. We suspect that such a paste is relayed whole, twice to each home, into buffers that nothing counts.
+The refill then took 28 s on two cores, in one run at a lower load. **A node can still die**, and one did in one of two runs at c4c8a9f. The test had been able to hide that, by wiping the dead node, and now looks first.
+
+The heap dump shows why. A home that loads a paste which it does not know to be saved relays all of it, and had queued it three times for each of the other two homes: 35 MB in `PeerConnection.waiting`, which `Memory` does not count.
+`Upstream` relays when a link opens and at its first vouching report, and `Intake` when the paste is overdue. This is not fixed. A link should have only one relay under way, and send it as the connection drains.
 
 ## The heap is bounded, and resident memory is not under 512 MB
 
