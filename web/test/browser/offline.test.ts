@@ -199,6 +199,38 @@ test("a long catch-up shows its progress, and typing goes on meanwhile", async (
   expect((await ana.download()) === `Results: so far${results}`).toBe(true);
 });
 
+test("Replace all and its undo, cut off on their way up, each reach a colleague whole", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  const word = () => Math.random().toString(36).slice(2, 8);
+  const draft = Array.from({ length: 20_000 }, () => `${word()} not guilty.`).join("\n");
+  await ana.paste(draft);
+  await ana.says("Saved");
+  await ben.page.getByText("60,000 words").waitFor();
+  const arrivesWhole = async (action: () => Promise<void>, before: string, after: string) => {
+    ana.line.bytesLeft = 5_000;
+    await action();
+    await ana.says(/^Offline/);
+    expect((await ben.download()) === before).toBe(true);
+    expect((await savedText()) === before).toBe(true);
+
+    ana.line.mend();
+    for (let seen = before; seen !== after; ) {
+      // Chromium drops downloads that come too fast.
+      await ben.page.waitForTimeout(200);
+      seen = await ben.download();
+      expect([before, after].includes(seen)).toBe(true);
+    }
+    await ana.says("Saved");
+  };
+  const replaced = draft.replaceAll("not guilty", "cleared");
+  await ana.press("ControlOrMeta+f");
+  await ana.type("not guilty");
+  await ana.page.getByRole("textbox", { name: "Replace" }).fill("cleared");
+
+  await arrivesWhole(() => ana.button("Replace all").click(), draft, replaced);
+  await arrivesWhole(() => ana.editor.press("ControlOrMeta+z"), replaced, draft);
+});
+
 test("a paste over a selection that is cut off on its way up changes nothing, until all has come", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.type("He is not guilty.");
