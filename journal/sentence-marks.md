@@ -89,6 +89,24 @@ is marked; and it compares screens that followed the edits with one that opens t
 
 The five properties then passed 5,000 histories each.
 
+## What trying to break it found
+
+A second developer played about 70 scenes in browsers. These went wrong, and each now has a test.
+
+| What happened | Why | Now |
+| --- | --- | --- |
+| "denied he would not resign" had no mark when both typed at once, a key every 300 ms. At 120 ms it had. | Each key arrived before the other's next, which was stamped as having seen it. | Nobody is taken to read between two letters of one word that are under a second apart. Raising the 250 ms for every key would mark quick turns (reasoned). |
+| "would not not resign" had no mark. | One typed " not" before the space, and the other "not " after it, 0.7 s later. Only words right at the caret were too soon. | Those across one space are too. |
+| Two people pressed "Keep one copy", and both copies went. | The copy that was kept depended on the order of arrival. | The authors' order decides. |
+| Two people each removed a different copy of a passage. It was gone, with no mark. | No sentence was left to mark. | Removing the last copy also writes the one before it anew. A race now leaves one or two copies, marked. Allowing only one of the copies to be removed would take away the choice of place. |
+| A reporter who typed on into a tunnel was not shown on her return. | Her keys were in the burst that she began online, so they had no time. | Losing the connection ends a burst. An edit with no stamp is also late 13 s after its author's last, which covers Java laptops. |
+| Her second, shorter spell offline was not shown. | The first had been taken for her clock's error. | A clock is taken to be slow only when two arrivals agree. |
+| "ana deleted most of the story", when she had only drafted and dropped a passage offline. | Deletes of characters that came in the same slice were counted. | They are not. |
+| During a composition no colleague's edit arrived, however far away. | The node's echo of the composed letters waited, and all else behind it. | Only a new edit waits. |
+| "Mass. Gen. Hospital" and "Pty. Ltd." ended sentences. | They were not on the list. | They are, the states only with a capital. |
+
+Left as they are: two people who both keep a wording that brings words back get those words twice, marked; and the notice of a wipe stays after an undo or a paste has brought the words back.
+
 ## A composition
 
 CodeMirror keeps an input method alive only if the text node that it composes in is untouched. We had been told that only a colleague's key *at* the composition broke it. In Chromium a key just before it, just after it, or in the

@@ -126,6 +126,8 @@ export class Copy {
 
   /** @param tellNode false if the node knows that the last link has ended */
   relink(session: Session | undefined, tellNode: boolean): void {
+    // Colleagues know work that was done offline by its time.
+    if (this.link && !session) this.replica.endBurst();
     this.link?.end(tellNode);
     this.#session = session;
     const { isSetAside, isRebasing } = this.stored;
@@ -200,6 +202,8 @@ export class Copy {
   }
 
   #mustWait(edit: Edit): boolean {
+    // A node sends this laptop's own edits back, and those change nothing.
+    if (edit.end <= this.replica.history.count(edit.author)) return false;
     for (const [guard, section] of this.guards) {
       const aim = guard.isActive() ? this.replica.aimOf(edit) : undefined;
       if (aim?.section === section && guard.wouldDisturb(aim.from, aim.to)) return true;

@@ -124,6 +124,35 @@ test("two people typing in one sentence at once are marked, and taking turns is 
   for (const tab of [ana, ben]) await tab.marks([GARBLED]);
 });
 
+test("two slow typists in one sentence are marked, though each key arrives before the next", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await Promise.all([ana.select("said"), ben.caretAfter("would")]);
+
+  await Promise.all([
+    ana.type("denied", 400),
+    ben.page.waitForTimeout(200).then(() => ben.type(" not", 400)),
+  ]);
+
+  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+});
+
+test.each([
+  ["would", " not", "would ", "not "],
+  ["would ", "not ", "would", " not"],
+])(
+  "a word that both add, on each side of a space, is marked (%#)",
+  async (anas, first, bens, second) => {
+    const [ana, ben] = await twoWithTheDraft();
+    await Promise.all([ana.caretAfter(anas), ben.caretAfter(bens)]);
+
+    await ana.type(first);
+    await ben.shows(DRAFT.replace("would", "would not"));
+    await ben.type(second);
+
+    for (const tab of [ana, ben]) await tab.marks([LEAD.replace("would", "would not not")]);
+  },
+);
+
 test("one click keeps one person's wording", async () => {
   const [ana, ben] = await deniedAndNot();
   await ben.marks([GARBLED]);
@@ -145,6 +174,24 @@ test("one click keeps one copy of the same fix", async () => {
 
   await ana.shows(DRAFT.replace("gilty", "guilty"));
   await ana.marks([]);
+});
+
+test("two people who keep one copy at once keep the same one", async () => {
+  const fix = (tab: Tab) => replace(tab, "gilty", "guilty");
+  const [ana, ben] = await apart(fix, fix);
+  for (const tab of [ana, ben]) await tab.marks([LAST.replace("gilty", "guiltyguilty")]);
+  ana.line.cut();
+
+  for (const tab of [ana, ben]) {
+    await tab.press("F8");
+    await tab.button("Keep one copy").click();
+  }
+  await ben.says("Saved");
+  ana.line.mend();
+
+  await ana.says("Saved");
+  expect(await savedText()).toBe(DRAFT.replace("gilty", "guilty"));
+  for (const tab of [ana, ben]) await tab.marks([]);
 });
 
 test("a selection holds what a colleague typed over it, and typing over that at once is marked", async () => {
@@ -190,6 +237,26 @@ test("a passage that both moved is marked twice, and one click removes a copy", 
 
   await ana.shows(`${TOLL}\n${LAST}\n${LEAD}`);
   await ana.marks([]);
+});
+
+test("two people who each remove a different copy do not lose the passage", async () => {
+  const [ana, ben] = await apart(
+    (ana) => moveLeadAfter(ana, "died."),
+    (ben) => moveLeadAfter(ben, "May."),
+  );
+  for (const tab of [ana, ben]) await tab.marks([LEAD, LEAD]);
+  ana.line.cut();
+
+  await ana.press("F8");
+  await ben.press("F8", 2);
+  for (const tab of [ana, ben]) await tab.button("Remove this copy").click();
+  await ben.shows(`${TOLL}\n${LEAD}\n${LAST}`);
+  await ben.says("Saved");
+  await ben.marks([]);
+  ana.line.mend();
+
+  for (const tab of [ana, ben]) await tab.marks([expect.stringContaining(LEAD)]);
+  expect((await savedText()).split(LEAD)).toHaveLength(2);
 });
 
 test("an undo over a colleague's rewrite is marked, however much later", async () => {
@@ -240,7 +307,7 @@ test("an editor who loses the role while offline still gets her words saved, and
   await ana.press("F8");
   await ana.button("Checked").click();
   await replace(ana, "gilty", "guilty");
-  await ana.says(/^Offline, \d+ edits on this laptop/);
+  await ana.says("Offline, 13 edits on this laptop");
   await ana.page.evaluate(() => localStorage.clear());
   await ana.page.close();
 
@@ -269,6 +336,26 @@ test("those who stayed are shown what a returning reporter changed", async () =>
   const late = ben.page.getByRole("region", { name: "Made offline" });
   expect(await late.textContent()).toContain("deleted “12”, typed “30”");
   await ben.marks([]);
+});
+
+test("a reporter who types on into a tunnel is shown, and again after a shorter one", async () => {
+  const ana = await arrive("ana");
+  await ana.type("He is");
+  await ana.says("Saved");
+  const ben = await arrive("ben", 1);
+  const tunnel = async (words: string, millis: number) => {
+    ana.line.cut();
+    await ana.says(/^Offline/);
+    await ana.type(words);
+    await ana.page.waitForTimeout(millis);
+    ana.line.mend();
+    await ben.page.getByText("ana changed 1 place.").waitFor();
+    expect((await ben.editor.locator(".missed").allTextContents()).join("")).toContain(words);
+    await ben.button("Dismiss").click();
+  };
+
+  await tunnel(" dead", 6_000);
+  await tunnel(" now", 3_100);
 });
 
 test("a Java laptop's offline edits are marked and shown too, and a put in its turn is not", async () => {
@@ -307,6 +394,21 @@ test("colleagues are told when somebody wipes most of the story", async () => {
   expect(await ana.page.getByRole("alert").count()).toBe(0);
   await ben.button("Open History").click();
   await ben.page.getByRole("dialog", { name: "History" }).waitFor();
+});
+
+test("a reporter who wrote and dropped a long passage offline has not wiped the story", async () => {
+  const [, ben] = await apart(
+    async (ana) => {
+      await ana.press("ControlOrMeta+End");
+      await ana.paste(` ${"Notes to myself. ".repeat(10)}`);
+      await ana.press("ControlOrMeta+z");
+      await replace(ana, "12", "14");
+    },
+    async () => {},
+  );
+
+  await ben.shows(DRAFT.replace("12", "14"));
+  expect(await ben.page.getByRole("alert").count()).toBe(0);
 });
 
 test("a live tally that browsers and a Java laptop type in has one mark", async () => {

@@ -181,6 +181,18 @@ test("going on with my own words after a colleague's turn is not marked", () => 
   expect(agreed(ana, ben)).toEqual([]);
 });
 
+test("a colleague's change that arrives in the middle of a slowly typed word is marked", () => {
+  const [ana, ben] = desk();
+  ana.rewrite("is [|n]");
+  ana.receive(ben.receive(ana).rewrite("[said|denied]"));
+  for (const key of "ot ") {
+    ana.seconds += 0.5;
+    ana.splice(ana.text.indexOf("gilty"), 0, key);
+  }
+
+  expect(agreed(ana, ben)).toEqual(["Mr. Lee denied he is not gilty of thee theft."]);
+});
+
 test("a clash is found among more unseen authors than a blind spot holds", () => {
   const [ana, ben, cleo] = desk();
   const hub = new Reviewer("hub").receive(cleo);

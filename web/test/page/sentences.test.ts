@@ -6,6 +6,8 @@ import { Reviewer } from "./support/reviewer";
 test.each([
   "He left. |She stayed! |Why? |Nobody knows",
   "Mr. Smith met Dr. J. K. Rao of the U.S. Senate on Jan. 5 at 9 a.m. Tuesday.",
+  "Acme Pty. Ltd. sued Mass. Gen. Hospital and Wash. State.",
+  "He went to mass. |She fell ill. |Then both left.",
   "It cost $3.5 million, or approx. half. |See example.com for more.",
   "He is No. 1 here. |She said no. |Then she left.",
   "The toll rose to 12. |Three are missing.",

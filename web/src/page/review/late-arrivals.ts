@@ -3,10 +3,19 @@ import { groupBy } from "./effects";
 
 /** An edit that took this much longer to come than its user's usually do was made offline. */
 const LATE_SECONDS = 3;
+/** An edit with no stamp was made at most this long after its author's last stamp. */
+const BURST_SECONDS = 10;
 /** A backlog may come in slices, of which only some have a stamp. */
 const SLICE_GAP_MILLIS = 1_000;
 /** If more than this are late in one slice, it is this page that stood still, or saving did. */
 const MAX_LATE_TOGETHER = 4;
+
+/** How far behind this clock a user's stamps have been, at the least. */
+interface LeastAge {
+  seconds: number;
+  /** Once may be a spell offline. Twice is their clock's error. */
+  isRepeated: boolean;
+}
 
 interface LateSteps {
   from: number;
@@ -20,8 +29,10 @@ interface LateSteps {
  * They land all over the story at once, where nobody who stayed online is looking.
  */
 export class LateArrivals {
-  /** By user, the least that a stamp has been behind this clock, which is about their clock's error. */
-  readonly #leastAges = new Map<string, number>();
+  readonly #leastAges = new Map<string, LeastAge>();
+  /** When each author's last stamp arrived. That of any other came before this page opened. */
+  readonly #stampedMillis = new Map<Author, number>();
+  readonly #openedMillis = performance.now();
   readonly #late = new Map<Author, LateSteps[]>();
 
   constructor(user: string, story: Pick<Story, "onArrival">, onLate: () => void) {
@@ -52,13 +63,26 @@ export class LateArrivals {
     const now = Math.floor(Date.now() / 1000);
     const ages = edits.flatMap(({ stamp }) => (stamp ? now - stamp.epochSeconds : []));
     const follows = this.#runningOn(author, edits) !== undefined;
-    if (ages.length === 0) return follows;
-    const known = this.#leastAges.get(author.user);
-    const least = ages.reduce((a, b) => Math.min(a, b), known ?? Infinity);
-    this.#leastAges.set(author.user, least);
-    // Until an edit has come on time, a colleague's clock is taken to be right.
-    const usual = known === undefined || follows ? Math.min(least, 0) : least;
+    if (ages.length === 0) {
+      const stampedMillis = this.#stampedMillis.get(author) ?? this.#openedMillis;
+      return follows || performance.now() - stampedMillis >= 1000 * (BURST_SECONDS + LATE_SECONDS);
+    }
+    this.#stampedMillis.set(author, performance.now());
+    const newest = ages.reduce((a, b) => Math.min(a, b));
+    const least = this.#noteAge(author.user, newest, follows);
+    // Until it is known to be slow, a colleague's clock is taken to be right.
+    const usual = least.isRepeated && !follows ? least.seconds : Math.min(least.seconds, 0);
     return ages.some((age) => age - usual >= LATE_SECONDS);
+  }
+
+  #noteAge(user: string, seconds: number, isSameBacklog: boolean): LeastAge {
+    const least = this.#leastAges.get(user) ?? { seconds: Infinity, isRepeated: false };
+    // Stamps are in whole seconds, so the same age can differ by one.
+    if (seconds < least.seconds - 1) least.isRepeated = false;
+    else if (seconds <= least.seconds + 1 && !isSameBacklog) least.isRepeated = true;
+    least.seconds = Math.min(least.seconds, seconds);
+    this.#leastAges.set(user, least);
+    return least;
   }
 
   #record(author: Author, edits: Edit[]): void {

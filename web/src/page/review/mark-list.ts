@@ -151,18 +151,22 @@ export class MarkList {
       return;
     }
     const before = text.slice(mark.from, mark.to);
-    const changes = view.state.changes(wording.splices);
-    const range = { from: changes.mapPos(mark.from, -1), to: changes.mapPos(mark.to, 1) };
     // Of a passage that was moved twice, the copy that stays has just been read too.
-    const twins = this.all().filter(
-      (each) =>
-        words === "" &&
-        each !== mark &&
-        each.text === mark.text &&
-        text.slice(each.from, each.to) === before,
-    );
+    const twins = this.all()
+      .filter((each) => words === "" && each !== mark && each.text === mark.text)
+      .map(({ from, to }) => ({ from, to }))
+      .filter(({ from, to }) => text.slice(from, to) === before);
+    // A colleague may be removing the other copy just now. So whoever removes the last one writes
+    // the one before it anew, and the passage cannot be lost.
+    const last = twins.at(-1);
+    const anew = last && last.to <= mark.from ? [{ ...last, insert: before }] : [];
+    const changes = view.state.changes([...anew, ...wording.splices]);
+    const read = (words === "" ? twins : [mark]).map(({ from, to }) => ({
+      from: changes.mapPos(from, -1),
+      to: changes.mapPos(to, 1),
+    }));
     view.dispatch({ changes, userEvent: RESOLVE });
-    const kept = words === "" ? [] : marks[section].examine(range);
-    this.#check([...kept, ...twins.flatMap((twin) => this.#examine(twin))]);
+    finish();
+    this.#check(read.flatMap((range) => marks[section].examine(range)));
   }
 }

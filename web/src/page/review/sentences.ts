@@ -43,12 +43,14 @@ const SPACE = /[\s\u0085]/;
 const ABBREVIATIONS = new Set(
   `mr mrs ms messrs mme mlle dr prof rev hon st sr sra jr gov sen sens rep reps pres sec amb atty
   gen lt col maj capt cmdr adm sgt cpl pvt brig det insp supt msgr fr
-  jan feb aug sep sept oct nov dec mt ft ave blvd rd inc corp co ltd bros dept univ assn
+  jan feb aug sep sept oct nov dec mt ft ave blvd rd inc corp co ltd pty pte bros dept univ assn
   vs etc approx est cf vol pp bzw ca nr
   ala ariz calif colo conn fla ga kan ky md mich minn mont neb nev okla tenn va vt wis wyo`.split(
     /\s+/,
   ),
 );
+/** States whose short names are also words, so they are abbreviations only with a capital. */
+const CAPITALISED = /(?:^|\P{L})(?:Ark|Del|Ill|Ind|La|Mass|Miss|Mo|Ore|Pa|Tex|Wash)$/u;
 /** These are also words that end sentences, so they are abbreviations only before a figure. */
 const BEFORE_FIGURES = new Set(["no", "nos", "art", "fig", "mar", "apr", "jun", "jul"]);
 /** The rule looks no further back than this from a stop. */
@@ -116,7 +118,7 @@ function endsSentence(text: string, at: number, stops: string, closers: string):
   const before = text.slice(Math.max(0, at - LOOK_BEHIND), at);
   const word = /[\p{L}\p{M}\p{N}.'’]*$/u.exec(before)?.[0].toLowerCase() ?? "";
   // An initial, or the last letters of "U.S." or "Ph.D.".
-  if (/^\p{L}$|\p{L}\.\p{L}{1,2}$/u.test(word)) return false;
+  if (/^\p{L}$|\p{L}\.\p{L}{1,2}$/u.test(word) || CAPITALISED.test(before)) return false;
   return !ABBREVIATIONS.has(word) && !(BEFORE_FIGURES.has(word) && /\d/.test(next));
 }
 

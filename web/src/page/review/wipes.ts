@@ -1,4 +1,4 @@
-import type { Story } from "../../laptop";
+import type { Author, Edit, Story } from "../../laptop";
 import type { Notices } from "../notices";
 import { figure } from "../phrases";
 
@@ -23,9 +23,9 @@ export function reportWipes(
     lengthBefore = story.length - added + removed;
   });
   story.onArrival((edits) => {
-    const slice = { removed, lengthBefore, millis: performance.now() };
+    const slice = { removed: removed - neverShown(edits), lengthBefore, millis: performance.now() };
     removed = 0;
-    if (slice.removed === 0) return;
+    if (slice.removed <= 0) return;
     // A change does not say whose it is, so the slice's are put down to whoever deleted most.
     const deleted = new Map<string, number>();
     for (const { kind, author, number, end } of edits) {
@@ -59,4 +59,17 @@ export function reportWipes(
       },
     });
   });
+}
+
+/** How many characters these edits both insert and delete, as when somebody drafts offline. */
+function neverShown(edits: readonly Edit[]): number {
+  const firstSteps = new Map<Author, number>();
+  let count = 0;
+  for (const edit of edits) {
+    if (!firstSteps.has(edit.author)) firstSteps.set(edit.author, edit.number);
+    if (edit.kind !== "delete") continue;
+    const { author, from, to } = edit.target;
+    count += Math.max(0, to - Math.max(from, firstSteps.get(author) ?? to));
+  }
+  return count;
 }

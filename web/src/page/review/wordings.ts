@@ -64,7 +64,9 @@ function eachAlone(text: Markable, { own, sentence }: Examination, clashes: Clas
   );
   if (sides.size > MAX_AUTHORS) return [];
   const byAuthor = groupBy(own, ({ author }) => author);
-  return [...sides].map(([author, effects]) => {
+  // In one order on every screen, so that two people who keep one copy at once keep the same one.
+  const ordered = [...sides].sort(([a], [b]) => (a.key < b.key ? -1 : 1));
+  return ordered.map(([author, effects]) => {
     const earliest = effects.reduce((a, b) => (b.first < a.first ? b : a));
     const undoneFrom = new Map<Author, number>();
     // What a keeper had on screen when she typed over it stays deleted.
