@@ -136,6 +136,27 @@ test("the body is the first CodeMirror view, and a script's positions and events
   );
 });
 
+test.each([
+  ["body", 5],
+  ["headline", 50_000],
+] as const)("typing over a highlighted %s of %i lines loses no key", async (section, lines) => {
+  const ana = await arrive("ana");
+  const cleo = await (await new Machine(tokenOf("cleo"), cluster.node(1).url).tab()).open(story);
+  const text = cleo.story.section(section);
+  ana.line.cut();
+  await ana.says(/^Offline/);
+  text.insert(0, "Spam, spam\n".repeat(lines) + "m".repeat(10 * lines));
+  await ana.page.waitForTimeout(2_500);
+  ana.line.mend();
+  const box = section === "body" ? ana.editor : ana.headline;
+  await box.locator(".missed").first().waitFor();
+
+  await box.press("ControlOrMeta+a");
+  await ana.type("Mended");
+
+  await expect.poll(() => text.text().slice(0, 20)).toBe("Mended");
+});
+
 test("a hostile headline of a million characters breaks neither the page, the desk nor the wire", async () => {
   const ana = await arrive("ana");
   await ana.type("Copy");
