@@ -40,7 +40,7 @@ It found three faults that nobody had reported.
 | A node tried a thousand held edits again at each step of the author that they waited for. MB allocated: | 3,332 | 121 |
 | The review carried each of thousands of overlapping moves into all later ones. Seconds: | over 30 | 7 |
 
-The last is bounded by following 256 contested sentences of each user's cuts. Beyond that a clash is marked only at the passage's old place, and which 256 are followed depends on what a copy looked at first.
+The last is bounded by following 256 contested sentences of each user's cuts. Beyond that a [cheaper rule](sentence-marks.md#too-many-moves) takes over, which marks more.
 
 ### The worst ratios
 

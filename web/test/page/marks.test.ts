@@ -155,6 +155,39 @@ describe.each([
   });
 });
 
+describe("with more contested cuts than are followed", () => {
+  const lines = Array.from({ length: 300 }, (_, index) => `Ward ${index} has not voted for Lee.`);
+  const results = lines.join("\n");
+  const draft = `${results}\n${DRAFT}`;
+
+  test.each([
+    ["in one cut", [results]],
+    ["one by one", lines.toReversed()],
+  ])("every sentence that was moved %s is marked, until it is checked", (_, passages) => {
+    const [ana, ben] = desk(draft);
+    for (const line of lines) ana.rewrite(line.replace(/not .*/, "[not |]"));
+    for (const passage of passages) ben.rewrite(`[${passage}|]`, `follows[|\n${passage}]`);
+
+    expect(agreed(ana, ben)).toEqual(lines);
+    expect(agreed(ana.check(false), ben)).toEqual([]);
+    expect(ben.marked("checked")).toEqual(lines);
+    expect(ben.receive(ana.check(true)).marked("checked")).toEqual([]);
+  });
+
+  test("a later move is marked too, and its mark goes with it", () => {
+    const [ana, ben, cleo] = desk(draft);
+    for (const person of [ana, ben]) person.rewrite(`[${results}\n|]`);
+    expect(agreed(ana, ben)).toEqual([]);
+
+    ana.rewrite("[ of thee theft|]");
+    ben.rewrite(`[${FIRST} |]`, `follows[|\n${FIRST}]`);
+    expect(agreed(ana, ben)).toEqual([FIRST]);
+
+    cleo.receive(ana, ben).rewrite(`[\n${FIRST}|]`, `May.[| ${FIRST}]`);
+    expect(agreed(ana, ben, cleo)).toEqual([FIRST]);
+  });
+});
+
 test("a slip that was taken back before anyone saw it is not marked", () => {
   const [ana, ben] = desk();
   ana.rewrite("g[|u]");

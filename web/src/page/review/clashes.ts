@@ -25,11 +25,19 @@ export type Standing = "unchecked" | "checked" | "cleared";
  * with it the effects on its old place (`Moves`).
  */
 export class Clashes {
+  /** Whether it may have been moved away from a clash. Then only a check of all of it will do. */
+  readonly isSuspect: boolean;
   readonly #story: Causality;
   readonly #annotations: ReviewAnnotations;
   readonly #effects: readonly Effect[];
 
-  constructor(story: Causality, annotations: ReviewAnnotations, effects: readonly Effect[]) {
+  constructor(
+    story: Causality,
+    annotations: ReviewAnnotations,
+    effects: readonly Effect[],
+    isSuspect: boolean,
+  ) {
+    this.isSuspect = isSuspect;
     this.#story = story;
     this.#annotations = annotations;
     this.#effects = effects;
@@ -38,6 +46,7 @@ export class Clashes {
   /** Whether there is any, checked or not. If people took turns, it costs only a sort. */
   get exist(): boolean {
     const effects = this.#effects;
+    if (this.isSuspect) return true;
     if (effects.every(({ author }) => author === effects[0]?.author)) return false;
     const isClaimed = effects.some((effect) => this.#annotations.claimOn(effect));
     return (
@@ -65,9 +74,16 @@ export class Clashes {
 
   /** Those who have checked both sides of some clash. */
   checkers(): Checker[] {
+    if (this.isSuspect) return this.#checkersOfAll();
     const both = ({ one, other }: Clash) =>
       this.#annotations.checkersOf(one).filter((checker) => checker.covers(other));
     return [...new Set(this.some("cleared", 64).flatMap(both))];
+  }
+
+  #checkersOfAll(): Checker[] {
+    return this.#annotations
+      .checkersOf(this.#effects[0] as Effect)
+      .filter((checker) => this.#effects.every((effect) => checker.covers(effect)));
   }
 
   *#unchecked(counts: (checker: Checker) => boolean): Generator<Clash | "too-many"> {
@@ -93,6 +109,7 @@ export class Clashes {
       comparisons += clashes.length + checkers.length;
       if (comparisons > MAX_COMPARISONS) return yield "too-many";
     }
+    if (this.isSuspect && !this.#checkersOfAll().some(counts)) yield "too-many";
   }
 
   #claimedBy(one: Effect, lists: Map<Author, Effect[]>): Clash[] {

@@ -25,6 +25,7 @@ export function describeMark(
   const sides = here.flatMap(({ one, other }) => [one, other]);
   const concerns = (deed: Deed) =>
     sides.some((side) => isPartOf(deed, side) || text.concurrent(deed, side));
+  const isSuspect = sentences.some((each) => each.clashes.isSuspect);
   const checkers =
     standing === "unchecked" ? [] : sentences.flatMap((each) => each.clashes.checkers());
   return [
@@ -36,7 +37,7 @@ export function describeMark(
       ...whoChecked(checkers),
     ),
     standing === "unchecked" &&
-      element("p", { class: "remark why" }, why(here[0], clashes.length > 0)),
+      element("p", { class: "remark why" }, why(here[0], clashes.length > 0, isSuspect)),
   ];
 }
 
@@ -61,8 +62,10 @@ export function offerWordings(
   });
 }
 
-function why(clash: Clash | undefined, isMoved: boolean): string {
+function why(clash: Clash | undefined, isMoved: boolean, isSuspect: boolean): string {
   if (!clash) {
+    if (isSuspect)
+      return "These words were cut from a place that two people changed at once. If they were moved here, a change may not have come with them.";
     return isMoved
       ? "This was moved, and what was done to it at its old place may not have come with it."
       : "So many people changed this at once that nobody can have seen all of it.";

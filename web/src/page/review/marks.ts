@@ -53,7 +53,7 @@ export class Marks {
     this.#text = text;
     this.#annotations = annotations;
     this.survey = new Survey(text, (range) => this.#find(range));
-    this.#moves = new Moves(text, annotations, (start, end) => this.survey.revisit(start, end));
+    this.#moves = new Moves(text, annotations, this.survey);
     this.survey.sweep();
   }
 
@@ -119,7 +119,7 @@ export class Marks {
       const own = effectsOn(text, sentence, stretches);
       const moves = [...new Set(own.flatMap((effect) => this.#moves.behind(effect)))];
       const effects = own.concat(moves.flatMap((move) => move.effects));
-      const clashes = new Clashes(text, this.#annotations, effects);
+      const clashes = new Clashes(text, this.#annotations, effects, this.#moves.suspects(sentence));
       return clashes.exist ? { sentence, own, moves, effects, clashes } : [];
     });
   }

@@ -1,8 +1,10 @@
 import type { Author, Caret, Deed, IdRange, Run, Story, Stretch } from "../../laptop";
 import type { ReviewAnnotations } from "./annotations";
 import { tookTurns } from "./clashes";
+import { CutWords } from "./cut-words";
 import { deleting, type Effect, groupBy, had, stoodAt, typing } from "./effects";
-import { type Range, sentencesOf } from "./sentences";
+import { type Range, type Sentence, sentencesOf } from "./sentences";
+import type { Survey } from "./survey";
 
 /** Fewer characters than this are too likely to be typed again by chance. */
 const MIN_LENGTH = 8;
@@ -13,8 +15,8 @@ const AFTER_MILLIS = 3_600_000;
 const MAX_SKIPPED = 256;
 const MAX_COPIES = 8;
 /**
- * Of one user's cuts, this many sentences with a possible clash are followed. Each move is carried
- * into the later ones, so thousands of overlapping cuts would otherwise hang the page.
+ * Moves are followed until one user's cuts have more sentences with a possible clash than this. Each
+ * move is carried into the later ones, so thousands of overlapping cuts would hang the page.
  */
 const MAX_FOLLOWED_SENTENCES = 256;
 
@@ -46,6 +48,8 @@ interface FollowedCut {
   readonly moves: readonly Move[];
 }
 
+type Surveying = Pick<Survey<unknown>, "revisit" | "sweep">;
+
 export type Movable = Pick<
   Story,
   "length" | "stretches" | "concurrent" | "caretAt" | "positionOf" | "counts" | "runs"
@@ -58,11 +62,14 @@ export type Movable = Pick<
  * A move is known by its words: the user who cut a sentence also inserted the same characters. So
  * it does not matter whether that was a paste, a drag, an undo or a script. Only sentences that have
  * a possible clash are followed, which is few, so the search for a copy can be a plain one.
+ *
+ * If they are too many, none is followed, since copies would differ in which they came to first.
+ * Instead, whatever has the words of one of them is suspected of being its copy.
  */
 export class Moves {
   readonly #story: Movable;
   readonly #annotations: ReviewAnnotations;
-  readonly #onStale: (start: Caret, end: Caret) => void;
+  readonly #survey: Surveying;
   /** By the copy's author. */
   readonly #moves = new Map<Author, Set<Move>>();
   /** By user, the cuts that have a possible clash, whether or not they have been pasted yet. */
@@ -71,17 +78,15 @@ export class Moves {
   readonly #inserted = new Map<string, string>();
   /** By user, how many sentences those cuts have. */
   readonly #followed = new Map<string, number>();
+  /** Takes the place of all the above once there are too many. */
+  #cutWords: CutWords | undefined;
   #searched: ReadonlyMap<Author, number>;
 
-  /** @param onStale hears of places that must be looked at again */
-  constructor(
-    story: Movable,
-    annotations: ReviewAnnotations,
-    onStale: (start: Caret, end: Caret) => void,
-  ) {
+  /** @param survey hears of places that must be looked at again */
+  constructor(story: Movable, annotations: ReviewAnnotations, survey: Surveying) {
     this.#story = story;
     this.#annotations = annotations;
-    this.#onStale = onStale;
+    this.#survey = survey;
     this.#searched = story.counts();
   }
 
@@ -89,6 +94,11 @@ export class Moves {
   behind({ kind, author, first, step }: Effect): Move[] {
     const moves = kind === "typed" ? this.#moves.get(author) : undefined;
     return moves ? [...moves].filter(({ copy }) => copy.from <= step && first < copy.to) : [];
+  }
+
+  /** Whether a sentence may be a copy that was not followed. */
+  suspects({ from, to, excerpt }: Sentence): boolean {
+    return this.#cutWords?.areIn(excerpt.slice(from, to)) ?? false;
   }
 
   /** Brings up to date what is known of the cuts among `stretches`, which are all those of a range. */
@@ -116,7 +126,7 @@ export class Moves {
       this.#inserted.set(author.user, inserted + textOf(runs));
       for (const { sentences } of this.#cuts.get(author.user)?.values() ?? []) {
         const pasted = sentences.find((sentence) => this.#copiesOf(sentence, runs).length > 0);
-        if (pasted) this.#onStale(pasted.place, pasted.place);
+        if (pasted) this.#survey.revisit(pasted.place, pasted.place);
       }
     }
   }
@@ -160,13 +170,21 @@ export class Moves {
 
   #follow({ cut, among }: Cut): void {
     const { user } = cut.author;
-    const { typed } = among[0] as Stretch;
-    const key = `${cut.burst} ${typed.author.key} ${typed.step}`;
+    // Its first step stays the same while it grows, whichever way.
+    const key = `${cut.burst} ${firstHit(cut, among).first}`;
+    const sentences = this.#contested(cut, among);
+    if (this.#cutWords) {
+      const words = sentences.map(({ text }) => text);
+      if (this.#cutWords.set(key, words)) this.#survey.sweep();
+      return;
+    }
+    if (sentences.length === 0 && !this.#cuts.has(user)) return;
     const ofOtherCuts =
       (this.#followed.get(user) ?? 0) - (this.#cuts.get(user)?.get(key)?.sentences.length ?? 0);
-    const room = MAX_FOLLOWED_SENTENCES - ofOtherCuts;
-    const sentences = room > 0 ? this.#contested(cut, among).slice(0, room) : [];
-    if (sentences.length === 0 && !this.#cuts.has(user)) return;
+    if (ofOtherCuts + sentences.length > MAX_FOLLOWED_SENTENCES) {
+      this.#stopFollowing();
+      return;
+    }
     this.#followed.set(user, ofOtherCuts + sentences.length);
     const cuts = this.#cuts.get(user) ?? new Map<string, FollowedCut>();
     const old = cuts.get(key)?.moves ?? [];
@@ -183,8 +201,14 @@ export class Moves {
       this.#moves.set(move.copy.author, (this.#moves.get(move.copy.author) ?? new Set()).add(move));
     }
     for (const same of groupBy([...old, ...moves], fingerprint).values()) {
-      if (same.length === 1) this.#onStale(...endsOf((same[0] as Move).copy));
+      if (same.length === 1) this.#survey.revisit(...endsOf((same[0] as Move).copy));
     }
+  }
+
+  #stopFollowing(): void {
+    for (const known of [this.#moves, this.#cuts, this.#inserted, this.#followed]) known.clear();
+    this.#cutWords = new CutWords();
+    this.#survey.sweep();
   }
 
   /** The runs of a user that may hold a copy of one of these. */
@@ -200,7 +224,7 @@ export class Moves {
 
   /** The sentences of a cut in which people did not simply take turns. */
   #contested(cut: Deed, among: readonly Stretch[]): CutSentence[] {
-    const isCut = ({ author, burst }: Deed) => author === cut.author && burst === cut.burst;
+    const isCut = ({ burst }: Deed) => burst === cut.burst;
     const size = among.reduce(
       (sum, { typed, typedLast }) => sum + typedLast.step + 1 - typed.step,
       0,
@@ -221,9 +245,7 @@ export class Moves {
       effects.some((effect) => this.#annotations.claimOn(effect));
     if (!isContested(among.flatMap(effectsOf))) return [];
 
-    const { first: step, ...hit } = among
-      .flatMap((stretch) => stretch.deleted.filter(isCut).map((deed) => deleting(stretch, deed)))
-      .reduce((a, b) => (b.first < a.first ? b : a));
+    const { first: step, ...hit } = firstHit(cut, among);
     const copying: Effect = { ...hit, kind: "typed", first: step, step };
     let text = "";
     const parts = among.map((stretch) => {
@@ -244,7 +266,8 @@ export class Moves {
         .filter((part) => part.from < to || part.stretch.text.trim() !== "");
       const effects = own
         .flatMap(({ stretch }) => effectsOf(stretch))
-        .filter((effect) => !had(this.#story, effect, cut));
+        // This asks the history about each effect, and skipping it can only add a mark.
+        .filter((effect) => this.#cutWords || !had(this.#story, effect, cut));
       const opening = own[0];
       if (!opening || to - from < MIN_LENGTH || !isContested(effects)) return [];
       const uncut = own.map((part) => {
@@ -280,6 +303,17 @@ export class Moves {
     }
     return copies;
   }
+}
+
+/** The earliest of a cut's deletes. */
+function firstHit(cut: Deed, among: readonly Stretch[]): Effect {
+  return among
+    .flatMap((stretch) =>
+      stretch.deleted
+        .filter(({ burst }) => burst === cut.burst)
+        .map((deed) => deleting(stretch, deed)),
+    )
+    .reduce((a, b) => (b.first < a.first ? b : a));
 }
 
 function textOf(runs: readonly Run[]): string {
