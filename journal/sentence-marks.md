@@ -53,6 +53,19 @@ The doubled "14" is mended apart from the mark. A selection whose words a collea
 | Index every cut by its sentences | Pays for every cut in two million characters, though few matter. | No |
 | **Look for a copy only of cut sentences in which people did not take turns** | The copy inherits the effects at the old place, and the ordinary rule does the rest. A mark also follows its sentence when that is moved, or cut and brought back by undo. | Yes |
 
+### Too many moves
+
+Following moves costs the square of their number, so it was bounded at 256 contested sentences for each user. At first the rest were simply not followed. Of 300 moved sentences 44 then had no mark,
+and after one such cut no later move of that user's was marked. Which were followed depended on what a copy looked at first.
+
+| Option | Why, or why not | Built |
+| --- | --- | --- |
+| Bound what each move carries, and not their number | Exact for any honest story, but each cut still searches all that its user has inserted. | No |
+| Past the bound, mark all that the user inserts | Marks one person's typing, for having deleted a tally. | No |
+| **Past the bound, follow none, and mark whatever has either end of a contested sentence** | A set of strings does not depend on the order of looking, and a search of it is linear in the sentence. | Yes |
+
+A review of 19,200 overlapping cuts took 1.5 s (before: 1.3 s), in one run each.
+
 ## Checks
 
 | Option | Why, or why not | Built |
@@ -97,6 +110,7 @@ A second developer played about 70 scenes in browsers. These went wrong, and eac
 | --- | --- | --- |
 | "denied he would not resign" had no mark when both typed at once, a key every 300 ms. At 120 ms it had. | Each key arrived before the other's next, which was stamped as having seen it. | Nobody is taken to read between two letters of one word that are under a second apart. Raising the 250 ms for every key would mark quick turns (reasoned). |
 | "would not not resign" had no mark. | One typed " not" before the space, and the other "not " after it, 0.7 s later. Only words right at the caret were too soon. | Those across one space are too. |
+| "denied he would not resign" had no mark if "denied" arrived whole, just before the first key of " not". | Only the same words were too soon. | The first edit after placing the caret is too soon for the whole sentence, if that has changed since. Going on with one's own words is still taking turns. |
 | Two people pressed "Keep one copy", and both copies went. | The copy that was kept depended on the order of arrival. | The authors' order decides. |
 | Two people each removed a different copy of a passage. It was gone, with no mark. | No sentence was left to mark. | Removing the last copy also writes the one before it anew. A race now leaves one or two copies, marked. Allowing only one of the copies to be removed would take away the choice of place. |
 | A reporter who typed on into a tunnel was not shown on her return. | Her keys were in the burst that she began online, so they had no time. | Losing the connection ends a burst. An edit with no stamp is also late 13 s after its author's last, which covers Java laptops. |

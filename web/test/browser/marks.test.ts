@@ -136,6 +136,20 @@ test("two slow typists in one sentence are marked, though each key arrives befor
   for (const tab of [ana, ben]) await tab.marks([GARBLED]);
 });
 
+test("a sentence that changes between placing the caret and typing is marked, with both wordings", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await Promise.all([ana.select("said"), ben.caretAfter("would")]);
+
+  await ana.type("denied");
+  await ben.shows(DRAFT.replace("said", "denied"));
+  await ben.type(" not");
+
+  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+  await ben.press("F8");
+  await ben.button("Keep ben’s wording").click();
+  await ana.shows(DRAFT.replace("would", "would not"));
+});
+
 test.each([
   ["would", " not", "would ", "not "],
   ["would ", "not ", "would", " not"],

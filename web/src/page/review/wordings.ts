@@ -1,4 +1,4 @@
-import type { Author, Deed } from "../../laptop";
+import type { Author, Deed, Stretch } from "../../laptop";
 import type { Clash, Standing } from "./clashes";
 import { type Effect, firstWhere, groupBy, had } from "./effects";
 import type { Examination, Markable } from "./marks";
@@ -87,7 +87,9 @@ function eachAlone(text: Markable, { own, sentence }: Examination, clashes: Clas
     for (const [stretch, [effect]] of groupBy(own, (each) => each.stretch)) {
       const { at, length, typed, deleted } = stretch;
       if (length === 0) {
-        const comesBack = deleted.every((deed) => isUndone(deed) && !overtyped.has(deed.author));
+        const isTypedOver = ({ author }: Deed) =>
+          overtyped.has(author) && effects.some((each) => sharesWord(text, each.stretch, at));
+        const comesBack = deleted.every((deed) => isUndone(deed) && !isTypedOver(deed));
         if (comesBack && !isUndone(typed)) splices.push({ from: at, to: at, insert: stretch.text });
       } else if (isUndone(effect as Effect)) {
         const kept = Math.max(0, (undoneFrom.get(typed.author) as number) - typed.step);
@@ -101,6 +103,12 @@ function eachAlone(text: Markable, { own, sentence }: Examination, clashes: Clas
       splices: splices.sort((a, b) => a.from - b.from || a.to - b.to),
     };
   });
+}
+
+/** Whether no space lies between a stretch and a position. */
+function sharesWord(text: Markable, { at, length }: Stretch, position: number): boolean {
+  const [from, to] = position < at ? [position, at] : [Math.min(at + length, position), position];
+  return !/\s/.test(text.slice(from, to));
 }
 
 /** The first step of `effects`, all of one author, that `deed` lacked, or of the word that it is in. */
