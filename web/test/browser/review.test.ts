@@ -49,6 +49,27 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   for (const tab of [ana, ben]) await tab.marks(marked.slice(0, 1));
 });
 
+test("Check all clears every mark, on every screen", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("He left.\nShe stayed.");
+  await ana.says("Saved");
+  const ben = await arrive("ben", 1);
+  ana.line.cut();
+  for (const tab of [ana, ben]) {
+    for (const word of ["left", "stayed"]) {
+      await tab.caretAfter(word);
+      await tab.type(" too");
+    }
+  }
+  ana.line.mend();
+  for (const tab of [ana, ben]) await tab.marks(["He left too too.", "She stayed too too."]);
+
+  await ana.press("F8");
+  await ana.button("Check all").click();
+
+  for (const tab of [ana, ben]) await tab.marks([]);
+});
+
 test("of two bylines written at once, the one that lost is shown, and can be chosen", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   const byline = (tab: typeof ana) => tab.page.getByRole("textbox", { name: "Byline" });

@@ -3,7 +3,7 @@ import { expect, test } from "vitest";
 import { sentencesOf } from "../../src/page/review/sentences";
 import { Reviewer } from "./support/reviewer";
 
-const RUNS = { numRuns: Number(process.env.RUNS ?? 500) };
+const RUNS = { numRuns: Number(process.env.RUNS ?? 1_000) };
 const DRAFT = "Mr. A is in. He won! So be it\nIt is 9.";
 
 /** An inserted or deleted character, with every key that its author really had by then. */
@@ -190,16 +190,19 @@ test("people who take turns get no mark, whatever they type, cut or move", () =>
   );
 });
 
-test("screens that followed the edits have the marks of one that opens the story later", () => {
-  fc.assert(
-    fc.property(scripts(...EDITS, "move", "check"), fc.constantFrom(1, 1, 4), (script, copies) => {
-      const { people, late } = play(script, 400, false, DRAFT.repeat(copies));
+test.each([1, 4])(
+  "screens that followed the edits have the marks of one that opens later (%i drafts)",
+  (copies) => {
+    fc.assert(
+      fc.property(scripts(...EDITS, "move", "check"), (script) => {
+        const { people, late } = play(script, 400, false, DRAFT.repeat(copies));
 
-      for (const person of people) {
-        expect(person.receive(late).standings()).toEqual(late.standings());
-        expect(person.marked()).toEqual(late.marked());
-      }
-    }),
-    RUNS,
-  );
-});
+        for (const person of people) {
+          expect(person.receive(late).standings()).toEqual(late.standings());
+          expect(person.marked()).toEqual(late.marked());
+        }
+      }),
+      RUNS,
+    );
+  },
+);
