@@ -11,7 +11,7 @@ async function arriveAsClone() {
       bytes instanceof Uint8Array && bytes.length === 8 ? bytes.fill(++drawn) : draw(bytes);
   });
   const tab = await machine.open(tokenOf("ana"));
-  await tab.says("Saved");
+  await tab.says("Nothing written");
   return Object.assign(tab, { line: machine.line });
 }
 

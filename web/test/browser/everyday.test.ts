@@ -71,6 +71,7 @@ test("a mistyped id is not passed off as a story, and a bad address says what is
   const ana = await arrive("ana");
   const warning = ana.page.getByText(`There is no story “${story}”.`);
   await warning.waitFor();
+  await ana.says("Nothing written");
   await ana.type("Now there is.");
   await warning.waitFor({ state: "detached" });
   await ana.says("Saved");

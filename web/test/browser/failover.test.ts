@@ -28,7 +28,7 @@ test("a node killed in mid-word costs no letter", async () => {
   // Until the kill no other node can be reached, so she is not steered away from this one.
   machine.line.route = (port) => (port === portOf(2) ? port : undefined);
   const [ana, ben] = await Promise.all([machine.open(tokenOf("ana"), 2), arrive("ben", 0)]);
-  await ana.says("Saved");
+  await ana.says("Nothing written");
   expect(await ana.page.getByRole("contentinfo").textContent()).toContain(`· ${doomed.name}`);
 
   await ana.type("The minister has resi", 10);

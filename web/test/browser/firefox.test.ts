@@ -3,6 +3,7 @@ import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vit
 import { FirefoxTab, launchFirefox } from "./support/firefox-tab";
 import { Line } from "./support/line";
 import { arrive, cluster, savedText, story, tokenOf } from "./support/newsroom";
+import { UP_TO_DATE } from "./support/tab";
 
 const { FIREFOX = "" } = process.env;
 
@@ -27,7 +28,7 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
       expect(tab.errors).toEqual([]);
     });
     await tab.page.goto(`${cluster.node(0).url}/stories/${story}#token=${tokenOf("ana")}`);
-    await tab.says(/^Saved/);
+    await tab.says(UP_TO_DATE);
     await tab.focus("Story text");
     return tab;
   }

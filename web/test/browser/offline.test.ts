@@ -1,4 +1,5 @@
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/newsroom";
 
@@ -90,7 +91,7 @@ test("a crash of the whole browser loses nothing that was said to be on this lap
   const profile = join(cluster.dir, "..", story);
   const doomed = await Machine.start({}, profile);
   const before = await doomed.open(tokenOf("ana"));
-  await before.says("Saved");
+  await before.says("Nothing written");
   doomed.line.cut();
   await before.type("Verdict at noon");
   await before.says("Offline, 15 edits on this laptop");
@@ -109,10 +110,17 @@ test("a crash of the whole browser loses nothing that was said to be on this lap
 
 test("a token that expires on the train loses nothing", async () => {
   const machine = await Machine.start();
-  const [brief] = cluster.tokens(["ana"], "--valid-for", "1s");
+  // A link is refused once it has expired, so this one lasts as long as a page may take to open.
+  const [brief] = cluster.tokens(["ana"], "--valid-for", "20s");
+  const expired = sleep(20_000);
   const ana = await machine.open(brief);
+  await ana.says("Nothing written");
+  await expired;
   await ana.says(/^Signed out/);
   await ana.type("Still here");
+  await ana.says("Signed out, 10 edits on this laptop");
+  await ana.page.reload();
+  await ana.shows("Still here");
   await ana.says("Signed out, 10 edits on this laptop");
 
   await ana.button("Sign in again").click();

@@ -88,7 +88,7 @@ test("a reporter signs in, is signed out mid-story, signs in again and loses not
   const tab = await machine.visit(`${cluster.node(0).url}/stories/${story}`);
   await tab.button("Sign in with Agency ID").click();
   await logIn(tab.page, "femi");
-  await tab.says("Saved");
+  await tab.says("Nothing written");
   expect(tab.page.url()).toBe(`${cluster.node(0).url}/stories/${story}`);
   await tab.editor.focus();
   await tab.type("Signed in. ");

@@ -10,6 +10,7 @@ const ALL_WELL: SaveFacts = {
   signedOut: false,
   storageFailed: false,
   live: true,
+  isBlank: false,
   refusal: undefined,
   overdue: false,
 };
@@ -22,6 +23,7 @@ const anyFacts = fc.record({
   signedOut: fc.boolean(),
   storageFailed: fc.boolean(),
   live: fc.boolean(),
+  isBlank: fc.boolean(),
   refusal: fc.option(fc.record({ retryable: fc.boolean(), reason: fc.constant("busy") }), {
     nil: undefined,
   }),
@@ -42,6 +44,7 @@ test("it never says Saved while an edit is waiting, nor that an unstored edit is
 
 test.each<[Partial<SaveFacts>, string]>([
   [{}, "Saved"],
+  [{ isBlank: true }, "Nothing written"],
   [{ unsaved: 3 }, "Saving"],
   [{ live: false }, "Catching up"],
   [{ unsaved: 1_204, connected: false }, "Offline, 1,204 edits on this laptop"],

@@ -57,6 +57,7 @@ export class SaveIndicator {
       signedOut: rejection !== undefined,
       storageFailed: storageFailure !== undefined,
       live: this.#story.live,
+      isBlank: this.#story.isBlank,
       refusal: this.#story.refusal,
       overdue: now - this.#acknowledgedAt > OVERDUE_MILLIS,
     });

@@ -10,13 +10,15 @@ export interface SaveFacts {
   signedOut: boolean;
   storageFailed: boolean;
   live: boolean;
+  /** Nobody has written in it, so the cluster has no such story. */
+  isBlank: boolean;
   refusal: { retryable: boolean; reason: string } | undefined;
   /** Nothing has been acknowledged for some seconds, though edits are waiting. */
   overdue: boolean;
 }
 
 export interface SaveState {
-  kind: "saved" | "busy" | "offline" | "failed";
+  kind: "saved" | "blank" | "busy" | "offline" | "failed";
   words: string;
 }
 
@@ -42,7 +44,10 @@ export function saveState(facts: SaveFacts): SaveState {
   }
   if (waiting && facts.overdue) return { kind: "offline", words: `Still saving${waiting}` };
   if (waiting) return { kind: "busy", words: "Saving" };
-  return facts.live ? { kind: "saved", words: "Saved" } : { kind: "busy", words: "Catching up" };
+  if (!facts.live) return { kind: "busy", words: "Catching up" };
+  return facts.isBlank
+    ? { kind: "blank", words: "Nothing written" }
+    : { kind: "saved", words: "Saved" };
 }
 
 function whereabouts({ unsaved, unstored, storageFailed }: SaveFacts): string {

@@ -4,7 +4,7 @@ import { type BrowserContext, type BrowserContextOptions, chromium } from "playw
 import { afterAll, afterEach, beforeEach, expect, inject } from "vitest";
 import { Cluster } from "./cluster";
 import { Line } from "./line";
-import { Tab } from "./tab";
+import { Tab, UP_TO_DATE } from "./tab";
 
 const provided = inject("cluster");
 const launchOptions = { executablePath: process.env.CHROMIUM };
@@ -65,7 +65,7 @@ export class Machine {
 export async function arrive(user: string, node = 0, options?: BrowserContextOptions) {
   const machine = await Machine.start(options);
   const tab = await machine.open(tokenOf(user), node);
-  await tab.says("Saved");
+  await tab.says(UP_TO_DATE);
   return Object.assign(tab, { machine, line: machine.line });
 }
 
