@@ -117,6 +117,7 @@ A second developer played about 70 scenes in browsers. These went wrong, and eac
 | Her second, shorter spell offline was not shown. | The first had been taken for her clock's error. | A clock is taken to be slow only when two arrivals agree. |
 | "ana deleted most of the story", when she had only drafted and dropped a passage offline. | Deletes of characters that came in the same slice were counted. | They are not. |
 | During a composition no colleague's edit arrived, however far away. | The node's echo of the composed letters waited, and all else behind it. | Only a new edit waits. |
+| Typing over a very long text with highlights lost every key but the first. | The delete left all the highlights on one spot, each inside the last, and the stack overflowed. | Highlights of one kind never overlap. |
 | "Mass. Gen. Hospital" and "Pty. Ltd." ended sentences. | They were not on the list. | They are, the states only with a capital. |
 
 Left as they are: two people who both keep a wording that brings words back get those words twice, marked; and the notice of a wipe stays after an undo or a paste has brought the words back.

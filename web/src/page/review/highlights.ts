@@ -15,10 +15,18 @@ export function highlights(
 ): Decorated<Decoration>[] {
   const { doc } = view.state;
   const width = (text: string) => (text.length === 2 && [...text].length === 1 ? 2 : 1);
-  return places.flatMap(({ from, to }) => {
-    if (from < to) return mark.range(from, to);
+  const ranges = places.map(({ from, to }) => {
+    if (from < to) return { from, to };
     const before = Math.max(0, from - width(doc.sliceString(Math.max(0, from - 2), from)));
-    const after = Math.min(doc.length, to + width(doc.sliceString(to, to + 2)));
-    return before < after ? mark.range(before, after) : [];
+    return { from: before, to: Math.min(doc.length, to + width(doc.sliceString(to, to + 2))) };
   });
+  // A big delete leaves thousands of places on one spot, and so many nested highlights overflow the stack.
+  let end = 0;
+  return ranges
+    .sort((a, b) => a.from - b.from)
+    .flatMap(({ from, to }) => {
+      const start = Math.max(from, end);
+      end = Math.max(end, to);
+      return start < to ? mark.range(start, to) : [];
+    });
 }
