@@ -61,6 +61,17 @@ public final class ThinLine implements AutoCloseable {
     return down.payload.get();
   }
 
+  /// Loses all that is sent to the node once [#payloadUp] has reached `bytes`, which it passes by
+  /// less than one packet. The connections stay open.
+  public void blockUpAt(long bytes) {
+    up.blockedAtBytes = bytes;
+  }
+
+  /// Only for new connections: any that has lost packets stays blocked.
+  public void unblockUp() {
+    up.blockedAtBytes = Long.MAX_VALUE;
+  }
+
   /// Ends every connection, and loses what was on the way.
   public void drop() {
     sockets.forEach(this::close);
@@ -116,6 +127,7 @@ public final class ThinLine implements AutoCloseable {
   /// One way of the line, which all its connections share.
   private final class Direction {
     private final AtomicLong payload = new AtomicLong();
+    private volatile long blockedAtBytes = Long.MAX_VALUE;
     private long freeAtNanos = System.nanoTime();
 
     void carry(Socket from, Socket to) throws IOException {
@@ -140,11 +152,15 @@ public final class ThinLine implements AutoCloseable {
     private void deliver(BlockingQueue<Packet> onTheWay, Socket from, Socket to)
         throws IOException, InterruptedException {
       var counter = new PayloadCounter();
+      boolean blocked = false;
       try {
         for (Packet packet = onTheWay.take(); packet.bytes().length > 0; packet = onTheWay.take()) {
           Waits.sleepUntil(packet.arrivesNanos());
-          to.getOutputStream().write(packet.bytes());
-          payload.addAndGet(counter.count(packet.bytes()));
+          blocked |= payload.get() >= blockedAtBytes;
+          if (!blocked) {
+            to.getOutputStream().write(packet.bytes());
+            payload.addAndGet(counter.count(packet.bytes()));
+          }
         }
       } finally {
         close(from);

@@ -89,6 +89,8 @@ final class WholeEditTest {
       train.call("ana", "stop");
     }
     try (var line = new ThinLine(node.url(), random)) {
+      // The line stops the upload itself, since this thread may be too late to.
+      line.blockUpAt(bytes);
       try (Laptops train = laptops("train")) {
         start(train, "ana", line.url());
         while (line.payloadUp() < bytes) {
@@ -105,6 +107,7 @@ final class WholeEditTest {
       assertEveryCopyIs(desk, story, before + ".");
       assertThat(changes).isEmpty();
 
+      line.unblockUp();
       long sentBefore = line.payloadUp();
       try (Laptops train = laptops("train")) {
         start(train, "ana", line.url());
