@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.simulator.Scene.STORY;
 import static org.quillhouse.trials.simulator.Scene.nodeOf;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +21,7 @@ import org.quillhouse.text.Author;
 /// that are left can show that they have all that was saved, and otherwise says "not now".
 class InterruptedMovesTest {
   private static final int SHARD = Shards.of(STORY);
+  private static final int SCENES = 8;
 
   @ParameterizedTest(name = "seed {0}, one rival replaces the dead home: {1}")
   @CsvSource({"1, true", "2, true", "3, false", "4, false"})
@@ -89,6 +93,90 @@ class InterruptedMovesTest {
   }
 
   @Test
+  void aNewcomerThatHasVouchedForJustOneStoryDoesNotGiveWay() {
+    inEachSceneThatCanBeStaged(scene -> {
+      Server newcomer = scene.spareBeside(scene.a);
+      joinWhileBTakesARival(scene, newcomer);
+      scene.partition(List.of(scene.a, newcomer, scene.c));
+      if (!saveAheadOfTheShard(scene, newcomer, scene.c)) {
+        return false;
+      }
+      // Its connections close, so it cannot count as a source any more.
+      scene.c.crash(false);
+      scene.pass(100);
+
+      // Only the newcomer has the words now, and it hears one old home under each placement.
+      scene.partition();
+      scene.pass(5_000);
+
+      assertThat(scene.read(scene.b)).isEqualTo(Scene.NOT_NOW);
+      assertThat(nodeOf(newcomer).placementOf(STORY).hasHome(newcomer.name())).isTrue();
+      assertThat(nodeOf(newcomer).shards().get(SHARD).fit()).isFalse();
+      scene.c.start();
+      scene.pass(5_000);
+      assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+      return true;
+    });
+  }
+
+  @Test
+  void aNewcomerMayCrashBetweenGivingWayAndItsFsync() {
+    var cameBackAsAHome = new HashSet<Boolean>();
+    for (int seed = 1; seed <= SCENES; seed++) {
+      var scene = new Scene(6, seed);
+      Server newcomer = scene.spareBeside(scene.a);
+      joinWhileBTakesARival(scene, newcomer);
+      scene.partition(List.of(scene.c), List.of(scene.spareBeside(scene.c)));
+      scene.pass(500);
+      newcomer.diskIsStuck = true;
+      scene.pass(2_500);
+      assertThat(scene.world.cluster.placementOf(STORY).number()).as("told so far").isEqualTo(2);
+
+      // The crash keeps the write or drops it. If it is dropped, the newcomer votes after all.
+      newcomer.crash(true);
+      newcomer.diskIsStuck = false;
+      scene.partition(List.of(scene.a, newcomer, scene.c));
+      newcomer.start();
+      scene.pass(3_000);
+      cameBackAsAHome.add(nodeOf(newcomer).placementOf(STORY).hasHome(newcomer.name()));
+      Author author = scene.offer(newcomer, "not guilty");
+      scene.pass(2_000);
+      scene.partition();
+      scene.pass(5_000);
+
+      assertThat(scene.isSaved(author)).isTrue();
+      assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+    }
+    assertThat(cameBackAsAHome).containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void aHomeThatTakesItsSeatBackGetsWhatOnlyTheNewcomerStillHas() {
+    inEachSceneThatCanBeStaged(scene -> {
+      Server newcomer = scene.spareBeside(scene.b);
+      scene.join(newcomer, scene.b);
+      Placement second = requireNonNull(scene.world.cluster.registry.entries().get(SHARD));
+      List.of(scene.a, scene.b, scene.c, newcomer).forEach(it -> nodeOf(it).learn(second));
+      if (!saveAheadOfTheShard(scene, newcomer, scene.a)) {
+        return false;
+      }
+      scene.partition(List.of(newcomer));
+      scene.cut(scene.a, scene.c);
+      scene.pass(3_000);
+      scene.join(scene.b, newcomer);
+      scene.a.crash(true);
+      scene.pass(3_000);
+      assertThat(scene.read(scene.c)).isEqualTo(Scene.NOT_NOW);
+
+      scene.partition();
+
+      assertThat(scene.awaitVouching(scene.b, 5_000)).isTrue();
+      assertThat(scene.read(scene.c)).isEqualTo("not guilty");
+      return true;
+    });
+  }
+
+  @Test
   void aHomeThatTakesItsSeatBackCopiesFromTheNewcomerThatWasGivenUp() {
     var scene = new Scene(6, 1);
     giveUpANewcomerAndLoseAHome(scene);
@@ -125,6 +213,33 @@ class InterruptedMovesTest {
     ask.run();
     scene.pass(20);
     ask.run();
+  }
+
+  /// The newcomer takes A's seat. B takes a placement with the same number that replaces C.
+  private static void joinWhileBTakesARival(Scene scene, Server newcomer) {
+    Placement first = scene.world.cluster.placementOf(STORY);
+    Placement own = first.replace(scene.a.name(), newcomer.name());
+    scene.join(newcomer, scene.a);
+    List.of(scene.a, scene.c, newcomer).forEach(it -> nodeOf(it).learn(own));
+    nodeOf(scene.b).learn(first.replace(scene.c.name(), scene.spareBeside(scene.c).name()));
+  }
+
+  /// Has the story jump the queue, cuts these two off, and offers them words. Returns whether those
+  /// were saved with the newcomer still unfit, which depends on when its pass over the shard began.
+  private static boolean saveAheadOfTheShard(Scene scene, Server newcomer, Server partner) {
+    newcomer.read(STORY, _ -> {});
+    scene.pass(30);
+    scene.partition(List.of(newcomer, partner));
+    Author author = scene.offer(newcomer, "not guilty");
+    scene.pass(2_000);
+    return scene.isSaved(author) && !nodeOf(newcomer).shards().get(SHARD).fit();
+  }
+
+  /// @param test returns false if chance kept it from staging its faults
+  private static void inEachSceneThatCanBeStaged(Predicate<Scene> test) {
+    long staged =
+        IntStream.rangeClosed(1, SCENES).filter(seed -> test.test(new Scene(6, seed))).count();
+    assertThat(staged).as("scenes staged").isPositive();
   }
 
   /// B's seat goes to a newcomer that never gets to copy, and back to B. A dies before B is fit.
