@@ -35,7 +35,7 @@ if together they come to more than one seed in 500, plus five.
 | --- | --- | --- |
 | A second lost disk | A home was silent when it was replaced, had never been fit, and another home's disk is lost before its successor is fit. | The run ends |
 | A laptop that knows no living node | No list of members that reached it, and that it had time to store, names one. No seed has needed this yet, so `ReplacedNodesTest` stages it. | It is given one, and held to every promise |
-| A clone that waits for a third home | Its story had a dead home at the healing. Three seconds later the story still lacks three vouching homes, the clone has unsaved edits, and a node has barred an author of its user. | It goes offline until the shards have settled, and then has five seconds |
+| A clone that waits for a third home | Its story had a dead home at the healing. Three seconds later the story still lacks three vouching homes, and a node has barred an author of which the clone has all that is saved, and more. | It goes offline until the shards have settled, and then has five seconds |
 
 Nothing is allowed for a forger. There was once a second, wider cap for what a lost vote on a forged id could do, and it hid that saved text was being lost: [forged-ids.md](forged-ids.md).
 

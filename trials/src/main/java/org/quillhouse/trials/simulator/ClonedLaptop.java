@@ -13,6 +13,8 @@ import org.quillhouse.sync.laptop.LaptopMachine;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.laptop.Settings;
 import org.quillhouse.sync.node.Layout;
+import org.quillhouse.text.Author;
+import org.quillhouse.text.History;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.Version;
 
@@ -121,13 +123,23 @@ final class ClonedLaptop {
     return script.story;
   }
 
-  /// Whether it has unsaved edits, and a living node has barred an author of its user.
+  /// Whether a living node has barred one of its authors, and no content is saved for the first of
+  /// that author's ids that it waits for.
   boolean isInDispute() {
     return open != null
         && open.unsaved() > 0
         && world.cluster.servers().stream()
             .flatMap(server -> Layout.barred(server.platter().read(script.prefix)).stream())
-            .anyMatch(author -> author.user().equals(user));
+            .anyMatch(author -> author.user().equals(user) && goesBeyondSaved(author));
+  }
+
+  /// Whether it has all that is saved of `author`, with the same content, and more.
+  private boolean goesBeyondSaved(Author author) {
+    History history = story().replica().history();
+    int saved = script.published.getOrDefault(author, 0);
+    int count = history.count(author);
+    return count > saved
+        && history.editsOf(author, 0, count).stream().allMatch(edit -> script.agrees(edit, saved));
   }
 
   void crash(boolean powerCut) {
