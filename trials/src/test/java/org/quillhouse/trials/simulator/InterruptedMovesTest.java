@@ -201,6 +201,32 @@ class InterruptedMovesTest {
     assertThat(scene.read(scene.c)).isEqualTo(Scene.NOT_NOW);
   }
 
+  @Test
+  void aFormerHomeThatDeletesTheShardAfterAskingToJoinIsStillANewcomer() {
+    var scene = new Scene(6, 1);
+    Server successor = scene.spareBeside(scene.b);
+    save(scene, scene.a, "not guilty");
+    scene.join(successor, scene.b);
+    scene.cut(scene.b, successor);
+    scene.pass(4_000);
+    scene.world.cluster.registry.setDown(true);
+    for (int step = 0; step < 2; step++) {
+      nodeOf(scene.b).proposeJoin(SHARD, successor.name(), 0);
+      scene.pass(20);
+    }
+    scene.partition();
+    scene.pass(5_000);
+    assertThat(nodeOf(scene.b).shards().get(SHARD).stored()).isFalse();
+
+    // The grant comes only now.
+    scene.c.crash(true);
+    Placement second = nodeOf(scene.b).placementOf(STORY);
+    nodeOf(scene.b).learn(second.replace(successor.name(), scene.b.name()));
+
+    assertThat(scene.awaitVouching(scene.b, 5_000)).isTrue();
+    assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+  }
+
   /// The spares beside these homes both ask before either is answered, and both are granted.
   private static void bothAskToJoin(Scene scene, Server one, Server other) {
     Runnable ask =
