@@ -9,6 +9,13 @@ import tools.jackson.databind.JsonNode;
 final class WireSystem {
   private static final int DELAY_SECONDS = 5;
 
+  /// How a reading of the feed ended.
+  enum Poll {
+    WHOLE,
+    ITEMS_DELAYED,
+    FAILED
+  }
+
   private final Caller caller;
   private final String name;
   private String cursor;
@@ -19,32 +26,32 @@ final class WireSystem {
     this.cursor = cursor;
   }
 
-  /// Reads to the end of the feed, and says whether it got there with no item delayed.
-  boolean poll() {
+  /// Reads to the end of the feed.
+  Poll poll() {
     while (true) {
       Call call = caller.insist(Purpose.FEED, name, Caller.object().put("cursor", cursor));
       if (call.status() != 200) {
-        return false;
+        return Poll.FAILED;
       }
       JsonNode page = call.json();
       page.path("items").valueStream().reduce((_, last) -> last).ifPresent(this::fetch);
       cursor = page.path("cursor").asString();
       if (!page.path("more").asBoolean()) {
-        return page.path("delayed").asInt(0) == 0;
+        return page.path("delayed").asInt(0) == 0 ? Poll.WHOLE : Poll.ITEMS_DELAYED;
       }
     }
   }
 
   /// Polls until no item is delayed, and says whether that was so within five seconds of the first
-  /// poll's end.
+  /// poll's end. A poll that fails is not tried again.
   boolean catchUp() {
-    boolean isWhole = poll();
+    Poll last = poll();
     long deadlineMicros = caller.recorder().after(DELAY_SECONDS);
-    while (!isWhole && caller.recorder().nowMicros() < deadlineMicros) {
+    while (last == Poll.ITEMS_DELAYED && caller.recorder().nowMicros() < deadlineMicros) {
       caller.recorder().sleep(0.2);
-      isWhole = poll();
+      last = poll();
     }
-    return isWhole;
+    return last == Poll.WHOLE;
   }
 
   private void fetch(JsonNode item) {
