@@ -49,10 +49,14 @@ That was not enough. On two cores one run of three still lost a node, and in the
 - A download that lost its source had begun the paste again from its first page. It now goes on from the parts that it has, as a laptop's does.
 - A download had looked quiet until its last page, and so could be pushed out after 3 s. Each part now counts as activity.
 
-The refill then took 28 s on two cores, in one run at a lower load. **A node can still die**, and one did in one of two runs at c4c8a9f. The test had been able to hide that, by wiping the dead node, and now looks first.
+The refill then took 28 s on two cores, in one run at a lower load. **A node could still die**, and one did in one of two runs at c4c8a9f. The test had been able to hide that, by wiping the dead node, and now looks first.
 
 The heap dump shows why. A home that loads a paste which it does not know to be saved relays all of it, and had queued it three times for each of the other two homes: 35 MB in `PeerConnection.waiting`, which `Memory` does not count.
-`Upstream` relays when a link opens and at its first vouching report, and `Intake` when the paste is overdue. This is not fixed. A link should have only one relay under way, and send it as the connection drains.
+`Upstream` relays when a link opens and at its first vouching report, and `Intake` when the paste is overdue.
+
+Now a relay waits while more than 1 MB is queued for the peer. The link notes that it owes one, and a later tick sends whatever still lacks that home's vote, so waiting takes no memory.
+`PledgeRound` sent overdue steps again on a timer with no bound either, and now skips such a peer until its next round. In `RelayTest`, a home that is cut off with 4.8 MB unsaved had queued 9.6 MB for one peer, and now queues 4.8.
+A relay is still sent whole, so relays can bring a connection to 1 MB plus one story's unsaved edits, uncounted. Sending it as the connection drains would need a position for each link, and we did not try it.
 
 ## The heap is bounded, and resident memory is not under 512 MB
 

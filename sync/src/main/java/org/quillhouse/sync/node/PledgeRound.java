@@ -171,8 +171,12 @@ final class PledgeRound {
   }
 
   /// A home that has not voted for these steps may have others, and then needs to be given them.
+  /// One whose connection is backed up is left for a later [#tick].
   private void sendSteps(Vote vote) {
-    List<Upstream> lacking = story.upstreams.withoutVoteFor(vote);
+    List<Upstream> lacking =
+        story.upstreams.withoutVoteFor(vote).stream()
+            .filter(home -> !home.peer.isBackedUp())
+            .toList();
     if (!lacking.isEmpty()) {
       Track track = copy.get(vote.author());
       for (List<Edit> part : Batches.cut(track.unsavedUpTo(vote.count()))) {
