@@ -48,7 +48,7 @@ public final class BackupRoutes {
   public BackupRoutes(CoreLoop core, Node node) {
     this.core = core;
     this.node = node;
-    this.backups = new Backups(node);
+    this.backups = node.backups();
   }
 
   public List<Route> routes() {

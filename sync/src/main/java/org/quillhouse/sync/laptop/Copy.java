@@ -53,7 +53,16 @@ final class Copy {
     this.premises = premises;
     this.owner = owner;
     this.story = story;
-    stored = new StoredStory(premises, story, this::onDurable, () -> owner.onChange(this));
+    stored =
+        new StoredStory(
+            story,
+            premises.clock(),
+            premises.random(),
+            premises.storage(),
+            premises.shelf(),
+            premises.settings().looseBytes(),
+            this::onDurable,
+            () -> owner.onChange(this));
 
     ledger = stored.ledger();
   }

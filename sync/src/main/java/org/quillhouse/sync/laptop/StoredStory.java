@@ -4,7 +4,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.wire.Wire;
 import org.quillhouse.text.Admission;
 import org.quillhouse.text.Author;
@@ -38,7 +40,8 @@ final class StoredStory {
   /// A page smaller than this would shrink if it were packed with others.
   private static final int PACKED_BYTES = 2 << 10;
 
-  private final Premises premises;
+  private final Clock clock;
+  private final int maxLooseBytes;
 
   private final Ledger ledger = new Ledger();
   private final Logbook logbook;
@@ -63,11 +66,21 @@ final class StoredStory {
   private boolean compacting;
   private boolean closed;
 
-  StoredStory(Premises premises, String story, LongConsumer onDurable, Runnable onCompacted) {
-    this.premises = premises;
+  /// @param maxLooseBytes the file is not compacted before it holds this much that would shrink
+  StoredStory(
+      String story,
+      Clock clock,
+      RandomGenerator random,
+      Storage storage,
+      Shelf shelf,
+      int maxLooseBytes,
+      LongConsumer onDurable,
+      Runnable onCompacted) {
+    this.clock = clock;
+    this.maxLooseBytes = maxLooseBytes;
     this.onCompacted = onCompacted;
-    logbook = new Logbook(premises.clock(), premises.storage(), premises.shelf(), story, onDurable);
-    slack = premises.random().nextDouble(1, 3);
+    logbook = new Logbook(clock, storage, shelf, story, onDurable);
+    slack = random.nextDouble(1, 3);
   }
 
   Replica replica() {
@@ -118,7 +131,7 @@ final class StoredStory {
   void rebase(Id step, Author author, Runnable onDurable) {
     long edit = ledger.editWith(step);
     var rebase = new Rebase(replica, ledger.stepsFrom(edit));
-    List<Edit> edits = rebase.redoAs(author, Math.max(0, premises.clock().epochMillis() / 1000));
+    List<Edit> edits = rebase.redoAs(author, Math.max(0, clock.epochMillis() / 1000));
     adopt(rebase.replica(), edit, author);
     record(new Entry.Rebased(edit, author, Batch.encode(edits)), 0);
     commitRebases(onDurable);
@@ -205,7 +218,7 @@ final class StoredStory {
   private void record(Entry entry, long withinMillis) {
     logbook.add(entry, withinMillis);
     long looseBytes = logbook.sizeBytes() - packedBytes;
-    if (!compacting && looseBytes > slack * (premises.settings().looseBytes() + packedBytes)) {
+    if (!compacting && looseBytes > slack * (maxLooseBytes + packedBytes)) {
       compacting = true;
       startCompacting();
     }
@@ -234,7 +247,7 @@ final class StoredStory {
     FrameFile draft = logbook.draft();
     draft.append(first.toBytes(), false);
     Replica source = replica;
-    premises.clock().schedule(0, () -> compact(source, draft, Version.EMPTY));
+    clock.schedule(0, () -> compact(source, draft, Version.EMPTY));
   }
 
   private void compact(Replica source, FrameFile draft, Version written) {
@@ -251,7 +264,7 @@ final class StoredStory {
     Entry.write(frame, new Entry.Page(Batch.pack(edits)));
     if (!next.covers(replica.history().version())) {
       draft.append(frame.toBytes(), false);
-      premises.clock().schedule(COMPACTION_PAUSE_MILLIS, () -> compact(source, draft, next));
+      clock.schedule(COMPACTION_PAUSE_MILLIS, () -> compact(source, draft, next));
       return;
     }
     // The rest of a transaction that is still coming down will be added after these.
@@ -291,7 +304,7 @@ final class StoredStory {
     }
     if (in.hasMore() || frames.hasNext()) {
       ByteReader rest = in;
-      premises.clock().schedule(0, () -> replay(frames, rest, done, failed));
+      clock.schedule(0, () -> replay(frames, rest, done, failed));
       return;
     }
     recordedTable = null;

@@ -22,21 +22,26 @@ public final class Backups {
   /// A shard's stories on the disk of a home that vouched for it throughout.
   public record Inventory(long placement, List<StoryDigest> stories) {}
 
-  private final Node node;
+  private final NodeContext context;
+  private final ShardTable shards;
+  private final Memory memory;
+  private final Reads reads;
 
-  /// Its methods are for the node's thread.
-  public Backups(Node node) {
-    this.node = node;
+  Backups(NodeContext context, ShardTable shards, Memory memory, Reads reads) {
+    this.context = context;
+    this.shards = shards;
+    this.memory = memory;
+    this.reads = reads;
   }
 
   public void list(int index, Consumer<Optional<Inventory>> asker) {
-    if (!node.isReady() || !node.shards.get(index).vouches()) {
+    if (!context.isReady() || !shards.get(index).vouches()) {
       asker.accept(Optional.empty());
       return;
     }
-    Shard shard = node.shards.get(index);
+    Shard shard = shards.get(index);
     int generation = shard.generation();
-    node.read(
+    context.read(
         Layout.digestsPrefix(index),
         Digests::list,
         stories ->
@@ -48,16 +53,16 @@ public final class Backups {
   /// Gives the content that two homes agreed on or, if it has changed since, the saved story.
   public void read(StoryDigest agreed, Consumer<Reading<List<byte[]>>> asker) {
     String story = agreed.story();
-    if (!node.isReady() || !node.shards.get(Shards.of(story)).isStored()) {
-      node.read(story, asker);
+    if (!context.isReady() || !shards.get(Shards.of(story)).isStored()) {
+      reads.saved(story, Story::savedBatches, asker);
       return;
     }
-    node.read(
+    context.read(
         Layout.storyPrefix(story),
         entries -> batchesIf(agreed.digest(), entries),
         batches -> {
           if (batches.isEmpty()) {
-            node.read(story, asker);
+            reads.saved(story, Story::savedBatches, asker);
           } else {
             asker.accept(new Reading.Found<>(batches));
           }
@@ -92,8 +97,8 @@ public final class Backups {
   private List<byte[]> batchesIf(long digest, Iterator<Disk.Entry> cursor) {
     var entries = new ArrayList<Disk.Entry>();
     cursor.forEachRemaining(entries::add);
-    var footprint = new Footprint(node.memory);
-    Optional<Stored> stored = Stored.read(entries.iterator(), node.checksum, footprint, 0);
+    var footprint = new Footprint(memory);
+    Optional<Stored> stored = Stored.read(entries.iterator(), context.checksum(), footprint, 0);
     footprint.release();
     return stored.isPresent() && stored.get().copy().digest() == digest
         ? Layout.batches(entries.iterator())

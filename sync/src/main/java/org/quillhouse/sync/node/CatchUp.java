@@ -3,12 +3,14 @@ package org.quillhouse.sync.node;
 import java.util.List;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.text.Edit;
+import org.quillhouse.text.History;
 import org.quillhouse.text.Version;
 
 /// Walks one reader from its version to the present, a chunk at a time: first the pages that it
 /// lacks, as they are, and then what is left, packed for it alone.
 final class CatchUp {
-  private final Story story;
+  private final History saved;
+  private final Pages pages;
   private Version has;
   private int nextPage;
 
@@ -17,19 +19,19 @@ final class CatchUp {
 
   private int packedWeight;
 
-  CatchUp(Story story, Version has) {
-    this.story = story;
+  CatchUp(History saved, Pages pages, Version has) {
+    this.saved = saved;
+    this.pages = pages;
     this.has = has;
     this.lacksTail = has.isEmpty();
   }
 
   boolean isDone() {
-    return has.covers(story.copy.saved().version());
+    return has.covers(saved.version());
   }
 
   /// The next chunk, of which there must be one.
   Reply.Chunk next(int link) {
-    Pages pages = story.pages;
     packedWeight = 0;
     while (nextPage < pages.size()) {
       Pages.Page page = pages.get(nextPage++);
@@ -45,7 +47,7 @@ final class CatchUp {
         return chunk(link, tail, false);
       }
     }
-    List<Edit> edits = story.copy.saved().lacking(has, Pages.PAGE_WEIGHT);
+    List<Edit> edits = saved.lacking(has, Pages.PAGE_WEIGHT);
     Pages.Page rest = Pages.Page.pack(edits);
     packedWeight = rest.weight();
     return chunk(link, rest, false);
@@ -58,7 +60,7 @@ final class CatchUp {
 
   private Reply.Chunk chunk(int link, Pages.Page page, boolean sealed) {
     has = has.union(page.reach());
-    long remaining = isDone() ? 0 : 1 + story.pages.weightFrom(nextPage);
+    long remaining = isDone() ? 0 : 1 + pages.weightFrom(nextPage);
     return new Reply.Chunk(link, remaining, sealed, page.batch());
   }
 }

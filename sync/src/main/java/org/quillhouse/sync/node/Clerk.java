@@ -1,7 +1,6 @@
 package org.quillhouse.sync.node;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ final class Clerk {
     Entry(String statement, Consumer<Boolean> asker) {
       this.statement = statement;
       this.asker = asker;
-      node.realClock.schedule(PATIENCE_MILLIS, () -> answer(false));
+      context.realClock().schedule(PATIENCE_MILLIS, () -> answer(false));
     }
 
     void enter(Story story) {
@@ -37,10 +36,7 @@ final class Clerk {
       }
       Id step = nextStep(story);
       var edit = new Edit.SignOff(step.author(), step.number(), null, statement);
-      story.use();
-      story.copy.addUnsaved(edit, node.clock.nowMillis(), false);
-      story.upstreams.offer(List.of(edit));
-      story.settle();
+      story.addOwn(edit);
       awaitSaved(story, edit);
     }
 
@@ -49,8 +45,7 @@ final class Clerk {
       if (isSaved(story, edit)) {
         answer(true);
       } else if (asker != null && !story.isDropped()) {
-        Gate.Ticket ticket = story.whenCurrent(() -> onGatePassed(story, edit));
-        withdraw = () -> story.gate.withdraw(ticket);
+        withdraw = story.whenCurrent(() -> onGatePassed(story, edit));
       }
     }
 
@@ -58,7 +53,7 @@ final class Clerk {
       if (isSaved(story, edit)) {
         answer(true);
       } else {
-        node.clock.schedule(LOOK_AGAIN_MILLIS, () -> awaitSaved(story, edit));
+        context.clock().schedule(LOOK_AGAIN_MILLIS, () -> awaitSaved(story, edit));
       }
     }
 
@@ -73,19 +68,21 @@ final class Clerk {
     }
   }
 
-  private final Node node;
+  private final NodeContext context;
+  private final Stories stories;
 
   /// The next step of this node's author in each story, so that versions do not grow with each
   /// sign-off.
   private final SequencedMap<String, Id> pens = new LinkedHashMap<>();
 
-  Clerk(Node node) {
-    this.node = node;
+  Clerk(NodeContext context, Stories stories) {
+    this.context = context;
+    this.stories = stories;
   }
 
   void enter(String story, String statement, Consumer<Boolean> asker) {
-    if (node.isReady()) {
-      node.stories.with(story, new Entry(statement, asker)::enter);
+    if (context.isReady()) {
+      stories.with(story, new Entry(statement, asker)::enter);
     } else {
       asker.accept(false);
     }
@@ -93,11 +90,11 @@ final class Clerk {
 
   /// A copy that has lost this author's last step gets a new author, so no id is used twice.
   private Id nextStep(Story story) {
-    Id step = pens.remove(story.id);
-    if (step == null || story.copy.count(step.author()) != step.number()) {
-      step = new Id(new Author(USER, node.random.nextLong()), 0);
+    Id step = pens.remove(story.id());
+    if (step == null || story.count(step.author()) != step.number()) {
+      step = new Id(new Author(USER, context.random().nextLong()), 0);
     }
-    pens.putLast(story.id, new Id(step.author(), step.number() + 1));
+    pens.putLast(story.id(), new Id(step.author(), step.number() + 1));
     if (pens.size() > MAX_PENS) {
       pens.pollFirstEntry();
     }
@@ -105,6 +102,6 @@ final class Clerk {
   }
 
   private static boolean isSaved(Story story, Edit edit) {
-    return story.copy.saved().editsOf(edit.author(), edit.number(), edit.end()).contains(edit);
+    return story.saved().editsOf(edit.author(), edit.number(), edit.end()).contains(edit);
   }
 }

@@ -35,14 +35,16 @@ final class Copier {
 
   private record Job(Order order, String story) {}
 
-  private final Node node;
+  private final NodeContext context;
+  private final Stories stories;
   private final Queue<Job> waiting = new ArrayDeque<>();
   private final Alarm starting;
   private int underWay;
 
-  Copier(Node node) {
-    this.node = node;
-    this.starting = new Alarm(node.clock, this::startMore);
+  Copier(NodeContext context, Stories stories) {
+    this.context = context;
+    this.stories = stories;
+    this.starting = new Alarm(context.clock(), this::startMore);
   }
 
   int backlog() {
@@ -53,20 +55,20 @@ final class Copier {
     return waiting.size() > STORIES_AT_ONCE;
   }
 
-  /// Tells `done` whether this node's disk now has all that `peer` has of `stories`.
+  /// Tells `done` whether this node's disk now has all that `peer` has of the stories.
   void copy(
-      List<String> stories,
+      List<String> ids,
       String peer,
       boolean fit,
       BooleanSupplier isWanted,
       Consumer<Boolean> done) {
-    if (stories.isEmpty()) {
+    if (ids.isEmpty()) {
       done.accept(true);
       return;
     }
     int atOnce = fit ? MISSED_STORIES_AT_ONCE : STORIES_AT_ONCE;
-    var order = new Order(peer, atOnce, isWanted, done, stories.size());
-    stories.forEach(story -> waiting.add(new Job(order, story)));
+    var order = new Order(peer, atOnce, isWanted, done, ids.size());
+    ids.forEach(story -> waiting.add(new Job(order, story)));
     starting.ringSoon();
   }
 
@@ -74,12 +76,12 @@ final class Copier {
     while (!waiting.isEmpty() && underWay < waiting.element().order().atOnce) {
       Job job = waiting.remove();
       underWay++;
-      whileWanted(job, () -> node.stories.with(job.story(), story -> copy(job, story)));
+      whileWanted(job, () -> stories.with(job.story(), story -> copy(job, story)));
     }
   }
 
   private void copy(Job job, Story story) {
-    whileWanted(job, () -> story.upstreams.copyFrom(job.order().peer, ok -> finish(job, ok)));
+    whileWanted(job, () -> story.copyFrom(job.order().peer, ok -> finish(job, ok)));
   }
 
   private void whileWanted(Job job, Runnable step) {
@@ -94,10 +96,10 @@ final class Copier {
     Order order = job.order();
     underWay--;
     order.failed |= !copied;
-    node.meters.add(Meter.STORIES_REPAIRED_TOTAL, copied ? 1 : 0);
+    context.meters().add(Meter.STORIES_REPAIRED_TOTAL, copied ? 1 : 0);
     if (--order.left == 0) {
       // Later, because this may be the middle of closing a story's links.
-      node.clock.schedule(0, () -> order.done.accept(!order.failed));
+      context.clock().schedule(0, () -> order.done.accept(!order.failed));
     }
     starting.ringSoon();
   }

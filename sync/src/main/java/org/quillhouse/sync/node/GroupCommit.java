@@ -2,6 +2,7 @@ package org.quillhouse.sync.node;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.quillhouse.sync.node.Layout.Fact;
 import org.quillhouse.sync.wire.Parts;
 import org.quillhouse.sync.wire.Progress;
@@ -14,19 +15,27 @@ final class GroupCommit {
   private static final int FAILED_MILLIS = 60_000;
   private static final long MAX_UNWRITTEN_BYTES = 96L << 20;
 
-  private final Node node;
+  /// Something whose changes are best collected just before a write begins.
+  interface Writer {
+    /// Adds its changes, and what is to run once they are durable.
+    void gather(List<Disk.Change> changes, List<Runnable> whenDurable);
+  }
+
+  private final NodeContext context;
+  private final Consumer<String> onFailure;
   private final Alarm next;
   private List<Disk.Change> changes = new ArrayList<>();
   private List<Runnable> waiting = new ArrayList<>();
-  private List<StoryLog> logs = new ArrayList<>();
+  private List<Writer> writers = new ArrayList<>();
   private boolean writing;
   private long writingForMillis;
   private Progress written = Progress.NONE;
   private Progress durable = Progress.NONE;
 
-  GroupCommit(Node node) {
-    this.node = node;
-    this.next = new Alarm(node.clock, this::write);
+  GroupCommit(NodeContext context, Consumer<String> onFailure) {
+    this.context = context;
+    this.onFailure = onFailure;
+    this.next = new Alarm(context.clock(), this::write);
   }
 
   /// How far the disk has got, which may be told to peers.
@@ -48,9 +57,9 @@ final class GroupCommit {
     next.ringSoon();
   }
 
-  /// Asks `log` for its changes as late as possible, so that they make one record.
-  void add(StoryLog log) {
-    logs.add(log);
+  /// Asks `writer` for its changes as late as possible, so that they make one record.
+  void add(Writer writer) {
+    writers.add(writer);
     next.ringSoon();
   }
 
@@ -69,9 +78,9 @@ final class GroupCommit {
       writingForMillis += elapsedMillis;
     }
     if (writingForMillis >= FAILED_MILLIS) {
-      node.onDiskFailure("a write has not finished in " + FAILED_MILLIS / 1000 + " seconds");
-    } else if (node.meters.get(Meter.UNWRITTEN_BYTES) > MAX_UNWRITTEN_BYTES) {
-      node.onDiskFailure("the disk has fallen too far behind");
+      onFailure.accept("a write has not finished in " + FAILED_MILLIS / 1000 + " seconds");
+    } else if (context.meters().get(Meter.UNWRITTEN_BYTES) > MAX_UNWRITTEN_BYTES) {
+      onFailure.accept("the disk has fallen too far behind");
     }
   }
 
@@ -81,13 +90,13 @@ final class GroupCommit {
   }
 
   private void write() {
-    if (writing || (changes.isEmpty() && waiting.isEmpty() && logs.isEmpty())) {
+    if (writing || (changes.isEmpty() && waiting.isEmpty() && writers.isEmpty())) {
       return;
     }
-    if (!logs.isEmpty()) {
-      var gathered = logs;
-      logs = new ArrayList<>();
-      gathered.forEach(log -> log.gather(changes, waiting));
+    if (!writers.isEmpty()) {
+      var gathered = writers;
+      writers = new ArrayList<>();
+      gathered.forEach(writer -> writer.gather(changes, waiting));
       advanceTo(new Progress(written.run(), written.writes() + 1));
     }
     var batch = changes;
@@ -96,14 +105,14 @@ final class GroupCommit {
     changes = new ArrayList<>();
     waiting = new ArrayList<>();
     writing = true;
-    node.disk.write(batch, node.unlessFailed(() -> onDurable(reached, done)));
+    context.write(batch, () -> onDurable(reached, done));
   }
 
   private void onDurable(Progress reached, List<Runnable> done) {
     writing = false;
     writingForMillis = 0;
     durable = reached;
-    node.meters.count(Meter.DISK_WRITES_TOTAL);
+    context.meters().count(Meter.DISK_WRITES_TOTAL);
     done.forEach(Runnable::run);
     write();
   }

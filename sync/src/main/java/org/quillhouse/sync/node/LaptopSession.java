@@ -9,6 +9,7 @@ import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Role;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quota;
+import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.sync.wire.Request;
 import org.quillhouse.sync.wire.Wire;
@@ -35,6 +36,10 @@ final class LaptopSession extends Session {
   /// A longer time was a pause of the whole process, which is not the user's doing.
   private static final int LONGEST_WORK_MILLIS = 250;
 
+  private final Peers peers;
+  private final Doorman doorman;
+  private final Quotas quotas;
+  private final UserRates rates;
   private final StoryQuota storyQuota;
   private final LoadQueue loads;
   private final Quota queued;
@@ -44,20 +49,31 @@ final class LaptopSession extends Session {
   private String token = "";
   private long sentElsewhereMillis;
 
-  LaptopSession(Node node, Connection connection, StoryQuota storyQuota, LoadQueue loads) {
-    super(node, connection, new Budget(0), BEHIND_BYTES);
-    this.storyQuota = storyQuota;
-    this.loads = loads;
-    this.queued = node.quotas.get(Limit.QUEUED_BYTES);
+  LaptopSession(
+      Connection connection,
+      NodeContext context,
+      Sessions sessions,
+      Stories stories,
+      Peers peers,
+      Doorman doorman,
+      UserLimits limits) {
+    super(connection, context, sessions, stories, new Budget(0), BEHIND_BYTES);
+    this.peers = peers;
+    this.doorman = doorman;
+    this.quotas = limits.quotas();
+    this.rates = limits.rates();
+    this.storyQuota = limits.storyQuota();
+    this.loads = limits.loads();
+    this.queued = quotas.get(Limit.QUEUED_BYTES);
   }
 
   @Override
-  String caller() {
+  public String caller() {
     return pass().user();
   }
 
   @Override
-  boolean mayOffer(Link link, List<Edit> edits) {
+  public boolean mayOffer(Link link, List<Edit> edits) {
     Limit overdrawn = overdrawn();
     charge(Batches.weight(edits));
     if (!pass().role().includes(Role.REPORTER)) {
@@ -68,11 +84,11 @@ final class LaptopSession extends Session {
       link.refuse(false, "a sign-off is made by request, not as an edit");
     } else if (!isEditor() && edits.stream().anyMatch(LaptopSession::isPrivileged)) {
       link.refuse(false, "only an editor may make an editor's annotation");
-    } else if (node.sessions.successorOf(link.storyId) != null) {
+    } else if (sessions.successorOf(link.storyId()) != null) {
       link.refuse(false, "the story is archived");
     } else if (overdrawn != null) {
       link.refuse(overdrawn);
-    } else if (node.rates.written.isOverdrawn(caller())) {
+    } else if (rates.written.isOverdrawn(caller())) {
       link.refuse(Limit.WRITTEN_BYTES_PER_DAY);
     } else {
       return true;
@@ -81,39 +97,39 @@ final class LaptopSession extends Session {
   }
 
   @Override
-  void charge(long weight) {
-    node.rates.weight.charge(caller(), weight);
+  public void charge(long weight) {
+    rates.weight.charge(caller(), weight);
   }
 
   @Override
   void chargeTime(long millis) {
     if (pass != null && !isAlone()) {
-      node.rates.coreMillis.charge(caller(), Math.min(millis, LONGEST_WORK_MILLIS));
+      rates.coreMillis.charge(caller(), Math.min(millis, LONGEST_WORK_MILLIS));
     }
   }
 
   @Override
-  void chargeWritten(Edit edit) {
-    node.rates.written.charge(caller(), edit.weight());
+  public void chargeWritten(Edit edit) {
+    rates.written.charge(caller(), edit.weight());
   }
 
   @Override
-  @Nullable Limit overdrawn() {
-    return node.rates.overdrawn(caller());
+  public @Nullable Limit overdrawn() {
+    return rates.overdrawn(caller());
   }
 
   @Override
-  boolean tryKeep(long bytes) {
-    return node.quotas.get(Limit.KEPT_BYTES).tryTake(caller(), bytes);
+  public boolean tryKeep(long bytes) {
+    return quotas.get(Limit.KEPT_BYTES).tryTake(caller(), bytes);
   }
 
   @Override
-  void release(long keptBytes) {
-    node.quotas.get(Limit.KEPT_BYTES).giveBack(caller(), keptBytes);
+  public void release(long keptBytes) {
+    quotas.get(Limit.KEPT_BYTES).giveBack(caller(), keptBytes);
   }
 
   @Override
-  boolean hasRoomFor(long bytes) {
+  public boolean hasRoomFor(long bytes) {
     countQueued(connection.queuedBytes());
     return connection.queuedBytes() + bytes <= UNCOUNTED_QUEUED_BYTES
         || queued.hasRoom(caller(), bytes);
@@ -124,7 +140,7 @@ final class LaptopSession extends Session {
   protected boolean mayQueue(int bytes) {
     countQueued(connection.queuedBytes() + bytes);
     if (countedQueuedBytes > 0 && queued.heldBy(caller()) > queued.capacity() / 4 * 3) {
-      node.quotas.refuse(Limit.QUEUED_BYTES, caller());
+      quotas.refuse(Limit.QUEUED_BYTES, caller());
       return false;
     }
     return super.mayQueue(bytes);
@@ -132,12 +148,12 @@ final class LaptopSession extends Session {
 
   @Override
   protected boolean admit(Link link) {
-    Quota links = node.quotas.get(Limit.LINKS);
+    Quota links = quotas.get(Limit.LINKS);
     closeIfArchived(link);
     if (!link.isOpen()) {
       charge(DECLINED_OPEN_WEIGHT);
       return false;
-    } else if (admitted.containsKey(link.storyId)) {
+    } else if (admitted.containsKey(link.storyId())) {
       link.decline("the story is open on this connection already");
     } else if (!links.hasRoom(caller(), 1)) {
       link.decline(Limit.LINKS);
@@ -145,7 +161,7 @@ final class LaptopSession extends Session {
       link.decline(Limit.STORY_BYTES);
     } else {
       links.add(caller(), 1);
-      admitted.put(link.storyId, link);
+      admitted.put(link.storyId(), link);
       charge(OPEN_WEIGHT);
       return true;
     }
@@ -155,7 +171,7 @@ final class LaptopSession extends Session {
 
   @Override
   protected void load(Link link) {
-    if (node.stories.find(link.storyId) != null || isAlone()) {
+    if (stories.find(link.storyId()) != null || isAlone()) {
       super.load(link);
     } else {
       loads.add(link);
@@ -169,8 +185,8 @@ final class LaptopSession extends Session {
 
   @Override
   protected void onRemoved(Link link) {
-    if (admitted.remove(link.storyId, link)) {
-      node.quotas.get(Limit.LINKS).giveBack(caller(), 1);
+    if (admitted.remove(link.storyId(), link)) {
+      quotas.get(Limit.LINKS).giveBack(caller(), 1);
       storyQuota.remove(link);
     }
   }
@@ -179,11 +195,17 @@ final class LaptopSession extends Session {
   protected void onEnded() {
     if (pass != null) {
       countQueued(0);
-      node.quotas.get(Limit.CONNECTIONS).giveBack(caller(), 1);
+      quotas.get(Limit.CONNECTIONS).giveBack(caller(), 1);
     }
   }
 
-  boolean isEditor() {
+  @Override
+  public boolean isLaptop() {
+    return true;
+  }
+
+  @Override
+  public boolean isEditor() {
     return pass().role().includes(Role.EDITOR);
   }
 
@@ -192,7 +214,7 @@ final class LaptopSession extends Session {
   }
 
   void recheckToken() {
-    if (pass != null && node.doorman.check(token) instanceof Doorman.TurnedDown(String reason)) {
+    if (pass != null && doorman.check(token) instanceof Doorman.TurnedDown(String reason)) {
       reject(false, reason);
     }
   }
@@ -203,10 +225,10 @@ final class LaptopSession extends Session {
 
   /// Tells the laptop if the story is archived. Only an admin's link stays open.
   private void closeIfArchived(Link link) {
-    String successor = node.sessions.successorOf(link.storyId);
+    String successor = sessions.successorOf(link.storyId());
     if (successor != null) {
       boolean readable = pass().role().includes(Role.ADMIN);
-      send(new Reply.Archived(link.id, successor, readable));
+      send(new Reply.Archived(link.id(), successor, readable));
       if (!readable) {
         link.close();
       }
@@ -234,12 +256,12 @@ final class LaptopSession extends Session {
   protected void onTick(long silentMillis) {
     if (silentMillis > (pass == null ? HELLO_MILLIS : Wire.LAPTOP_SILENCE_MILLIS)) {
       reject(true, "nothing has been heard for too long");
-    } else if (pass != null && node.clock.epochMillis() >= pass.expiresAtEpochMillis()) {
+    } else if (pass != null && context.clock().epochMillis() >= pass.expiresAtEpochMillis()) {
       reject(false, "the token has expired");
     } else if (pass != null) {
       countQueued(connection.queuedBytes());
       sendElsewhereIfLoadsHang();
-      if (quietMillis() >= Wire.HEARTBEAT_MILLIS - Node.TICK_MILLIS) {
+      if (quietMillis() >= Wire.HEARTBEAT_MILLIS - NodeContext.TICK_MILLIS) {
         send(new Reply.Pong(0));
       }
     }
@@ -249,7 +271,7 @@ final class LaptopSession extends Session {
     if (!speaks(hello.protocol())) {
       return;
     }
-    switch (node.doorman.check(hello.token())) {
+    switch (doorman.check(hello.token())) {
       case Doorman.TurnedDown(String reason) -> reject(false, reason);
       case Doorman.Pass customer when !customer.role().includes(Role.READER) ->
           reject(false, "a wire token is only for the feed");
@@ -261,14 +283,14 @@ final class LaptopSession extends Session {
         }
         pass = granted;
         token = hello.token();
-        send(new Reply.Welcome(node.name, granted.user(), granted.role(), node.members()));
+        send(new Reply.Welcome(context.name(), granted.user(), granted.role(), peers.members()));
       }
     }
   }
 
   /// A user who has the node alone may have all its time.
   private boolean isAlone() {
-    Quota connections = node.quotas.get(Limit.CONNECTIONS);
+    Quota connections = quotas.get(Limit.CONNECTIONS);
     return connections.heldBy(caller()) == connections.used();
   }
 
@@ -277,19 +299,19 @@ final class LaptopSession extends Session {
     if (rejectsFlood(user)) {
       return false;
     }
-    if (!node.quotas.get(Limit.CONNECTIONS).tryTake(user, 1)) {
-      reject(true, node.quotas.refuse(Limit.CONNECTIONS, user));
+    if (!quotas.get(Limit.CONNECTIONS).tryTake(user, 1)) {
+      reject(true, quotas.refuse(Limit.CONNECTIONS, user));
       return false;
     }
-    holdBudget = new Budget(MAX_HELD_BYTES, node.quotas.get(Limit.HELD_BYTES).partOf(user));
+    holdBudget = new Budget(MAX_HELD_BYTES, quotas.get(Limit.HELD_BYTES).partOf(user));
     connection.identify(user);
     return true;
   }
 
   private boolean rejectsFlood(String user) {
-    Limit flooded = node.rates.flooded(user);
+    Limit flooded = rates.flooded(user);
     if (flooded != null) {
-      reject(true, node.quotas.refuse(flooded, user));
+      reject(true, quotas.refuse(flooded, user));
     }
     return flooded != null;
   }
@@ -304,12 +326,12 @@ final class LaptopSession extends Session {
   }
 
   private void sendElsewhereIfLoadsHang() {
-    long now = node.clock.nowMillis();
+    long now = context.clock().nowMillis();
     if (now - sentElsewhereMillis >= SLOW_LOAD_MILLIS / 2) {
       sentElsewhereMillis = now;
       links().stream()
           .filter(link -> link.loadingMillis() > SLOW_LOAD_MILLIS)
-          .forEach(link -> send(new Reply.Elsewhere(link.id)));
+          .forEach(link -> send(new Reply.Elsewhere(link.id())));
     }
   }
 

@@ -25,7 +25,10 @@ final class Moves {
   private static final int GIVE_WAY_MILLIS = 1_000;
 
   private final Shard shard;
-  private final Node node;
+  private final NodeContext context;
+  private final GroupCommit commit;
+  private final Register register;
+  private final Cluster cluster;
 
   /// When each home last said that it is fit under this placement.
   private final Map<String, Long> fitAtMillis = new HashMap<>();
@@ -45,9 +48,12 @@ final class Moves {
   private long proposeAtMillis;
   private long handOverAtMillis;
 
-  Moves(Shard shard, Node node) {
+  Moves(Shard shard, NodeContext context, GroupCommit commit, Register register, Cluster cluster) {
     this.shard = shard;
-    this.node = node;
+    this.context = context;
+    this.commit = commit;
+    this.register = register;
+    this.cluster = cluster;
   }
 
   void reset() {
@@ -66,7 +72,7 @@ final class Moves {
       return;
     }
     if (summary.placement() == shard.fingerprint()) {
-      fitAtMillis.put(peer, node.clock.nowMillis());
+      fitAtMillis.put(peer, context.clock().nowMillis());
     } else if (rivals.containsKey(summary.placement())) {
       rivalTakenBy.put(peer, rivals.get(summary.placement()));
     }
@@ -83,26 +89,26 @@ final class Moves {
       needed.remove(leaving);
     }
     if (!needed.stream().allMatch(this::isFit)) {
-      needed.forEach(home -> node.peers.get(home).repair.inquire(shard));
-    } else if (node.clock.nowMillis() >= proposeAtMillis) {
-      proposeAtMillis = node.clock.nowMillis() + REPEAT_MILLIS;
-      Placement next = present.replace(leaving, node.name);
+      needed.forEach(home -> cluster.peer(home).repair.inquire(shard));
+    } else if (context.clock().nowMillis() >= proposeAtMillis) {
+      proposeAtMillis = context.clock().nowMillis() + REPEAT_MILLIS;
+      Placement next = present.replace(leaving, context.name());
       shard.onProposing(next);
-      node.commit.after(() -> node.register.compareAndSet(present, next, node::learn));
+      commit.after(() -> register.compareAndSet(present, next, cluster::learn));
     }
   }
 
   /// Another placement has this one's number, which only a register that lost its data can cause.
   void onRival(Placement rival) {
     if (rivals.isEmpty()) {
-      rivalSeenAtMillis = node.clock.nowMillis();
+      rivalSeenAtMillis = context.clock().nowMillis();
     }
     rivals.put(rival.fingerprint(), rival);
   }
 
   void overruleRival() {
     if (!rivals.isEmpty()) {
-      node.learn(shard.placement().renumber());
+      cluster.learn(shard.placement().renumber());
     }
   }
 
@@ -118,7 +124,7 @@ final class Moves {
     if (placement != shard.fingerprint() || !isFormerHome()) {
       return;
     }
-    heldOnConnection.put(home.name, home.connectionNumber());
+    heldOnConnection.put(home.name(), home.connectionNumber());
   }
 
   void tick() {
@@ -130,12 +136,12 @@ final class Moves {
     if (isFormerHome() && shard.otherHomes().stream().allMatch(this::holds)) {
       // This disk has not changed since it stopped being a home's, so old confirmations still hold.
       shard.delete();
-    } else if (isFormerHome() && node.clock.nowMillis() >= handOverAtMillis) {
-      handOverAtMillis = node.clock.nowMillis() + REPEAT_MILLIS;
+    } else if (isFormerHome() && context.clock().nowMillis() >= handOverAtMillis) {
+      handOverAtMillis = context.clock().nowMillis() + REPEAT_MILLIS;
       shard.otherHomes().stream()
           .filter(home -> !holds(home))
           .forEach(home ->
-              node.peers.get(home).send(new Request.Handover(shard.index, shard.fingerprint())));
+              cluster.peer(home).send(new Request.Handover(shard.index(), shard.fingerprint())));
     }
   }
 
@@ -144,13 +150,13 @@ final class Moves {
   private void lookForSupport() {
     var others = new ArrayList<>(shard.otherHomes());
     String replaced = shard.placement().replaced();
-    if (replaced != null && !replaced.equals(node.name)) {
+    if (replaced != null && !replaced.equals(context.name())) {
       others.add(replaced);
     }
     if (others.stream().anyMatch(this::isFit)) {
       overruleRival();
     } else {
-      others.forEach(other -> node.peers.get(other).repair.inquire(shard));
+      others.forEach(other -> cluster.peer(other).repair.inquire(shard));
       breakTie();
     }
   }
@@ -161,13 +167,13 @@ final class Moves {
     Placement own = shard.placement();
     List<Placement> taken =
         own.namesBefore().stream()
-            .map(home -> home.equals(node.name) ? own : rivalTakenBy.get(home))
+            .map(home -> home.equals(context.name()) ? own : rivalTakenBy.get(home))
             .filter(each -> each != null && each.hasSameOrigin(own))
             .distinct()
             .sorted(Comparator.comparingLong(Placement::fingerprint))
             .toList();
     if (taken.size() == Placement.HOMES) {
-      node.learn(taken.getFirst().renumber());
+      cluster.learn(taken.getFirst().renumber());
     }
   }
 
@@ -190,14 +196,14 @@ final class Moves {
   /// One of two newcomers waits twice as long, or they might both give way and be rivals again.
   private boolean hasWaitedFor(Placement rival) {
     int turn = rival.fingerprint() < shard.fingerprint() ? 1 : 2;
-    return node.clock.nowMillis() - rivalSeenAtMillis >= (long) turn * GIVE_WAY_MILLIS;
+    return context.clock().nowMillis() - rivalSeenAtMillis >= (long) turn * GIVE_WAY_MILLIS;
   }
 
   /// A home that is replaced before it is fit leaves its successor nothing to copy, so that one
   /// more lost disk would stop the shard. All but the newest were fit when that joined.
   private boolean mayStillBeCopying(String home, long lostAfterMillis) {
     Placement present = shard.placement();
-    Peer peer = node.peers.get(home);
+    Peer peer = cluster.peer(home);
     boolean lost = peer.isSilent() && peer.silentMillis() >= lostAfterMillis;
     return present.replaced() != null && present.newest().name().equals(home) && !lost;
   }
@@ -208,11 +214,11 @@ final class Moves {
 
   private boolean isFit(String home) {
     Long said = fitAtMillis.get(home);
-    return said != null && node.clock.nowMillis() - said <= FIT_FOR_MILLIS;
+    return said != null && context.clock().nowMillis() - said <= FIT_FOR_MILLIS;
   }
 
   private boolean holds(String home) {
-    Peer peer = node.peers.get(home);
+    Peer peer = cluster.peer(home);
     return peer.isAnswering() && heldOnConnection.getOrDefault(home, -1) == peer.connectionNumber();
   }
 }

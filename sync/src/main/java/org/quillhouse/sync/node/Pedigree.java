@@ -13,6 +13,7 @@ import org.quillhouse.sync.wire.Progress;
 /// would look newer than all that its peers remember.
 final class Pedigree {
   private static final int MAX_RUNS = 1_000;
+  private static final long RUNS_PER_MILLI = 1_000_000;
 
   /// In order. Nothing before the first is asked about.
   private final List<Progress> runs = new ArrayList<>();
@@ -21,6 +22,14 @@ final class Pedigree {
 
   Pedigree(GroupCommit commit) {
     this.commit = commit;
+  }
+
+  /// A number for a new run. It follows the time of day, so that it also rises when the disk that
+  /// knew the last one is gone. The step is random, because two disks that count on from one run
+  /// while the clock is behind would otherwise pass for each other (R15).
+  static long runAfter(long earlier, NodeContext context) {
+    long floor = Math.max(earlier, context.clock().epochMillis() * RUNS_PER_MILLI);
+    return floor + 1 + context.random().nextLong(RUNS_PER_MILLI - 1);
   }
 
   /// Call it just as the new run is begun, so that one write has both.

@@ -6,20 +6,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Network;
 import org.quillhouse.sync.node.Layout.Fact;
 import org.quillhouse.sync.wire.Parts;
 import org.quillhouse.sync.wire.Reply;
 
 /// The other nodes. Any name has a [Peer], but only members have an address and are dialled.
 final class Peers {
-  private final Node node;
+  private final NodeContext context;
+  private final GroupCommit commit;
+  private final Network network;
+  private final Cluster cluster;
   private final Member self;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private List<Member> members = List.of();
 
-  Peers(Node node, Member self) {
-    this.node = node;
-    this.self = self;
+  Peers(NodeContext context, GroupCommit commit, Network network, Cluster cluster) {
+    this.context = context;
+    this.commit = commit;
+    this.network = network;
+    this.cluster = cluster;
+    this.self = context.self();
   }
 
   void restore(List<Member> chartered, Facts facts) {
@@ -28,7 +35,7 @@ final class Peers {
   }
 
   Peer get(String name) {
-    return peers.computeIfAbsent(name, _ -> new Peer(name, node));
+    return peers.computeIfAbsent(name, _ -> new Peer(name, context, commit, network, cluster));
   }
 
   List<Member> members() {
@@ -43,10 +50,10 @@ final class Peers {
     List<Member> before = members;
     use(latest);
     if (!members.equals(before)) {
-      node.commit.add(
+      commit.add(
           Layout.put(
               Layout.fact(Fact.MEMBERS), out -> Parts.writeList(out, members, Parts::writeMember)));
-      node.sessions.tellLaptops(new Reply.Members(members));
+      cluster.owner().tellLaptops(new Reply.Members(members));
     }
   }
 
@@ -107,7 +114,7 @@ final class Peers {
         get(member.name()).setRack(member.rack());
       }
     }
-    List.copyOf(peers.values()).forEach(peer -> peer.setUrl(urls.get(peer.name)));
+    List.copyOf(peers.values()).forEach(peer -> peer.setUrl(urls.get(peer.name())));
   }
 
   private static List<Member> with(List<Member> members, Member member) {

@@ -19,7 +19,7 @@ final class Reads {
       this.asker = asker;
       waiting++;
       // On the clock that goes on after a failure, so that an answer always comes.
-      node.realClock.schedule(PATIENCE_MILLIS, () -> answer(new Reading.NotNow<>()));
+      context.realClock().schedule(PATIENCE_MILLIS, () -> answer(new Reading.NotNow<>()));
     }
 
     void answer(Reading<T> reading) {
@@ -39,25 +39,27 @@ final class Reads {
 
     void passGate(Story story, Function<Story, T> part) {
       if (asker != null) {
-        Gate.Ticket ticket =
-            story.whenCurrent(() -> answer(story.copy.saved().weight() > 0, part.apply(story)));
-        withdraw = () -> story.gate.withdraw(ticket);
+        withdraw = story.whenCurrent(() -> answer(story.saved().weight() > 0, part.apply(story)));
       }
     }
   }
 
-  private final Node node;
+  private final NodeContext context;
+  private final Stories stories;
+  private final ShardTable shards;
   private int waiting;
 
-  Reads(Node node) {
-    this.node = node;
+  Reads(NodeContext context, Stories stories, ShardTable shards) {
+    this.context = context;
+    this.stories = stories;
+    this.shards = shards;
   }
 
   /// Gives `part` of a story once it has all that was saved before.
   <T> void saved(String id, Function<Story, T> part, Consumer<Reading<T>> asker) {
     if (admits(asker)) {
       var read = new Read<>(asker);
-      node.stories.with(id, () -> read.asker != null, story -> read.passGate(story, part));
+      stories.with(id, () -> read.asker != null, story -> read.passGate(story, part));
     }
   }
 
@@ -66,19 +68,20 @@ final class Reads {
       return;
     }
     var read = new Read<>(asker);
-    Story story = node.stories.find(id);
+    Story story = stories.find(id);
     if (story != null) {
-      boolean exists = story.copy.saved().weight() > 0 || !story.copy.unsettled().isEmpty();
+      boolean exists = story.saved().weight() > 0 || story.hasUnsaved();
       read.answer(exists, story.allBatches());
-    } else if (node.shards.get(Shards.of(id)).isStored()) {
-      node.read(Layout.storyPrefix(id), Layout::batches, all -> read.answer(!all.isEmpty(), all));
+    } else if (shards.get(Shards.of(id)).isStored()) {
+      context.read(
+          Layout.storyPrefix(id), Layout::batches, all -> read.answer(!all.isEmpty(), all));
     } else {
       read.answer(new Reading.NoSuchStory<>());
     }
   }
 
   private <T> boolean admits(Consumer<Reading<T>> asker) {
-    boolean admitted = node.isReady() && waiting < MAX_WAITING;
+    boolean admitted = context.isReady() && waiting < MAX_WAITING;
     if (!admitted) {
       asker.accept(new Reading.NotNow<>());
     }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.wire.Reply;
@@ -34,14 +35,14 @@ final class Repair {
     final Shard shard;
     final int generation;
 
-    /// The former home that is waiting to hear of the end of this pass.
-    final @Nullable Session handover;
+    /// Answers the former home that is waiting to hear of the end of this pass.
+    final @Nullable Consumer<Reply> handover;
 
     Standing standing = Standing.UNFIT;
     int bucketsLeft;
     boolean failed;
 
-    Pass(Shard shard, @Nullable Session handover) {
+    Pass(Shard shard, @Nullable Consumer<Reply> handover) {
       this.shard = shard;
       this.generation = shard.generation();
       this.handover = handover;
@@ -51,16 +52,18 @@ final class Repair {
   private record Bucket(Pass pass, int index) {}
 
   private final Peer peer;
-  private final Node node;
+  private final NodeContext context;
+  private final Cluster cluster;
   private final Map<Integer, Pass> passes = new HashMap<>();
   private final Deque<Bucket> toList = new ArrayDeque<>();
   private final List<Bucket> underWay = new ArrayList<>();
   private long roundMillis;
   private long hurriedMillis;
 
-  Repair(Peer peer, Node node) {
+  Repair(Peer peer, NodeContext context, Cluster cluster) {
     this.peer = peer;
-    this.node = node;
+    this.context = context;
+    this.cluster = cluster;
   }
 
   /// The connection has ended, and with it every pass.
@@ -71,18 +74,18 @@ final class Repair {
   }
 
   void tick() {
-    long now = node.clock.nowMillis();
+    long now = context.clock().nowMillis();
     if (now - roundMillis >= ROUND_MILLIS) {
       compare();
     } else if (now - hurriedMillis >= HURRIED_ROUND_MILLIS) {
       hurriedMillis = now;
-      begin(node.shards.catchingUp().stream().filter(this::sharesWithPeer).toList(), null);
+      begin(cluster.shards().catchingUp().stream().filter(this::sharesWithPeer).toList(), null);
     }
   }
 
   void compare() {
-    roundMillis = node.clock.nowMillis();
-    begin(node.shards.all().stream().filter(this::sharesWithPeer).toList(), null);
+    roundMillis = context.clock().nowMillis();
+    begin(cluster.shards().all().stream().filter(this::sharesWithPeer).toList(), null);
   }
 
   /// Asks for the peer's standing in a shard that this node is not a home of.
@@ -90,9 +93,9 @@ final class Repair {
     begin(List.of(shard), null);
   }
 
-  void onHandover(Shard shard, long placement, Session formerHome) {
+  void onHandover(Shard shard, long placement, Consumer<Reply> formerHome) {
     if (placement == shard.fingerprint() && shard.isHome()) {
-      shard.moves.onHandoverFrom(peer.name);
+      shard.moves.onHandoverFrom(peer.name());
       begin(List.of(shard), formerHome);
     }
   }
@@ -106,14 +109,14 @@ final class Repair {
     Shard shard = pass.shard;
     pass.standing = summary.standing();
     if (isValid(pass)) {
-      shard.moves.onSummary(peer.name, summary);
+      shard.moves.onSummary(peer.name(), summary);
     }
     pass.failed = summary.placement() != shard.fingerprint() || !shard.isHome();
 
     var differing = new ArrayList<Bucket>();
     for (int index = 0; isValid(pass) && index < theirs.size(); index++) {
       long digest = theirs.get(index);
-      if (digest != 0 && digest != shard.digests.bucket(index)) {
+      if (digest != 0 && digest != shard.digests().bucket(index)) {
         differing.add(new Bucket(pass, index));
       }
     }
@@ -129,10 +132,10 @@ final class Repair {
   void onListing(Reply.Listing theirs) {
     Bucket bucket =
         underWay.stream()
-            .filter(b -> b.pass().shard.index == theirs.shard() && b.index() == theirs.bucket())
+            .filter(b -> b.pass().shard.index() == theirs.shard() && b.index() == theirs.bucket())
             .findFirst()
             .orElseThrow(() -> new MalformedException("a listing that was not asked for"));
-    node.read(
+    context.read(
         Layout.bucketPrefix(theirs.shard(), theirs.bucket()),
         entries -> {
           var mine = new HashSet<>(Digests.list(entries));
@@ -142,28 +145,31 @@ final class Repair {
               .toList();
         },
         stories ->
-            node.copier.copy(
-                stories,
-                peer.name,
-                bucket.pass().shard.isFit(),
-                () -> isValid(bucket.pass()),
-                copied -> onBucketDone(bucket, copied)));
+            cluster
+                .owner()
+                .copy(
+                    stories,
+                    peer.name(),
+                    bucket.pass().shard.isFit(),
+                    () -> isValid(bucket.pass()),
+                    copied -> onBucketDone(bucket, copied)));
   }
 
   private boolean sharesWithPeer(Shard shard) {
     return shard.isHome()
-        && (shard.seatOf(peer.name) >= 0
-            || (!shard.hasCaughtUp() && shard.sources().contains(peer.name)));
+        && (shard.seatOf(peer.name()) >= 0
+            || (!shard.hasCaughtUp() && shard.sources().contains(peer.name())));
   }
 
-  private void begin(List<Shard> shards, @Nullable Session handover) {
+  private void begin(List<Shard> shards, @Nullable Consumer<Reply> handover) {
     if (!peer.isConnected()) {
       return;
     }
     var digests = new ArrayList<Request.ShardDigest>();
     for (Shard shard : shards) {
-      if (shard.isSettled() && passes.putIfAbsent(shard.index, new Pass(shard, handover)) == null) {
-        digests.add(new Request.ShardDigest(shard.index, shard.digests.total()));
+      if (shard.isSettled()
+          && passes.putIfAbsent(shard.index(), new Pass(shard, handover)) == null) {
+        digests.add(new Request.ShardDigest(shard.index(), shard.digests().total()));
       }
     }
     if (!digests.isEmpty()) {
@@ -176,7 +182,7 @@ final class Repair {
       Bucket bucket = takeNext();
       if (isValid(bucket.pass())) {
         underWay.add(bucket);
-        peer.send(new Request.ListBucket(bucket.pass().shard.index, bucket.index()));
+        peer.send(new Request.ListBucket(bucket.pass().shard.index(), bucket.index()));
       } else {
         countOff(bucket.pass());
       }
@@ -199,12 +205,12 @@ final class Repair {
   private boolean isComingFromAnother(Bucket bucket) {
     Shard shard = bucket.pass().shard;
     return shard.sources().stream()
-        .flatMap(source -> node.peers.get(source).repair.underWay.stream())
+        .flatMap(source -> cluster.peer(source).repair.underWay.stream())
         .anyMatch(other -> other.pass().shard == shard && other.index() == bucket.index());
   }
 
   private boolean hasRoomFor(Bucket bucket) {
-    boolean small = bucket.pass().shard.isFit() && !node.copier.isBehind();
+    boolean small = bucket.pass().shard.isFit() && !cluster.owner().isCopyingBehind();
     return underWay.size() < (small ? FIT_BUCKETS_AT_ONCE : BUCKETS_AT_ONCE);
   }
 
@@ -225,11 +231,11 @@ final class Repair {
   private void end(Pass pass) {
     Shard shard = pass.shard;
     boolean proved = isValid(pass);
-    passes.remove(shard.index);
+    passes.remove(shard.index());
     if (proved) {
-      shard.onSynced(peer.name, pass.standing);
+      shard.onSynced(peer.name(), pass.standing);
       if (pass.handover != null && shard.vouches()) {
-        pass.handover.send(new Reply.Holds(shard.index, shard.fingerprint()));
+        pass.handover.accept(new Reply.Holds(shard.index(), shard.fingerprint()));
       }
     }
   }
@@ -237,6 +243,6 @@ final class Repair {
   private boolean isValid(Pass pass) {
     return !pass.failed
         && pass.generation == pass.shard.generation()
-        && passes.get(pass.shard.index) == pass;
+        && passes.get(pass.shard.index()) == pass;
   }
 }

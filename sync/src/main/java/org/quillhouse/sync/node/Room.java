@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.sync.wire.Presence;
 import org.quillhouse.sync.wire.Replies;
 import org.quillhouse.sync.wire.Reply;
@@ -38,7 +39,8 @@ final class Room {
   }
 
   private final Story story;
-  private final Node node;
+  private final NodeContext context;
+  private final Quotas quotas;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private final Map<String, Integer> entriesOfUser = new HashMap<>();
   private final Map<Link, Long> keysOfLaptops = new LinkedHashMap<>();
@@ -46,10 +48,11 @@ final class Room {
   private final Map<Long, Presence> forLaptops = new LinkedHashMap<>();
   private final Alarm flushing;
 
-  Room(Story story, Node node) {
+  Room(Story story, NodeContext context, Quotas quotas) {
     this.story = story;
-    this.node = node;
-    this.flushing = new Alarm(node.clock, this::flush);
+    this.context = context;
+    this.quotas = quotas;
+    this.flushing = new Alarm(context.clock(), this::flush);
   }
 
   void onHere(Link laptop, byte[] whereabouts) {
@@ -59,7 +62,7 @@ final class Room {
     Long key = keysOfLaptops.get(laptop);
     if (key == null) {
       sendAll(laptop);
-      key = node.random.nextLong();
+      key = context.random().nextLong();
       keysOfLaptops.put(laptop, key);
     }
     Entry old = entries.get(key);
@@ -101,7 +104,7 @@ final class Room {
   }
 
   void sweep() {
-    long now = node.clock.nowMillis();
+    long now = context.clock().nowMillis();
     for (Entry entry : List.copyOf(entries.values())) {
       long age = now - entry.heardMillis();
       if (entry.isLocal() && !entry.isGone() && age >= RENEW_MILLIS) {
@@ -138,7 +141,7 @@ final class Room {
     if (!isNews || (old != null && old.isLocal() && via != old.via())) {
       return;
     }
-    var entry = new Entry(presence, via, node.clock.nowMillis());
+    var entry = new Entry(presence, via, context.clock().nowMillis());
     if (entries.put(presence.key(), entry) == null) {
       entriesOfUser.merge(presence.user(), 1, Integer::sum);
     }
@@ -152,8 +155,8 @@ final class Room {
   }
 
   private boolean hasRoomFor(String user) {
-    if (entriesOfUser.getOrDefault(user, 0) >= node.quotas.valueOf(Limit.WINDOWS_PER_STORY)) {
-      node.quotas.refuse(Limit.WINDOWS_PER_STORY, user);
+    if (entriesOfUser.getOrDefault(user, 0) >= quotas.valueOf(Limit.WINDOWS_PER_STORY)) {
+      quotas.refuse(Limit.WINDOWS_PER_STORY, user);
       return false;
     }
     return entries.size() < MAX_PRESENCES;

@@ -20,13 +20,15 @@ import org.quillhouse.text.MalformedException;
 
 /// A connection that this node has accepted, and the links on it. Whatever it costs in memory is
 /// bounded, and is given back when it ends.
-abstract sealed class Session implements Receiver permits LaptopSession, NodeSession {
+abstract sealed class Session implements Receiver, Link.Caller permits LaptopSession, NodeSession {
   /// What is queued beyond `behindBytes` is only small replies, unless the other end is hostile.
   private static final int HANG_UP_FACTOR = 4;
 
-  Budget holdBudget;
-  protected final Node node;
+  protected final NodeContext context;
+  protected final Sessions sessions;
+  protected final Stories stories;
   protected final Connection connection;
+  protected Budget holdBudget;
   private final long behindBytes;
   private final Map<Integer, Link> links = new LinkedHashMap<>();
   private long silentMillis;
@@ -34,47 +36,55 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
   private boolean overflowed;
   private boolean closed;
 
-  Session(Node node, Connection connection, Budget holdBudget, long behindBytes) {
-    this.node = node;
+  Session(
+      Connection connection,
+      NodeContext context,
+      Sessions sessions,
+      Stories stories,
+      Budget holdBudget,
+      long behindBytes) {
+    this.context = context;
+    this.sessions = sessions;
+    this.stories = stories;
     this.connection = connection;
     this.holdBudget = holdBudget;
     this.behindBytes = behindBytes;
   }
 
-  /// The laptop's user, or the node's name.
-  abstract String caller();
-
-  /// Says whether the edits may be taken in, and if not refuses them on `link`.
-  abstract boolean mayOffer(Link link, List<Edit> edits);
+  @Override
+  public final Budget holdBudget() {
+    return holdBudget;
+  }
 
   // The rest of these count what the caller uses. Other nodes are trusted, and have no quotas.
 
-  /// Counts work done for the caller, in the units of an edit's weight.
-  void charge(long weight) {}
+  @Override
+  public void charge(long weight) {}
 
   void chargeTime(long millis) {}
 
-  /// Counts a new edit, which will stay on three disks.
-  void chargeWritten(Edit edit) {}
+  @Override
+  public void chargeWritten(Edit edit) {}
 
-  /// The rate that the caller has exceeded, if any.
-  @Nullable Limit overdrawn() {
+  @Override
+  public @Nullable Limit overdrawn() {
     return null;
   }
 
-  /// Asks for memory that a link needs for what the caller has sent.
-  boolean tryKeep(long bytes) {
+  @Override
+  public boolean tryKeep(long bytes) {
     return true;
   }
 
-  void release(long keptBytes) {}
+  @Override
+  public void release(long keptBytes) {}
 
-  /// Whether this much more may wait for the caller to read it.
-  boolean hasRoomFor(long bytes) {
+  @Override
+  public boolean hasRoomFor(long bytes) {
     return true;
   }
 
-  /// The same for a reply that cannot wait, so that the connection ends if the answer is no.
+  /// Whether a reply that cannot wait may be queued. If not, the connection ends.
   protected boolean mayQueue(int bytes) {
     return connection.queuedBytes() <= HANG_UP_FACTOR * behindBytes;
   }
@@ -115,17 +125,17 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
     close();
   }
 
-  /// Runs work on the caller's input, and ends the session if that proves malformed.
-  final void guard(Runnable work) {
-    long startMillis = node.clock.nowMillis();
+  @Override
+  public final void guard(Runnable work) {
+    long startMillis = context.clock().nowMillis();
     try {
       work.run();
     } catch (MalformedException e) {
-      node.meters.count(Meter.BAD_MESSAGES_TOTAL);
+      context.meters().count(Meter.BAD_MESSAGES_TOTAL);
       reject(false, "bad message: " + e.getMessage());
     }
     // Most work sees no tick of the clock and some sees a whole one, which is right on average.
-    long millis = node.clock.nowMillis() - startMillis;
+    long millis = context.clock().nowMillis() - startMillis;
     if (millis > 0) {
       chargeTime(millis);
     }
@@ -141,17 +151,14 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
   }
 
   final void send(Reply reply) {
-    send(reply, true);
-  }
-
-  final void send(Reply reply, boolean hurried) {
-    send(Replies.encode(reply), hurried);
+    send(Replies.encode(reply), true);
   }
 
   /// On overflow nothing more is sent, so the stream ends without a gap. The close waits for the
   /// next tick, because the sender may be going through a list that this session's links are on.
-  final void send(byte[] reply, boolean hurried) {
-    lastSentMillis = node.clock.nowMillis();
+  @Override
+  public final void send(byte[] reply, boolean hurried) {
+    lastSentMillis = context.clock().nowMillis();
     if (closed || overflowed) {
       return;
     }
@@ -164,12 +171,14 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
     }
   }
 
-  final boolean isBehind() {
+  @Override
+  public final boolean isBehind() {
     return connection.queuedBytes() > behindBytes;
   }
 
-  final void remove(Link link) {
-    links.remove(link.id);
+  @Override
+  public final void remove(Link link) {
+    links.remove(link.id());
     onRemoved(link);
   }
 
@@ -183,7 +192,7 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
       closed = true;
       connection.close();
       List.copyOf(links.values()).forEach(Link::close);
-      node.sessions.remove(this);
+      sessions.remove(this);
       onEnded();
     }
   }
@@ -193,7 +202,7 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
   }
 
   protected final long quietMillis() {
-    return node.clock.nowMillis() - lastSentMillis;
+    return context.clock().nowMillis() - lastSentMillis;
   }
 
   protected final boolean speaks(int protocol) {
@@ -209,8 +218,8 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
       if (link != null || !mayOpen(open.story())) {
         throw new MalformedException(link != null ? "the link is open" : "not a story's id");
       }
-      var opened = new Link(open, this, node);
-      links.put(opened.id, opened);
+      var opened = stories.newLink(open, this);
+      links.put(opened.id(), opened);
       if (admit(opened) && opened.tryKeepVersion(open.version(), bytes)) {
         load(opened);
       }
@@ -222,6 +231,6 @@ abstract sealed class Session implements Receiver permits LaptopSession, NodeSes
   }
 
   private boolean mayOpen(String story) {
-    return Names.isValid(story) || (this instanceof NodeSession && Names.isInternal(story));
+    return Names.isValid(story) || (!isLaptop() && Names.isInternal(story));
   }
 }

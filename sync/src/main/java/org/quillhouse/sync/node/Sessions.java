@@ -7,36 +7,53 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.sync.wire.Reply;
 import org.quillhouse.text.Budget;
 
 /// All the connections that this node has accepted.
 final class Sessions {
-  private final Node node;
+  private final NodeContext context;
+  private final Stories stories;
+  private final Cluster cluster;
+  private final GroupCommit commit;
+  private final Doorman doorman;
   private final Set<LaptopSession> laptops = new LinkedHashSet<>();
   private final Set<NodeSession> nodes = new LinkedHashSet<>();
 
   // Apart from the laptops', so that their flood cannot crowd out what homes hold for each other.
   private final Budget heldForNodes = new Budget(32L << 20);
-  private final StoryQuota storyQuota;
-  private final LoadQueue loads;
+  private final UserLimits limits;
 
   private Map<String, String> successors = Map.of();
 
-  Sessions(Node node) {
-    this.node = node;
-    storyQuota = new StoryQuota(node.quotas.get(Limit.STORY_BYTES), this::bytesOfStory);
-    loads = new LoadQueue(node.clock);
+  Sessions(
+      NodeContext context,
+      Stories stories,
+      Cluster cluster,
+      GroupCommit commit,
+      Doorman doorman,
+      Quotas quotas) {
+    this.context = context;
+    this.stories = stories;
+    this.cluster = cluster;
+    this.commit = commit;
+    this.doorman = doorman;
+    var storyQuota = new StoryQuota(quotas.get(Limit.STORY_BYTES), this::bytesOfStory);
+    limits =
+        new UserLimits(quotas, new UserRates(quotas), storyQuota, new LoadQueue(context.clock()));
   }
 
   Session acceptLaptop(Connection connection) {
-    var session = new LaptopSession(node, connection, storyQuota, loads);
+    var session =
+        new LaptopSession(connection, context, this, stories, cluster.peers(), doorman, limits);
     laptops.add(session);
     return session;
   }
 
   Session acceptNode(Connection connection) {
-    var session = new NodeSession(node, connection, heldForNodes);
+    var session =
+        new NodeSession(connection, context, this, stories, cluster, commit, heldForNodes);
     nodes.add(session);
     return session;
   }
@@ -53,7 +70,7 @@ final class Sessions {
   }
 
   long heldBytes() {
-    return node.quotas.get(Limit.HELD_BYTES).used() + heldForNodes.usedBytes();
+    return limits.quotas().get(Limit.HELD_BYTES).used() + heldForNodes.usedBytes();
   }
 
   void tellNodes(Reply reply) {
@@ -94,19 +111,18 @@ final class Sessions {
   }
 
   void tick(long elapsedMillis) {
+    limits.rates().tick(elapsedMillis);
     List.copyOf(laptops).forEach(session -> session.tick(elapsedMillis));
     List.copyOf(nodes).forEach(session -> session.tick(elapsedMillis));
   }
 
   void sweep() {
-    storyQuota.sweep().forEach(link -> link.decline(Limit.STORY_BYTES));
+    limits.storyQuota().sweep().forEach(link -> link.decline(Limit.STORY_BYTES));
   }
 
   /// A big story counts as the largest small one, since the [WaitingList] shares out the rest.
   private long bytesOfStory(String id) {
-    Story story = node.stories.find(id);
-    return story == null
-        ? Footprint.EMPTY_BYTES
-        : Math.min(story.footprint.usedBytes(), Memory.SMALL_BYTES);
+    Story story = stories.find(id);
+    return story == null ? Footprint.EMPTY_BYTES : Math.min(story.usedBytes(), Memory.SMALL_BYTES);
   }
 }

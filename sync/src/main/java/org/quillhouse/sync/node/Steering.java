@@ -2,6 +2,8 @@ package org.quillhouse.sync.node;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Function;
 import org.quillhouse.sync.Shards;
 
 /// Gathers a small audience on one of its story's homes, and leaves a large one spread over guests.
@@ -22,22 +24,25 @@ final class Steering {
   private Steering() {}
 
   /// A better node than this one for a laptop that has the story open.
-  static Optional<String> nearerHome(Story story) {
-    if (story.audience.laptops().size() > LOCAL_CROWD) {
+  ///
+  /// @param laptopsOn gives how many have the story open on a home, or nothing if it is not sound
+  static Optional<String> nearerHome(
+      String story,
+      String self,
+      int laptopsHere,
+      List<String> homes,
+      Function<String, OptionalInt> laptopsOn) {
+    if (laptopsHere > LOCAL_CROWD) {
       return Optional.empty();
     }
-    List<String> homes = story.shard.placement().names();
     // Every node tries them in the same order, and each home comes first for a third of its
     // stories.
-    int first = Shards.bucketOf(story.id);
+    int first = Shards.bucketOf(story);
     for (int i = 0; i < homes.size(); i++) {
-      int seat = (first + i) % homes.size();
-      if (seat == story.shard.seat() && story.voice.vouches()) {
-        return Optional.empty();
-      }
-      Optional<Upstream> home = story.upstreams.ifSound(homes.get(seat));
-      if (home.isPresent()) {
-        return home.filter(link -> link.laptops() < HOME_CROWD).map(link -> link.peer.name);
+      String home = homes.get((first + i) % homes.size());
+      OptionalInt laptops = laptopsOn.apply(home);
+      if (laptops.isPresent()) {
+        return Optional.of(home).filter(_ -> !home.equals(self) && laptops.getAsInt() < HOME_CROWD);
       }
     }
     return Optional.empty();

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.wire.Request;
 
 /// The stories in memory. They load when asked for and [Memory] has room, and leave when nobody has
 /// a use for them.
@@ -24,15 +25,19 @@ final class Stories {
   private record Waiter(BooleanSupplier isWanted, Consumer<Story> user) {}
 
   final WaitingList waitingList;
-  private final Node node;
+  private final StoryServices services;
+  private final NodeContext context;
+  private final Memory memory;
   private final Map<String, Story> loaded = new LinkedHashMap<>();
   private final Map<String, List<Waiter>> loading = new HashMap<>();
   private final Set<Story> watched = new LinkedHashSet<>();
   private Set<String> heavyWriters = Set.of();
 
-  Stories(Node node) {
-    this.node = node;
-    waitingList = new WaitingList(node, loaded.values());
+  Stories(StoryServices services) {
+    this.services = services;
+    context = services.context();
+    memory = services.memory();
+    waitingList = new WaitingList(context.clock(), loaded.values());
   }
 
   long largest(ToLongFunction<StoryUsage.Account> measure) {
@@ -56,6 +61,19 @@ final class Stories {
     return loaded.get(id);
   }
 
+  /// A new link for `caller`, which does nothing until it is told to load its story.
+  Link newLink(Request.Open open, Link.Caller caller) {
+    return new Link(open, caller, context, services.quotas(), this);
+  }
+
+  /// Tells this node's laptops that have the story open that it has a new sign-off.
+  void tellSignedOff(String id) {
+    Story story = loaded.get(id);
+    if (story != null) {
+      story.audience.tellSignedOff();
+    }
+  }
+
   /// Hands over the story now if it is in memory, and otherwise once it is.
   void with(String id, Consumer<Story> user) {
     with(id, () -> true, user);
@@ -71,13 +89,13 @@ final class Stories {
     List<Waiter> waiting = loading.computeIfAbsent(id, _ -> new ArrayList<>());
     waiting.add(new Waiter(isWanted, user));
     if (waiting.size() == 1) {
-      load(id, new Footprint(node.memory));
+      load(id, new Footprint(memory));
     }
   }
 
   void remove(Story story) {
     loaded.remove(story.id);
-    story.shard.loaded.remove(story);
+    story.shard.removeListener(story);
   }
 
   void watch(Story story) {
@@ -96,20 +114,20 @@ final class Stories {
   }
 
   void sweep() {
-    boolean memoryIsShort = node.memory.isShort();
+    boolean memoryIsShort = memory.isShort();
     List.copyOf(loaded.values()).forEach(story -> story.sweep(memoryIsShort));
     var big = new ArrayList<>(loaded.values());
     big.removeIf(story -> !story.footprint.isBig());
     findHeavyWriters(big);
-    if (node.memory.isCrowded()) {
+    if (memory.isCrowded()) {
       big.sort(comparingLong(story -> -story.footprint.usedBytes()));
       for (Story story : big) {
-        if (node.memory.isCrowded() && isMostlyByHeavyWriter(story)) {
+        if (memory.isCrowded() && isMostlyByHeavyWriter(story)) {
           story.dropIfQuiet();
         }
       }
     }
-    if (node.memory.isExhausted()) {
+    if (memory.isExhausted()) {
       // A guest's copy grows by what other nodes take in. Its laptops can go elsewhere.
       loaded.values().stream()
           .filter(story -> !story.isHome())
@@ -123,7 +141,7 @@ final class Stories {
     for (Story story : big) {
       story.copy.usage().forEachUser((user, bytes) -> written.merge(user, bytes, Long::sum));
     }
-    long fairBytes = node.memory.fairShareBytes();
+    long fairBytes = memory.fairShareBytes();
     written.values().removeIf(bytes -> bytes <= fairBytes);
     heavyWriters = written.keySet();
   }
@@ -135,11 +153,11 @@ final class Stories {
   }
 
   private void load(String id, Footprint footprint) {
-    Shard shard = node.shards.get(Shards.of(id));
-    long now = node.clock.nowMillis();
+    Shard shard = services.cluster().shard(Shards.of(id));
+    long now = context.clock().nowMillis();
     if (!shard.isSettled()) {
       // A story that was just dropped may have a write under way.
-      node.commit.after(() -> load(id, footprint));
+      services.commit().after(() -> load(id, footprint));
       return;
     }
     int generation = shard.generation();
@@ -151,16 +169,16 @@ final class Stories {
             finish(id, shard, stored.get());
           } else {
             footprint.release();
-            load(id, new Footprint(node.memory));
+            load(id, new Footprint(memory));
           }
         };
     if (shard.isStored()) {
-      node.read(
+      context.read(
           Layout.storyPrefix(id),
-          entries -> Stored.read(entries, node.checksum, footprint, now),
+          entries -> Stored.read(entries, context.checksum(), footprint, now),
           then);
     } else {
-      then.accept(Stored.read(Collections.emptyIterator(), node.checksum, footprint, now));
+      then.accept(Stored.read(Collections.emptyIterator(), context.checksum(), footprint, now));
     }
   }
 
@@ -177,9 +195,9 @@ final class Stories {
   }
 
   private void finish(String id, Shard shard, Stored stored) {
-    var story = new Story(id, shard, stored, node);
+    var story = new Story(id, shard, stored, services, this);
     loaded.put(id, story);
-    shard.loaded.add(story);
+    shard.addListener(story);
     story.voice.reconsider();
     var waiting = loading.remove(id);
     if (waiting != null) {

@@ -35,15 +35,15 @@ final class StoryQuota {
 
   boolean tryAdd(Link link) {
     String user = link.caller();
-    Holding holding = byUser.getOrDefault(user, Map.of()).get(link.storyId);
+    Holding holding = byUser.getOrDefault(user, Map.of()).get(link.storyId());
     if (holding == null) {
-      long bytes = bytesOfStory.applyAsLong(link.storyId);
+      long bytes = bytesOfStory.applyAsLong(link.storyId());
       if (!isModest(user) && !quota.hasRoom(user, bytes)) {
         return false;
       }
       holding = new Holding();
       resize(user, holding, bytes);
-      byUser.computeIfAbsent(user, _ -> new LinkedHashMap<>(2)).put(link.storyId, holding);
+      byUser.computeIfAbsent(user, _ -> new LinkedHashMap<>(2)).put(link.storyId(), holding);
     }
     holding.links.add(link);
     return true;
@@ -51,11 +51,11 @@ final class StoryQuota {
 
   void remove(Link link) {
     Map<String, Holding> holdings = Objects.requireNonNull(byUser.get(link.caller()));
-    Holding holding = Objects.requireNonNull(holdings.get(link.storyId));
+    Holding holding = Objects.requireNonNull(holdings.get(link.storyId()));
     holding.links.remove(link);
     if (holding.links.isEmpty()) {
       resize(link.caller(), holding, 0);
-      holdings.remove(link.storyId);
+      holdings.remove(link.storyId());
       byUser.remove(link.caller(), Map.of());
     }
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 
 /// The stories that wait for [Memory], to be read from disk or downloaded.
@@ -19,13 +20,13 @@ final class WaitingList {
 
   private record Entry(String story, Footprint footprint, BooleanSupplier isWanted, Runnable go) {}
 
-  private final Node node;
+  private final Clock clock;
   private final Collection<Story> loaded;
   private final List<Entry> entries = new ArrayList<>();
 
   /// @param loaded a view of the stories in memory
-  WaitingList(Node node, Collection<Story> loaded) {
-    this.node = node;
+  WaitingList(Clock clock, Collection<Story> loaded) {
+    this.clock = clock;
     this.loaded = loaded;
   }
 
@@ -38,7 +39,7 @@ final class WaitingList {
     if (entries.isEmpty()) {
       return;
     }
-    long turn = node.clock.epochMillis() / TURN_MILLIS;
+    long turn = clock.epochMillis() / TURN_MILLIS;
     var due = entries.stream().sorted(comparingLong(entry -> rank(entry.story(), turn))).toList();
     entries.clear();
     boolean mayPush = true;

@@ -37,7 +37,7 @@ class TempoTest {
   @Test
   void aSlowSpellIsForgottenOnANodeWhereNobodyTypesAnyMore() {
     saveEachMillisecond(20);
-    for (int tick = 0; tick < 30_000 / Node.TICK_MILLIS; tick++) {
+    for (int tick = 0; tick < 30_000 / NodeContext.TICK_MILLIS; tick++) {
       saveTime.tick();
     }
     assertThat(tempo.restMillis(CROWD)).isEqualTo(quickRest);
