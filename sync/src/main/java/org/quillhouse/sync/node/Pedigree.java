@@ -51,9 +51,12 @@ final class Pedigree {
 
   /// The whole disk is being refilled, which makes good all that any earlier run has lost.
   void beginAgain() {
-    runs.clear();
-    runs.add(new Progress(commit.run(), 0));
-    write();
+    List<Progress> onlyThis = List.of(new Progress(commit.run(), 0));
+    if (!runs.equals(onlyThis)) {
+      runs.clear();
+      runs.addAll(onlyThis);
+      write();
+    }
   }
 
   private void write() {
