@@ -1,16 +1,16 @@
 package org.quillhouse.text;
 
 /// The two failures that are thrown: a caller's bad argument, and a broken invariant.
-final class Checks {
+public final class Checks {
   private Checks() {}
 
-  static void checkArgument(boolean holds, String complaint) {
+  public static void checkArgument(boolean holds, String complaint) {
     if (!holds) {
       throw new IllegalArgumentException(complaint);
     }
   }
 
-  static void checkState(boolean holds, String complaint) {
+  public static void checkState(boolean holds, String complaint) {
     if (!holds) {
       throw new IllegalStateException(complaint);
     }

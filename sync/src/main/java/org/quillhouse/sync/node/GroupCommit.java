@@ -1,5 +1,7 @@
 package org.quillhouse.sync.node;
 
+import static org.quillhouse.text.Checks.checkState;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -85,6 +87,7 @@ final class GroupCommit {
   }
 
   private void advanceTo(Progress progress) {
+    checkState(progress.compareTo(written) > 0, "a disk's progress only grows");
     written = progress;
     changes.add(Layout.put(Layout.fact(Fact.PROGRESS), out -> Parts.writeProgress(out, progress)));
   }
@@ -109,6 +112,7 @@ final class GroupCommit {
   }
 
   private void onDurable(Progress reached, List<Runnable> done) {
+    checkState(writing, "the disk finished a write that was not under way");
     writing = false;
     writingForMillis = 0;
     durable = reached;

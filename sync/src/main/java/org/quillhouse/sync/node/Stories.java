@@ -102,6 +102,10 @@ final class Stories {
     watched.add(story);
   }
 
+  void checkInvariants() {
+    loaded.values().forEach(story -> story.copy.checkInvariants());
+  }
+
   void tick() {
     waitingList.tick();
     var due = List.copyOf(watched);

@@ -230,6 +230,7 @@ class SavingTest {
     assertThat(copy.addUnsaved(edit, 0, false)).isInstanceOf(Admission.Applied.class);
     tally.onProgress(edit.author());
     tally.settle();
+    copy.checkInvariants();
     return edit;
   }
 
@@ -237,11 +238,13 @@ class SavingTest {
   private void pledge(int seat, Edit edit) {
     tally.vote(seat, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), true);
     tally.settle();
+    copy.checkInvariants();
   }
 
   private void vote(int seat, Edit edit) {
     tally.vote(seat, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), false);
     tally.settle();
+    copy.checkInvariants();
   }
 
   private String savedText() {
