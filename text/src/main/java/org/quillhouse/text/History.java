@@ -24,7 +24,7 @@ public final class History implements Known {
 
   final AuthorLogs logs = new AuthorLogs();
   final Bursts bursts = new Bursts(logs);
-  private final Notes notes = new Notes();
+  final Notes notes = new Notes();
   private ObjIntConsumer<AuthorLog> onGrowth = (_, _) -> {};
   private int arrivals;
   private long steps;
@@ -265,15 +265,6 @@ public final class History implements Known {
   /// The change that gave a field its present value.
   public Edit.@Nullable Field field(String name) {
     return notes.winner(name);
-  }
-
-  /// The story as it stands, for any thread to read. O(authors and notes).
-  public Manuscript manuscript() {
-    return new Manuscript(
-        logs.frozenAt(AuthorLog::count),
-        version(),
-        notes.fieldChangesNow(),
-        bursts.transactionSteps());
   }
 
   /// Every field change, in an order that all replicas agree on and that puts winners last.

@@ -36,7 +36,7 @@ public final class Manuscript {
   private volatile @Nullable Map<String, String> shortTexts;
 
   /// @param transactionSteps the size of the transaction that a burst begins
-  Manuscript(
+  private Manuscript(
       AuthorLogs frozenLogs,
       Version version,
       Supplier<List<Edit.Field>> fieldChanges,
@@ -45,6 +45,15 @@ public final class Manuscript {
     logs = frozenLogs;
     this.version = version;
     this.fieldChanges = fieldChanges;
+  }
+
+  /// The story as it stands, for any thread to read. O(authors and notes).
+  public static Manuscript of(History history) {
+    return new Manuscript(
+        history.logs.frozenAt(AuthorLog::count),
+        history.version(),
+        history.notes.fieldChangesNow(),
+        history.bursts.transactionSteps());
   }
 
   public Version version() {

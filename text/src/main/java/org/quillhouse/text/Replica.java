@@ -254,7 +254,7 @@ public final class Replica {
   /// Checks the order against the history, for tests. O(story).
   public void checkInvariants() {
     order.pieces().checkInvariants();
-    Manuscript walked = history.manuscript();
+    Manuscript walked = Manuscript.of(history);
     checkState(walked.text().equals(text()), "a walk gives another text");
     for (Section section : List.of(Section.HEADLINE, Section.NOTE)) {
       String start = text(section, 0, Math.min(length(section), Edit.Field.MAX_VALUE_BYTES));

@@ -97,7 +97,7 @@ class ConvergenceTest {
               carets.add(replica.idAt(random.nextInt(replica.length())));
             }
           }
-          Manuscript last = replica.history().manuscript();
+          Manuscript last = Manuscript.of(replica.history());
           texts.forEach(
               (version, text) -> assertThat(last.at(version).map(Manuscript::text)).contains(text));
           carets.forEach(id ->

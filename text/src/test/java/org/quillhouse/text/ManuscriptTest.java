@@ -27,7 +27,7 @@ class ManuscriptTest {
             history.apply(edit);
             replica.apply(edit);
             if (random.nextInt(10) == 0) {
-              texts.put(history.manuscript(), replica.text());
+              texts.put(Manuscript.of(history), replica.text());
             }
           }
           texts.forEach((manuscript, text) -> assertThat(manuscript.text()).isEqualTo(text));
@@ -50,7 +50,7 @@ class ManuscriptTest {
     var history = new History();
     history.apply(new Edit.Insert(ANA, 0, null, null, Side.RIGHT, "x"));
     IntStream.range(1, spans).mapToObj(afterTheFirst).forEach(history::apply);
-    Manuscript manuscript = history.manuscript();
+    Manuscript manuscript = Manuscript.of(history);
     // The first read also loads classes.
     assertThat(manuscript.text()).hasSize(spans);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -67,7 +67,7 @@ class ManuscriptTest {
     String text = "a\u007f\u0080é߿ࠀ東\uffff😀z";
     var replica = new Replica();
     replica.insert(ANA, 0, text, 0);
-    Manuscript manuscript = replica.history().manuscript();
+    Manuscript manuscript = Manuscript.of(replica.history());
 
     assertThat(manuscript.utf8()).isEqualTo(text.getBytes(UTF_8));
     assertThat(manuscript.text(8, 99)).isEqualTo("😀z");
@@ -81,6 +81,6 @@ class ManuscriptTest {
     replica.insert(ANA, 0, "not ", 0);
     replica.insert(BEN, 4, "guilty", 0);
 
-    assertThat(replica.history().manuscript().at(Version.of(Map.of(BEN, 6)))).isEmpty();
+    assertThat(Manuscript.of(replica.history()).at(Version.of(Map.of(BEN, 6)))).isEmpty();
   }
 }

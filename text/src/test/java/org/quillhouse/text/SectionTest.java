@@ -28,7 +28,7 @@ class SectionTest {
     type(ben, NOTE, 0, "More to come");
 
     assertThat(desk.agreedText()).isEqualTo("Body.");
-    assertThat(ana.replica.history().manuscript().fields())
+    assertThat(Manuscript.of(ana.replica.history()).fields())
         .isEqualTo(Map.of("headline", "URGENT: Train derails, 12 dead", "note", "More to come"));
   }
 

@@ -33,7 +33,7 @@ class TransactionsTest {
     replica.beginTransaction(7);
     replica.delete(ANA, 6, 9, 0);
     replica.insert(ANA, 6, "very", 0);
-    Manuscript story = replica.history().manuscript();
+    Manuscript story = Manuscript.of(replica.history());
 
     var texts = new ArrayList<String>();
     for (int count = 1; count <= 24; count++) {

@@ -20,6 +20,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.Edit;
 import org.quillhouse.text.History;
+import org.quillhouse.text.Manuscript;
 import org.quillhouse.text.Section;
 import org.quillhouse.text.Version;
 import picocli.CommandLine.Command;
@@ -107,7 +108,7 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   private CarriedText carry(History history, Version kept) {
     return CarriedText.of(
-        history.manuscript(),
+        Manuscript.of(history),
         author -> author.user().equals(without) ? kept.count(author) : history.count(author));
   }
 

@@ -85,7 +85,7 @@ record Clipping(
         }
       }
     }
-    Manuscript story = history.manuscript();
+    Manuscript story = Manuscript.of(history);
     String text = story.text();
     return new Clipping(id, story.fields(), text, writers, typedAtSeconds * 1000, bytes);
   }

@@ -76,7 +76,7 @@ public final class Press {
     long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
     return batches.isEmpty()
         ? Optional.empty()
-        : Optional.of(run(bytes, () -> reader.apply(History.of(batches).manuscript())));
+        : Optional.of(run(bytes, () -> reader.apply(Manuscript.of(History.of(batches)))));
   }
 
   /// Empty if there is no such story.

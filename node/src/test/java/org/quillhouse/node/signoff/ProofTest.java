@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.Author;
 import org.quillhouse.text.ByteWriter;
+import org.quillhouse.text.Manuscript;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.Version;
 
@@ -56,6 +57,6 @@ class ProofTest {
     Version.of(Map.of(ANA, anasSteps, BEN, bensSteps)).write(out);
     String version = Base64.getUrlEncoder().encodeToString(out.toBytes());
     var words = new Words(version, 0, text.length(), Words.sha256Of(text));
-    return Proof.of(words, story.history().manuscript());
+    return Proof.of(words, Manuscript.of(story.history()));
   }
 }
