@@ -63,7 +63,7 @@ final class ClonedLaptop {
 
   /// Starts two or three copies of one laptop, which then go their own ways.
   static void startCopies(World world, String story, Dice dice) {
-    String user = Intruder.FORGER + "-clone" + world.clones.size();
+    String user = Script.FORGER + "-clone" + world.clones.size();
     long seed = dice.nextLong();
     int gapMicros = dice.scaled(1_000, 400_000);
     for (int copies = dice.oneIn(4) ? 3 : 2; copies > 0; copies--) {

@@ -19,7 +19,6 @@ import org.quillhouse.text.Version;
 
 /// Someone with a good token and bad intentions, who speaks the protocol by hand.
 final class Intruder {
-  static final String FORGER = "forger";
   private static final int LINK = 1;
 
   private final World world;
@@ -32,18 +31,9 @@ final class Intruder {
     this.dice = world.dice.fork();
   }
 
-  /// Whether the user may give one id two contents, so that only a node's word says which counts.
-  static boolean isForger(String user) {
-    return user.startsWith(FORGER);
-  }
-
-  static boolean isForger(Author author) {
-    return isForger(author.user());
-  }
-
   /// Gives the same ids other contents at each of `servers`, after a beginning that they share.
   void forge(String story, List<Server> servers) {
-    var author = new Author(FORGER + dice.nextInt(2), dice.nextLong());
+    var author = new Author(Script.FORGER + dice.nextInt(2), dice.nextLong());
     var forgery = new Forgery(author, world.oracle.script(story).anyPublishedCharacter(dice), dice);
     int spreadMicros = dice.scaled(10, 300_000);
     for (Server server : servers) {
@@ -72,7 +62,7 @@ final class Intruder {
   /// Sends each of `servers` a transaction in two offers. They begin alike, and then one differs
   /// from another, or stops short, or begins a second transaction inside the first.
   void forgeTransaction(String story, List<Server> servers) {
-    var author = new Author(FORGER + dice.nextInt(2), dice.nextLong());
+    var author = new Author(Script.FORGER + dice.nextInt(2), dice.nextLong());
     var first = new Edit.Insert(author, 0, new Stamp(0, List.of(), 5), null, Side.RIGHT, "==");
     int spreadMicros = dice.scaled(10, 300_000);
     for (Server server : servers) {
@@ -112,7 +102,7 @@ final class Intruder {
   /// Offers valid edits that cost far more than their bytes to all of `servers` at once: the same
   /// letters deleted again and again, or more authors than one user may have.
   void waste(String story, List<Server> servers) {
-    String user = FORGER + "-wasteful";
+    String user = Script.FORGER + "-wasteful";
     boolean byAuthors = dice.oneIn(4);
     for (Server server : servers) {
       var edits = new ArrayList<Edit>();

@@ -29,6 +29,9 @@ import org.quillhouse.text.Version;
 /// It shares no logic with the CRDT: it keeps one object for each character, builds the tree of
 /// rule R2 outright, and walks it. So the text costs O(all that was typed), once for each version.
 final class Script {
+  /// How the name of each user who may give one id two contents begins.
+  static final String FORGER = "forger";
+
   private static final class Step {
     final Id id;
 
@@ -75,6 +78,15 @@ final class Script {
   Script(String story) {
     this.story = story;
     this.prefix = Layout.storyPrefix(story);
+  }
+
+  /// Whether the user may give one id two contents, so that only a node's word says which counts.
+  static boolean isForger(String user) {
+    return user.startsWith(FORGER);
+  }
+
+  static boolean isForger(Author author) {
+    return isForger(author.user());
   }
 
   int count(Author author) {

@@ -14,6 +14,13 @@ import org.quillhouse.sync.Receiver;
 /// long after a cut has healed. An end whose machine lost power leaves the other half open, until
 /// that sends something and is reset.
 final class Socket implements Connection {
+  /// Is shown each message at the node's end of a connection.
+  interface Observer {
+    void onRequest(byte[] message);
+
+    void onReply(byte[] message);
+  }
+
   private static final long FIRST_RETRY_MICROS = 200 * Timeline.MILLI;
   private static final long LONGEST_RETRY_MICROS = 30 * Timeline.SECOND;
   private static final long BRIEF_TRY_MICROS = Timeline.SECOND;
@@ -39,7 +46,7 @@ final class Socket implements Connection {
   private final ArrayDeque<byte[]> unhurried = new ArrayDeque<>();
   private @Nullable Socket other;
   private @Nullable Receiver receiver;
-  private @Nullable Tap tap;
+  private @Nullable Observer observer;
   private long outgoingBytes;
   private long lineFreeMicros;
   private long retryMicros = FIRST_RETRY_MICROS;
@@ -72,8 +79,8 @@ final class Socket implements Connection {
     return remote;
   }
 
-  void listenIn(Tap listener) {
-    tap = listener;
+  void listenIn(Observer listener) {
+    observer = listener;
   }
 
   @Override
@@ -152,8 +159,8 @@ final class Socket implements Connection {
       return;
     }
     time.witness(Arrays.hashCode(message));
-    if (tap != null) {
-      tap.onReply(message);
+    if (observer != null) {
+      observer.onReply(message);
     }
     int rest = message.length;
     for (; rest > PART_BYTES; rest -= PART_BYTES) {
@@ -271,8 +278,8 @@ final class Socket implements Connection {
     if (time.isTraced()) {
       Transcript.note(time, remote, life.host, message, accepted);
     }
-    if (tap != null) {
-      tap.onRequest(message);
+    if (observer != null) {
+      observer.onRequest(message);
     }
     Objects.requireNonNull(receiver).onMessage(message);
   }

@@ -20,7 +20,7 @@ final class World {
     this.dice = dice;
     this.time = time;
     wires = new Wires(time, dice.fork());
-    oracle = new Oracle(this);
+    oracle = new Oracle(mix, sightings);
     cluster = new Cluster(this);
   }
 

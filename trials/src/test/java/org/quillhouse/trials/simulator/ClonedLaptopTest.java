@@ -12,7 +12,7 @@ import org.quillhouse.sync.node.Meter;
 /// R8. Two unmodified laptops have one author, as after a virtual machine is reverted with its
 /// memory. The [Tap] fails a test if either is acknowledged for words that the cluster lacks.
 class ClonedLaptopTest {
-  private static final String USER = Intruder.FORGER + "-clone";
+  private static final String USER = Script.FORGER + "-clone";
   private static final long SAME_AUTHORS = 7;
 
   private final Scene scene = new Scene(3, 1);

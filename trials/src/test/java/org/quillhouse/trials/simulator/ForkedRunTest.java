@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 /// under the same ids. The laptop would make all its edits again, and that end would be there
 /// twice.
 class ForkedRunTest {
-  private static final String USER = Intruder.FORGER + "-clone";
+  private static final String USER = Script.FORGER + "-clone";
   private static final long SAME_AUTHORS = 7;
 
   private final Scene scene = new Scene(6, 1);
