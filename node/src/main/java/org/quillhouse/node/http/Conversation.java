@@ -78,7 +78,7 @@ final class Conversation extends SimpleChannelInboundHandler<FullHttpRequest> {
               () ->
                   CrossOrigin.allowing(target, router.answer(method, target, authorization, body))
                       .encodedFor(accepted),
-              target.equals(Readiness.PATH),
+              target.equals(Router.READY_PATH),
               HttpUtil.isKeepAlive(request)));
     }
   }

@@ -37,7 +37,7 @@ public final class HealthRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.open(Readiness.PATH, _ -> ready()),
+        Route.open(Router.READY_PATH, _ -> ready()),
         Route.get(STATUS, Role.ADMIN, _ -> Response.json(view())),
         Route.get("/api/cluster", Role.ADMIN, _ -> Response.json(survey())));
   }

@@ -7,8 +7,6 @@ import org.quillhouse.sync.Clock;
 /// What `/ready` says. The core's thread looks ten times a second and any thread reads the result,
 /// so the answer never waits in the core's queue, and a busy node is not taken for a dead one.
 final class Readiness {
-  static final String PATH = "/ready";
-
   private static final int LOOK_EVERY_MILLIS = 100;
 
   /// No load keeps the core from its timers for this long.

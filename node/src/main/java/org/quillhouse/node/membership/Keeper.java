@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class Keeper implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
 
+  /// Gives the node's [Recollection], to a member of ZooKeeper that wants to vote.
+  static final String PATH = "/api/cluster/zookeeper";
+
   private static final int ASK_MILLIS = 250;
 
   /// Two members wait this long for the third before they ask whether they can do without it.
@@ -37,7 +40,8 @@ final class Keeper implements Runnable {
   private static final int TIDY_SECONDS = 3_600;
 
   private final NodeConfig config;
-  private final RosterFile roster;
+  private final Supplier<List<Member>> wantedKeepers;
+  private final Supplier<List<Member>> allMembers;
   private final ToldFile told;
   private final NodeClient neighbours;
   private final MemberFolder folder;
@@ -46,9 +50,15 @@ final class Keeper implements Runnable {
   private volatile boolean copied;
   private String lastComplaint = "";
 
-  Keeper(NodeConfig config, RosterFile roster, ToldFile told, NodeClient neighbours) {
+  Keeper(
+      NodeConfig config,
+      Supplier<List<Member>> wantedKeepers,
+      Supplier<List<Member>> allMembers,
+      ToldFile told,
+      NodeClient neighbours) {
     this.config = config;
-    this.roster = roster;
+    this.wantedKeepers = wantedKeepers;
+    this.allMembers = allMembers;
     this.told = told;
     this.neighbours = neighbours;
     this.folder = new MemberFolder(config);
@@ -69,7 +79,7 @@ final class Keeper implements Runnable {
   public void run() {
     try {
       while (true) {
-        List<Member> keepers = roster.get().keepers();
+        List<Member> keepers = wantedKeepers.get();
         try {
           if (keepers.contains(config.self())) {
             takePart(keepers);
@@ -101,7 +111,7 @@ final class Keeper implements Runnable {
     List<String> names = keepers.stream().map(Member::name).toList();
     long startNanos = System.nanoTime();
     boolean explained = false;
-    while (roster.get().keepers().equals(keepers)) {
+    while (wantedKeepers.get().equals(keepers)) {
       boolean overdue = System.nanoTime() - startNanos > PATIENCE.toNanos();
       if (isAdmitted(keepers, overdue)) {
         // Another may have started meanwhile. Each says so before it asks again, so one will know.
@@ -123,8 +133,7 @@ final class Keeper implements Runnable {
   private boolean isAdmitted(List<Member> keepers, boolean overdue) {
     var electorate =
         new Electorate(
-            keepers.stream().map(Member::name).toList(),
-            ask(overdue ? roster.get().members() : keepers));
+            keepers.stream().map(Member::name).toList(), ask(overdue ? allMembers.get() : keepers));
     return (overdue || electorate.isWhole()) && electorate.admits(config.self().name());
   }
 
@@ -132,7 +141,7 @@ final class Keeper implements Runnable {
     var asked = new HashMap<String, CompletableFuture<Optional<Recollection>>>();
     for (Member other : nodes) {
       if (!other.equals(config.self())) {
-        asked.put(other.name(), neighbours.get(other, ClusterRoutes.ZOOKEEPER, Recollection.class));
+        asked.put(other.name(), neighbours.get(other, PATH, Recollection.class));
       }
     }
     var answers = new HashMap<>(Map.of(config.self().name(), recollect()));
@@ -157,7 +166,7 @@ final class Keeper implements Runnable {
                   copied);
       member.start();
       int aloneSeconds = 0;
-      for (long seconds = 1; roster.get().keepers().equals(keepers); seconds++) {
+      for (long seconds = 1; wantedKeepers.get().equals(keepers); seconds++) {
         Thread.sleep(1_000);
         Exception failure = member.failure();
         if (failure != null) {
@@ -181,8 +190,7 @@ final class Keeper implements Runnable {
         }
       }
     }
-    LOG.info(
-        "ZooKeeper now runs in {}", roster.get().keepers().stream().map(Member::name).toList());
+    LOG.info("ZooKeeper now runs in {}", wantedKeepers.get().stream().map(Member::name).toList());
     return Ending.START_AGAIN;
   }
 

@@ -14,18 +14,27 @@ import java.util.SequencedMap;
 ///
 /// Called on the core's thread. Each connection bounds what it may have here: see [LaptopSocket].
 final class Intake {
+  /// A connection that has messages waiting.
+  interface Sender {
+    /// Senders with equal parties share one place in the line.
+    Object party();
+
+    /// Handles one message, and says whether another is waiting.
+    boolean handleNext();
+  }
+
   private static final long SLICE_NANOS = 1_000_000;
 
   /// Well short of the silence after which other nodes count this one out.
   private static final long LONGEST_SLICE_NANOS = 100_000_000;
 
-  private final SequencedMap<Object, ArrayDeque<LaptopConnection>> line = new LinkedHashMap<>();
+  private final SequencedMap<Object, ArrayDeque<Sender>> line = new LinkedHashMap<>();
   private int laptops;
   private long bytes;
   private long leftAtNanos;
   private boolean leftWaiting;
 
-  void join(LaptopConnection laptop) {
+  void join(Sender laptop) {
     line.computeIfAbsent(laptop.party(), _ -> new ArrayDeque<>(2)).add(laptop);
     laptops++;
   }
@@ -51,7 +60,7 @@ final class Intake {
         break;
       }
       var first = line.pollFirstEntry();
-      LaptopConnection laptop = first.getValue().remove();
+      Sender laptop = first.getValue().remove();
       laptops--;
       if (!first.getValue().isEmpty()) {
         line.put(first.getKey(), first.getValue());

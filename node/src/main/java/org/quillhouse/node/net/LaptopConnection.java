@@ -10,7 +10,7 @@ import org.quillhouse.sync.Receiver;
 /// The core's end of a laptop's WebSocket, whose other end is a [LaptopSocket] on a lane. Called on
 /// the core's thread. The core hears of a laptop at its first message, and of its leaving only
 /// after its last.
-final class LaptopConnection extends Outlet {
+final class LaptopConnection extends Outlet implements Intake.Sender {
   private final LaptopSocket socket;
   private final Handover toLane;
   private final Function<Connection, Receiver> accept;
@@ -35,7 +35,8 @@ final class LaptopConnection extends Outlet {
   }
 
   /// With whom it shares its turns: its user, or until that is known nobody.
-  Object party() {
+  @Override
+  public Object party() {
     return party;
   }
 
@@ -55,7 +56,8 @@ final class LaptopConnection extends Outlet {
   }
 
   /// Hands the core one message, and returns whether there are more.
-  boolean handleNext() {
+  @Override
+  public boolean handleNext() {
     byte[] message = received.remove();
     core.intake().count(-message.length);
     if (receiver == null) {

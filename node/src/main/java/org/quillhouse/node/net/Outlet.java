@@ -7,7 +7,7 @@ import org.quillhouse.sync.Connection;
 
 /// The sending half of any connection: gathers what the core sends during a turn, so that it leaves
 /// in one write. Called on the core's thread, except for [#onTaken].
-abstract sealed class Outlet implements Connection permits PeerConnection, LaptopConnection {
+abstract class Outlet implements Connection {
   final CoreLoop core;
 
   private final AtomicLong takenBytes = new AtomicLong();

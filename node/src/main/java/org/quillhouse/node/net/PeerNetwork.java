@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
 /// only once it has proved itself. Called on the core's thread, except for [#listen].
 public final class PeerNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
-  static final int MAX_UNPROVEN = 256;
   private static final int INTRODUCTION_MILLIS = 10_000;
   private static final int QUIET_MILLIS = 10_000;
 
@@ -43,7 +42,7 @@ public final class PeerNetwork implements Network {
   private final HostNames hostNames;
   private final Bulletins bulletins = new Bulletins();
   private final Strangers<PeerConnection> unproven =
-      new Strangers<>(MAX_UNPROVEN, peer -> peer.dismiss(Dismissal.CROWDED));
+      new Strangers<>(Strangers.MAX_PEERS, peer -> peer.dismiss(Dismissal.CROWDED));
   private final Set<PeerConnection> open = new HashSet<>();
   private long nextWarningMillis;
   private boolean sweeping;

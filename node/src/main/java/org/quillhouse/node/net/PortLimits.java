@@ -11,15 +11,15 @@ import java.lang.management.ManagementFactory;
 /// @param frameMillis for any later frame to arrive
 record PortLimits(
     int strangers, int laptops, long unsentBytes, int strangerMillis, int frameMillis) {
-  static final int MAX_STRANGERS = 4096;
   private static final int MAX_LAPTOPS = 16_384;
 
   /// Kept back for the disk, other nodes and ZooKeeper: a node that cannot open a file has failed.
   private static final int RESERVED_FILES = 1024;
 
   static PortLimits ofThisProcess() {
-    int connections = Math.clamp(maxFiles() - RESERVED_FILES, 256, MAX_LAPTOPS + 2 * MAX_STRANGERS);
-    int strangers = Math.min(MAX_STRANGERS, connections / 6);
+    int connections =
+        Math.clamp(maxFiles() - RESERVED_FILES, 256, MAX_LAPTOPS + 2 * Strangers.MAX_CLIENTS);
+    int strangers = Math.min(Strangers.MAX_CLIENTS, connections / 6);
     return new PortLimits(strangers, connections - 2 * strangers, 128 << 20, 10_000, 30_000);
   }
 

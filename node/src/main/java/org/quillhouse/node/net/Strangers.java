@@ -22,6 +22,12 @@ import java.util.function.Consumer;
 /// whole desk behind it would exceed. One thread calls it, and any may ask its size. Making way
 /// looks at each origin once.
 final class Strangers<T> {
+  /// The most that the public port keeps.
+  static final int MAX_CLIENTS = 4096;
+
+  /// The most that the port for other nodes keeps.
+  static final int MAX_PEERS = 256;
+
   private final int limit;
   private final Consumer<T> pushOut;
   private final Map<T, Object> origins = new HashMap<>();

@@ -42,9 +42,9 @@ public final class Tls {
       threads(
           "tls",
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-          PortLimits.MAX_STRANGERS);
+          Strangers.MAX_CLIENTS);
   private final ThreadPoolExecutor nodeHandshakes =
-      threads("tls-nodes", 1, 4 * PeerNetwork.MAX_UNPROVEN);
+      threads("tls-nodes", 1, 4 * Strangers.MAX_PEERS);
 
   public Tls(TlsFiles files) {
     List<X509Certificate> chain = Pem.certificates(files.certificate());
