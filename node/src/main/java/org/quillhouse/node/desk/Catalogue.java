@@ -74,7 +74,7 @@ final class Catalogue {
     try {
       return CompletableFuture.supplyAsync(
           () -> answer(request.question(), request.shards()),
-          request.question().isSearch() ? searches : lists);
+          request.question().hasWords() ? searches : lists);
     } catch (RejectedExecutionException _) {
       return CompletableFuture.completedFuture(Part.NOTHING);
     }
@@ -155,12 +155,12 @@ final class Catalogue {
     long lateMillis = change.isRead() ? 0 : now - change.dueAtMillis();
     return change.reading() == null
         ? lateMillis > UNLISTED_MILLIS
-        : question.isSearch() && lateMillis > UNSEARCHED_MILLIS;
+        : question.hasWords() && lateMillis > UNSEARCHED_MILLIS;
   }
 
   private static Optional<Card> freshCard(Change change, Question question) {
     Reading reading = change.reading();
-    if (reading == null || reading.card() == null || question.isSearch()) {
+    if (reading == null || reading.card() == null || question.hasWords()) {
       return Optional.empty();
     }
     return question.writer().isEmpty() || reading.writers().contains(question.writer())

@@ -21,7 +21,7 @@ record Question(String words, String writer, int limit) {
     words = words.strip();
   }
 
-  boolean isSearch() {
+  boolean hasWords() {
     return !words.isEmpty();
   }
 }

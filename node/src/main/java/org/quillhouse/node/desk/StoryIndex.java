@@ -175,7 +175,7 @@ final class StoryIndex implements Closeable {
       var names = unwanted.stream().map(shard -> new BytesRef(shard.toString())).toList();
       query.add(new TermInSetQuery(SHARD, names), Occur.MUST_NOT);
     }
-    if (question.isSearch()) {
+    if (question.hasWords()) {
       query.add(words, Occur.FILTER);
     }
     if (!question.writer().isEmpty()) {
@@ -192,7 +192,7 @@ final class StoryIndex implements Closeable {
       for (ScoreDoc hit : searcher.search(query.build(), latest).scoreDocs) {
         Document document = stored.document(hit.doc);
         String text = document.get(TEXT);
-        String excerpt = question.isSearch() ? Words.passage(text, words) : Words.excerpt(text, 0);
+        String excerpt = question.hasWords() ? Words.passage(text, words) : Words.excerpt(text, 0);
         String[] card = document.getValues(CARD);
         long changed = (Long) ((FieldDoc) hit).fields[0];
         cards.add(
