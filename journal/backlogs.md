@@ -10,7 +10,7 @@ The others' seen p99 was 150 to 235 ms. The reporter's own laptop also stood sti
 | Let live keys overtake, on the reader or in the fan-out | A typist who is further on types into the backlog and names it in stamps, so the key drags the backlog with it. Not built. |
 | A smaller window on the laptop | A train needs the large one, and fifty windows do not know of each other. Not built. |
 | A fixed rate at intake | Twenty reporters with 40,000 scattered edits each would break the promise of five seconds. Not built. |
-| **Slices at intake, only while a crowd types** | Chosen: see `Backlog`. When typing stops so does the pacing. Each node counts the backlogs in the saved stream (`Traffic`), so they share one pace with no new message. |
+| **Slices at intake, only while a crowd types** | Chosen: see `BacklogThrottle`. When typing stops so does the pacing. Each node counts the backlogs in the saved stream (`TypingActivity`), so they share one pace with no new message. |
 | Fetch a batch's leaves before placing it (7fb77a9, gone in f65cf64) | 5 to 15% off a merge, on alternate replicas in one busy process. Not worth a second way to read the index. It came back (1c56edc) once the tree was in flat arrays. |
 
 On the laptop, `Download` applies a watched chunk in slices, and does not order an unwatched one until the end. A short tie is now stepped through and not sorted (2ce7f04),
@@ -80,7 +80,7 @@ b7cdf68 and c0786e5, three runs of each in turn, with 30 nodes on a 32-core mach
 | The others: seen p99 | **6,189**, **5,370**, **5,206** | **2,031**, **2,279**, **2,660** | 50 |
 
 **One reporter now disturbs the others more than before**, and did on eight cores too (290 to 559 against 175 to 246). It is not ae04bd7, without which we saw 220 and 72, nor the nodes' ahead-of-time cache, without which 55 and 200;
-one more run as it stands gave 136. Nor did ae04bd7 help the fifty, who took 5,971 and 5,421 without it. The two runs above with no overtaking had 21 and 20, on another machine, and did not fetch a live batch's leaves together (`Copy.apply`). So we suspect that
+one more run as it stands gave 136. Nor did ae04bd7 help the fifty, who took 5,971 and 5,421 without it. The two runs above with no overtaking had 21 and 20, on another machine, and did not fetch a live batch's leaves together (`StoryReplica.apply`). So we suspect that
 this code, which the first backlog runs cold on every laptop at once, costs more than it saves. The nodes changed between the two commits too.
 
 We then tried it, without settling it. The others' seen p99 was 150, 72, 162 and 49 ms with the fetching, and 35, 30, 36, 70, 111 and 87 without; the runs differed in length, and in the one close pair it was 49 with and 111 without.

@@ -55,11 +55,11 @@ machine is just the one that gets repeated.
 | Let two tries use one id, and R5 pick a content | It turns the alarm for a forgery into routine. |
 | Let both go ahead, and delete one afterwards | The doubled words are on screens, and can be signed off, until somebody is alive to delete them. |
 | Write down the version compared with, and let anybody work the edits out again | A version grows with each put, so the story would grow with their square. |
-| **Write down the edits, agree on whose go ahead, and let anybody send them** | Chosen. `Turns` has the rule. There is no folder to keep, and no node knows of it. |
+| **Write down the edits, agree on whose go ahead, and let anybody send them** | Chosen. `PutLog` has the rule. There is no folder to keep, and no node knows of it. |
 
 One claim and one look is not enough to agree: whoever sees two claims cannot tell whether the other saw only its own and went ahead. It takes two rounds.
 The price is that a put's new words are in the history twice, once packed, and that it uses two of its user's 10,000 authors.
-`AttemptTest` runs tries that stall and die, with edits that are saved long after and reads that take time. It fails within six seeds if one round is
+`PutAttemptTest` runs tries that stall and die, with edits that are saved long after and reads that take time. It fails within six seeds if one round is
 taken for enough, or one read; both were planted to see that.
 
 Two *users* who put the same words at once still get them twice, and we leave it so. Turns shared between users would have one finish another's plan, under that user's name, which R9 forbids; or

@@ -19,7 +19,7 @@ One case on three real cores: 131,072 letters, deleted 300 times, and then one e
 
 | What cost by the step | Chosen | Not chosen |
 | --- | --- | --- |
-| A slot for each step, in the characters, the markers and both indexes of pieces | `Slots`: 128 or more holes in a row take one slot | An offset in each span, which is 4 bytes more a span and a search for each piece read (reasoned). A gap of 32 (2572181): people backspace that far, and loading took 96 ms against 84. |
+| A slot for each step, in the characters, the markers and both indexes of pieces | `CharacterSlots`: 128 or more holes in a row take one slot | An offset in each span, which is 4 bytes more a span and a search for each piece read (reasoned). A gap of 32 (2572181): people backspace that far, and loading took 96 ms against 84. |
 | One emoji tripled all of its author's characters | Chunks of 4,096, each with its own width | Refusing the emoji. Every guest must take it once it is saved, so no refusal protects them (reasoned). |
 | A delete weighed its length, so 150 deletes of one passage made thousands of pages | It weighs 13. `History.steps` says whether anything was applied, as the weight no longer does. | Refusing deletes beyond a multiple of the text, which the review suggested. It would refuse the 150th honest person (reasoned). |
 | The checksum mixed each step | Four mixes that telescope along a delete in either direction | A geometric series. Modulo 2^64 it has collisions for every key, and modulo a prime it would not add to the other sums (reasoned). |

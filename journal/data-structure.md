@@ -59,7 +59,7 @@ run of three. These tries were compared side by side, as the least thread CPU ti
 | Try | Result |
 | --- | --- |
 | Deleting forward without the tree, and looking the typist up once a key (be70f39) | Replay 22.3 to 13.0 ms. Deletes had still been half of the profile, since only backspacing had a short way. |
-| Reading a known name and a three-byte key without the JDK's decoder (ca22d09), and a table of numbers in place of the map of authors (544df49) | Tally 23.5 to 18.9 ms before the three-byte part; 19.4 to 12.3 with it and with `OpenRuns` (eced679). |
+| Reading a known name and a three-byte key without the JDK's decoder (ca22d09), and a table of numbers in place of the map of authors (544df49) | Tally 23.5 to 18.9 ms before the three-byte part; 19.4 to 12.3 with it and with `PendingRuns` (eced679). |
 | Leaves built with their spare room, and no sort before indexing (42fb008) | Nothing that we could see, for 0.5 MB. We had guessed that copying a leaf at its first edit was most of the cost at 20M. It is the misses on the way down. |
 | The leaf of each author's first step in a flat array (3733a76) | 100,000 authors: 283 and 291 ms to 218 and 242. |
 | Copying short pieces as four longs when reading the text | 72 and 74 ms to 75 and 80 for loading. Dropped. |

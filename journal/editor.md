@@ -63,7 +63,7 @@ and 80 keys of our own, one run a row, on a machine at a load of 150 to 280:
 
 The last two have no setting, so `vite.config.ts` patches four expressions of CodeMirror, and fails the build if one has gone.
 
-Looking also showed the caret drifting 150 px a second, since CodeMirror holds only a paragraph's start still; `steadiness.ts` holds a character on the screen.
+Looking also showed the caret drifting 150 px a second, since CodeMirror holds only a paragraph's start still; `scroll-anchor.ts` holds a character on the screen.
 **Its test then found that the narrower margin had broken the page:** after a long paste elsewhere, the paragraph's estimated height grew to 33 million pixels. That is the fourth patch.
 
 ## A crowd

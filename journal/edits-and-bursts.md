@@ -31,7 +31,7 @@ arrived after the span began; those are not joined. Taking that check out is cau
 The first three were rejected on paper, not built. A stamp holds a time and the frontier of other
 authors' *bursts*, which is usually one entry. Those entries are real prerequisites, so Lamport time is
 derived by each replica and never sent. The price is precision: having seen the start of a burst counts
-as having seen it, and a burst lasts up to ten seconds. `BurstsTest` checks that, for whole bursts, the
+as having seen it, and a burst lasts up to ten seconds. `CausalIndexTest` checks that, for whole bursts, the
 stamps say exactly who had what. The page's review [goes further](merge-review.md#two-misses-that-tests-found).
 
 ## One codec, two layouts

@@ -44,7 +44,7 @@ Three processes with only this package in them, pinned to two cores, for their f
 
 Transitions would be paid again with every new session. They are also a second account of what a node has, which a rolled-back
 ZooKeeper makes wrong; and a step that waits for a shard that cannot move holds a place in the throttle. What we gave up is Helix's
-throttle and its external view. `Mover` has its own throttle, of 32 shards, and `quillhouse status` asks the nodes.
+throttle and its external view. `ShardMover` has its own throttle, of 32 shards, and `quillhouse status` asks the nodes.
 
 ### One way to recover
 
@@ -67,7 +67,7 @@ themselves, forget what the third has, and give out placement numbers twice. R13
 | Join as an observer, and become a voter later | The others count it as a voter unless their lists change too, which takes `reconfig` and a majority. |
 | ZooKeeper's own `db.autocreate=false` | It keeps an empty member out, but not an old one, and someone must still decide when all are empty. |
 | Always wait for all three | One dead keeper and one restart would stop all moves. |
-| **Ask first** (`Electorate`) | Chosen. None of the others was built. |
+| **Ask first** (`RejoinPolicy`) | Chosen. None of the others was built. |
 
 A member that starts asks the other keepers how far their disks go, and stays out until whoever it could help to elect has everything:
 

@@ -25,7 +25,7 @@ The second set had a small hot story, to start sooner, and came after [steering]
 the last watcher pays every millisecond of rest, since one of 30 nodes has always only just sent.
 
 The baseline rested a millisecond for each ten readers of the story, and at most 8. That is wrong for ten hot stories on one node, each of which looks modest. A rest of t costs t in waiting and
-readers / t in writes, so `Tempo` takes the square root, of the readers of all the node's busy stories. Fewer than ten readers never wait.
+readers / t in writes, so `FanOutDelay` takes the square root, of the readers of all the node's busy stories. Fewer than ten readers never wait.
 
 ## A rest that follows the load
 

@@ -122,7 +122,7 @@ No saved edit was lost and no answer was wrong. **The five seconds were missed i
 | Change | Verdict |
 | --- | --- |
 | `RevocationTest` waits for the file before the kill (9904fe8) | Sound. Nothing promises that this node has written yet, and one that never writes still fails. |
-| `FindingStoriesTest` asks a moved shard's new home directly | As strict: the first answer that claims every shard must have every story. |
+| `SearchTest` asks a moved shard's new home directly | As strict: the first answer that claims every shard must have every story. |
 | The twin's two tests that count dials (8e6b7dd) | **A little looser.** A needless dial before the first save is no longer seen. What their names claim is still checked exactly. |
 | The browser's typist is kept on the doomed node (bcab64d); a pause is waited for (1068d0d) | As strict. Both make sure that the fault happens. |
 | Three heartbeats are 1,200 ms (c110903) | As strict: still exact to the millisecond. |
@@ -142,9 +142,9 @@ A second reader went through these again, and through the simulator's later chan
 | The number of seeds (3ddcef7) | Restored, with a higher floor. Excused seeds are now capped at one in 500. |
 | A third rival placement | Strict again: the system was fixed, and the simulator makes them. |
 | A home replaced before it was fit | Narrower, **still looser** than before 95e9170: excused if that home had been given up as lost. |
-| Old reads after a rollback (`BlindSpots`) | Stricter: excused step by step, and not for the whole run. |
+| Old reads after a rollback (`Concurrency`) | Stricter: excused step by step, and not for the whole run. |
 | Nothing is sent after a reset (0e0757f) | Sound: TCP never delivers a stream with a gap. |
-| A stranded laptop is given a node (`Acquaintance`) | Sound. It goes by the messages that reached the laptop, and counts against the cap. |
+| A stranded laptop is given a node (`MembersOracle`) | Sound. It goes by the messages that reached the laptop, and counts against the cap. |
 | Forged steps after a lost vote (`LostVotes`) | Stricter in what it tries, since disks are now lost during disputes. **Looser** for forgers' steps: after any lost disk in the run they may be missing, though never different, and that is not counted against the cap. |
 | A refusal for words "in doubt" | **Too wide**: it passed in any run with a forger. Allowed only after a lost vote, as designed, seed 322 showed an honest laptop refused for good with no disk lost. The refusal and the allowance have since been removed ([forged-ids.md](forged-ids.md)). |
 
@@ -153,7 +153,7 @@ A third reader took the changes since 6c7cd52:
 | Change | Verdict |
 | --- | --- |
 | `TlsTest` and `CommandsTest` wait for "three copies" (f312acc) | It was stricter in what counts as a copy, and **looser** in when: up to 90 s. They now also require at once, as before, that every home is fit. |
-| `Moves.awaitHomes` does not ask the victim (d7f3476) | Stricter. It always took the first answer, and a victim that had been away could have passed it with the placement from before. |
+| `ShardMoveFaults.awaitHomes` does not ask the victim (d7f3476) | Stricter. It always took the first answer, and a victim that had been away could have passed it with the placement from before. |
 | ZooKeeper's flood (a70986e) | Stricter. One socket had to be closed in 8 s; now 44 of 300 must be in 5 s, and not all. The old test assumed an order of accepting that nothing promises. |
 | The two tests that count dials (053b644) | As strict after the first save. Before it, **looser** on a start of over 150 ms, where the old limit was a claim about the machine. `failover.test.ts` now requires exactly one dial on a clock that it holds. |
 | A revocation that got no answer (8a24bf8) | The old check was wrong: such a request may take effect later. The new one was **too wide**, since it excused that user for ever. Now each such request excuses one token, and another is tried. |

@@ -43,7 +43,7 @@ have greeted it or been silent for a second.
 The memory can also be wiped out before it is used: a peer that dials first hears the new disk's progress. So a greeting carries the memory in both directions. A test on real processes found that.
 
 And the disk itself could outrun the memory. Each start writes a higher run, so an old disk that started, and died before it had heard anybody, looked newer than all that its peers
-remembered. It was never found out. The disk now keeps the end of each run (`Pedigree`), and a peer's memory must be among them. Seed 60001483 found it, and `OldDiskTest` stages it.
+remembered. It was never found out. The disk now keeps the end of each run (`Incarnations`), and a peer's memory must be among them. Seed 60001483 found it, and `RolledBackDiskTest` stages it.
 
 Two disks could also have the same run. Its number was the time of day, or the last run plus one if the clock was behind. So an empty disk counted on from what its peers remembered, the original counted on
 from the same run when it was put back, and each passed for the other. In seed 1003804 (at d9f7519) that showed only as a shard that stayed stopped, with two unfit homes. `ClockSetBackTest` turns it into

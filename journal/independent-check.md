@@ -61,7 +61,7 @@ A fault run failed, and then the run was changed, so this needs a second reader.
 
 - **The old run was wrong as a test.** It could pass with 96% of the stories unseen. The new one times every copy, and still fails on any difference that it sees late.
 - **But the change also took load away**, and the old misses were true of the machine as it was loaded then. So a pass of the new run could not alone show that they are mended.
-  The second row of the first table puts the polling back (two constants in `RollCall`) and keeps the exact times. Polling cost about a second, and **the promise held with it**. On that evidence the change is sound.
+  The second row of the first table puts the polling back (two constants in `ConvergenceProbe`) and keeps the exact times. Polling cost about a second, and **the promise held with it**. On that evidence the change is sound.
 - **A late copy slips through only if its holder understates the time**, naming one after the story's last edit, and has caught up before it is looked at. Every path by which a node's or a laptop's text changes
   notes the time, and the time is read after the text. The second driver polled 20 copies ten times a second throughout its faults: in 74,414 changes that it saw, no holder gave too early a time.
   A path added later without that note would be caught only sometimes.
@@ -70,13 +70,13 @@ A fault run failed, and then the run was changed, so this needs a second reader.
 
 | Change | Verdict |
 | --- | --- |
-| `ElectorateTest` (b57f1e0) | Stricter. Two expectations changed, and both keep an emptied member out where it was let in. It now waits for as long as another lags, and no test bounds that. |
+| `RejoinPolicyTest` (b57f1e0) | Stricter. Two expectations changed, and both keep an emptied member out where it was let in. It now waits for as long as another lags, and no test bounds that. |
 | The allowance for a lost vote (85ef286) | Much stricter: one story and one forger, not any lost disk in the run, and with a cap. |
 | The same (f8844b3) | **Looser than 85ef286, after a seed failed.** It allows for a home that restarts before it is fit, and counts contents offered, not stored. It is still far narrower than before either, and touches only a forger's text and those shown it. But that case is a **stated limit, not a fix**. |
 | One dial again (16af2a9) | Stricter on the count. The clock is held while the tab starts, so the start's own timing is left to `failover.test.ts`. |
 | `LaptopFailsOverTest` (bad83f3); `PublicPortTest` (d0b72b9, 38263b5, 8900388, 8c4e422, 1a04bef) | They only add cases, and the port's run on both kinds of lane. None asserts the limit of 16 strangers on the core's loop. |
 | `flood`, `long-merge`, `stuck-disk` (169ae7d) | New, and they loosen nothing. If its kill comes too late, `long-merge` prints `NOT TESTED` and does not fail. `stuck-disk` takes the node's log for its leaving Helix. |
-| `ConvergenceTest`, `BurstsTest`, `ReplicaTest`, `TempoTest`, `ProofTest`, `RareMovesTest`, `CommandsTest` | As strict. They follow renamed code, and drop only assertions on methods that were removed. |
+| `ConvergenceTest`, `CausalIndexTest`, `ReplicaTest`, `FanOutDelayTest`, `VersionedTextTest`, `RareMovesTest`, `CommandsTest` | As strict. They follow renamed code, and drop only assertions on methods that were removed. |
 
 ## Earlier checks
 

@@ -7,7 +7,7 @@ copies 32 at once whatever their size. We found this by reading, not by a crash.
 
 ## What is done
 
-`Memory` shares out the heap, by bytes that are measured from the history's arrays. Weight would not do: a character takes one to three bytes.
+`HeapBudget` shares out the heap, by bytes that are measured from the history's arrays. Weight would not do: a character takes one to three bytes.
 
 | Stories take, of the heap | What happens |
 | --- | --- |
@@ -39,9 +39,9 @@ nor repairs one, until some fall quiet. Its laptops move on to other nodes.
 At d9f7519 `FullMemoryTest` failed in a full suite: a wiped node vouched for no shard. It passed when run again, but on two cores a node died of `OutOfMemoryError` in three runs of three, as the
 forty stories were opened. A wiped node needs both other homes, and a dead node's metrics read as 0, so either death looks the same to the test.
 
-Since [transactions](transactions.md), a copy keeps the pages of a paste back until the last has come, and `Footprint` measured only the history. So each of three threads that read from disk could hold 6 MB of parts and then
+Since [transactions](transactions.md), a copy keeps the pages of a paste back until the last has come, and `HeapReservation` measured only the history. So each of three threads that read from disk could hold 6 MB of parts and then
 build the story from them, all before it first asked for room. A download that broke off kept its parts too, uncounted, and was not seen to be big. Now parts count, and a read from disk gathers none, since
-nobody sees its copy before the end. `FootprintTest` has both cases.
+nobody sees its copy before the end. `HeapReservationTest` has both cases.
 
 That was not enough. On two cores one run of three still lost a node, and in the other two the refill took over 90 s. So, all in one step:
 
@@ -51,8 +51,8 @@ That was not enough. On two cores one run of three still lost a node, and in the
 
 The refill then took 28 s on two cores, in one run at a lower load. **A node could still die**, and one did in one of two runs at c4c8a9f. The test had been able to hide that, by wiping the dead node, and now looks first.
 
-The heap dump shows why. A home that loads a paste which it does not know to be saved relays all of it, and had queued it three times for each of the other two homes: 35 MB in `PeerConnection.waiting`, which `Memory` does not count.
-`Upstream` relays when a link opens and at its first vouching report, and `Intake` when the paste is overdue.
+The heap dump shows why. A home that loads a paste which it does not know to be saved relays all of it, and had queued it three times for each of the other two homes: 35 MB in `PeerConnection.waiting`, which `HeapBudget` does not count.
+`Upstream` relays when a link opens and at its first vouching report, and `EditAdmission` when the paste is overdue.
 
 Now a relay waits while more than 1 MB is queued for the peer. The link notes that it owes one, and a later tick sends whatever still lacks that home's vote, so waiting takes no memory.
 `PledgeRound` sent overdue steps again on a timer with no bound either, and now skips such a peer until its next round. In `RelayTest`, a home that is cut off with 4.8 MB unsaved had queued 9.6 MB for one peer, and now queues 4.8.
@@ -84,7 +84,7 @@ but would refuse edits to a story of 20M characters. **Reading that story's text
 
 ## Reading a text without a second copy
 
-A log is only ever appended to, so another thread can read its beginning with no lock. A `Manuscript` is such a view of the node's own history, and one walk of it writes the UTF-8 (13fe67f). The answer then goes out a megabyte at a time (c6cea5a).
+A log is only ever appended to, so another thread can read its beginning with no lock. A `TextSnapshot` is such a view of the node's own history, and one walk of it writes the UTF-8 (13fe67f). The answer then goes out a megabyte at a time (c6cea5a).
 Three nodes that had just started, on a shared machine; the peak of the node that was asked, in MB, for each run:
 
 | The story of 20M characters | b7cdf68 | 13fe67f | With slices |

@@ -41,7 +41,7 @@ we take the cost to be the first touch of fresh 4 KB pages, since ZGC's heap is 
 So `bench open` uses G1. Where keys are timed it cannot be used: under `quillhouse laptops` with 300 watchers it stopped them all for 26 to 137 ms every
 few seconds (shared). That command and the other benchmarks use ZGC with the interval, and so open a crowd half as fast.
 
-What was left was flat: a fifth decoding, two fifths checking and filing the edits, a third ordering. So a page's plain edits now go from its bytes into the logs with no objects (`PageReader`),
+What was left was flat: a fifth decoding, two fifths checking and filing the edits, a third ordering. So a page's plain edits now go from its bytes into the logs with no objects (`PageLoader`),
 the logs are sized from what the node says is coming, and the index is built without sorting (a1bb372). Reading and ordering allocate 34 MB where they did 80. A copy keeps what it did.
 
 Three runs of each in turn, 6 nodes, on a machine with nothing else to do. `quillhouse laptops` was driven by a script that is not kept, with every laptop watching.
@@ -73,7 +73,7 @@ With hundreds of copies in a process, each keystroke finds everything cold. Find
 | Option | Why, or why not |
 | --- | --- |
 | Remember each author's last leaf | It skips the index, which was 11%. Not built. |
-| **Keep open runs out of the tree** | Chosen: see `OpenRuns`. A keystroke that continues a run costs one pass over two short arrays. |
+| **Keep open runs out of the tree** | Chosen: see `PendingRuns`. A keystroke that continues a run costs one pass over two short arrays. |
 
 One thread, 170 copies of the big story, 150 typists, batches of five keys, a jump every 24 keys and a backspace every 14; both versions at once, shared, in four successive spells:
 4.3, 4.6, 4.1 and 4.3 µs a key before, and **2.5, 2.6, 2.0 and 1.7 µs** after, with the same positions reported. A laptop that types reads its text at each key, which closes the runs,

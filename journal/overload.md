@@ -11,12 +11,12 @@ The waits fell by a second each second, so this was a standstill and not a queue
 
 Our first guess was memory: a home that is short of it refuses large offers, and a retry is larger than what it retries. No node had refused anything. The second was packets, and we nearly built a window for guests' offers.
 
-The same typists in a story of 200,000 characters collapsed as well, which made a run short enough to profile. Guests spent 30 to 47% of their core's thread in `Testimony.check`, and a home 27%. After every message, a node that was waiting to catch up with a report
+The same typists in a story of 200,000 characters collapsed as well, which made a run short enough to profile. Guests spent 30 to 47% of their core's thread in `PendingReports.check`, and a home 27%. After every message, a node that was waiting to catch up with a report
 compared it with its copy, author by author. With 150 authors and a wait of milliseconds, nobody had noticed. With 1,500, a node that fell behind got slower; its laptops timed out and opened the story elsewhere, and each open was another report to wait for.
 
 ## The fix
 
-`Testimony` now remembers one demand that failed, and goes through the report again only when that one holds (16b51d4). It changes the cost and nothing else: the simulator's 102,000 seeds have the same fingerprints before and after.
+`PendingReports` now remembers one demand that failed, and goes through the report again only when that one holds (16b51d4). It changes the cost and nothing else: the simulator's 102,000 seeds have the same fingerprints before and after.
 
 One run each, on 30 nodes, two to a machine of 2 cores:
 

@@ -15,7 +15,7 @@ needs 14 s to download it on a line that drops each minute.
 
 Saved edits never change, so a page, once packed, is right for ever. It is written once, and the same bytes go from disk to the wire and on to the
 laptop's disk. A home that is being refilled keeps the pages that it is sent. Each page applies after those before it, so a reader's version says
-where to resume, on any node, even one that cut its pages elsewhere. See `Pages` and `CatchUp`.
+where to resume, on any node, even one that cut its pages elsewhere. See `SnapshotPages` and `CatchUp`.
 
 ## How large
 

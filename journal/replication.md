@@ -37,7 +37,7 @@ A home's own vote is just one of the three. So a home with a slow disk acknowled
 ## How many homes a guest follows
 
 One would be enough, and a third of the traffic. But then a guest must notice that its home has paused, and noticing is what makes the worst wait. It follows all
-three, and drops the repeats by comparing two integers. In a busy story the two homes in other racks gather their copies for 25 ms (`Rota`). Only a long backlog comes from one home, with the other two links parked until it is done or stalls.
+three, and drops the repeats by comparing two integers. In a busy story the two homes in other racks gather their copies for 25 ms (`RackPreference`). Only a long backlog comes from one home, with the other two links parked until it is done or stalls.
 
 ## Who sends an edit to whom
 

@@ -71,7 +71,7 @@ With nobody looking, over six minutes of that load, the indexer took 1.1 to 1.2 
 ## What went wrong
 
 - **A moved shard was called complete too soon.** A new story may go unread for 3 s before an answer counts as partial, or a busy desk would always be.
-  A shard that had just been copied got the same grace, and `FindingStoriesTest` saw 23 of 40 stories in an answer that claimed to be whole. Now a
+  A shard that had just been copied got the same grace, and `SearchTest` saw 23 of 40 stories in an answer that claimed to be whole. Now a
   shard is compared afresh whenever it becomes sound.
 - **A node cut off from the others called its answer whole**, since it still vouches. It must now be in touch with another home.
 - **A story rested for 200 times as long as it took to read.** The first reading also loads the classes, and any can meet a pause, so in a browser test

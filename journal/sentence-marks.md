@@ -91,7 +91,7 @@ A Java laptop that types single characters on the end of its own run is still no
 
 ## What the tests found
 
-`marks-model.test.ts` plays three writers and records what each really had, without reading stamps. It tries every pair of characters in every sentence; it checks that a wording which was on nobody's screen
+`clash-marks-model.test.ts` plays three writers and records what each really had, without reading stamps. It tries every pair of characters in every sentence; it checks that a wording which was on nobody's screen
 is marked; and it compares screens that followed the edits with one that opens the story later.
 
 - **A deleted sentence passed its clash to the next.** Deletes at a sentence's edge were grouped by author, so one word deleted from a sentence that somebody else then cut looked like the first word of the sentence after. Each delete is now read in the text that its author had.

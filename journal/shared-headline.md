@@ -27,7 +27,7 @@ several texts, because an author's steps are numbered straight through.
 | One tree, and compare a position with the body's length | Deleted characters take no room, so at a boundary a position is in two texts. Visible separators mend that, but give every text but the first an offset that leaks into callers. |
 | **One tree, and start each root's left depth at a multiple of 2^28** | Chosen. Pieces already carry their depths, and the ordering rules only compare depths within one text. The text is a shift of a number that is in hand. |
 
-The body comes first, so its positions need no offset, and the short cuts for typing (`RunAtCaret`, `OpenRuns`) serve the body alone and did not change.
+The body comes first, so its positions need no offset, and the short cuts for typing (`RunAtCaret`, `PendingRuns`) serve the body alone and did not change.
 
 Replaying the `automerge-paper` trace (259,778 edits), before and after 651c702. Each figure is the best of three processes, each of which took its best of 60 rounds
 in Java and 12 in Node. Java's are the thread's CPU time. The machine was overloaded, and Node's wall times varied by 40% between processes.
@@ -47,7 +47,7 @@ The body's edits have the same bytes and checksums as before, and the old golden
 | Option | Why not, or why |
 | --- | --- |
 | A `textarea`, with its changes worked out by comparing values | Setting its value ends an input method's composition and the browser's undo. It cannot draw a colleague's caret or a review mark. |
-| **A small CodeMirror view on the same `Binding`** | Chosen. `story.section("headline")` is a `Story` whose positions are the headline's, so the binding, the carets, undo and the author colours run on it unchanged. |
+| **A small CodeMirror view on the same `StoryBinding`** | Chosen. `story.section("headline")` is a `Story` whose positions are the headline's, so the binding, the carets, undo and the author colours run on it unchanged. |
 
 Reading the headline needs the story in order, and a story that is put in order in the middle of its download must then be kept in order edit by edit. So the window's
 title and the list of this laptop's stories leave the headline alone until the download is over.

@@ -14,9 +14,9 @@ Sign-offs and their words have since moved out of the story, and long versions a
 | A log in ZooKeeper | A kill would wait for an election, and for a system that we trust only with advice. |
 | One feed story for each shard | A poll is 256 reads, and the cursor 256 versions. |
 | One feed story | It and its cursor grow for ever. |
-| **A row of feed stories of 128 entries** | A poll is one read. Saving, repair, moves and backup come free, and the core gains one class, `Clerk`. |
+| **A row of feed stories of 128 entries** | A poll is one read. Saving, repair, moves and backup come free, and the core gains one class, `SignOffWriter`. |
 
-The price is that all sign-offs depend on one shard at a time. With no leader, nobody can close a volume either; `Spike` has the two rules that stand in for that.
+The price is that all sign-offs depend on one shard at a time. With no leader, nobody can close a volume either; `FeedLog` has the two rules that stand in for that.
 
 ## Two writes, and a node that dies between them
 
@@ -78,7 +78,7 @@ The guess that work off the core's thread is free was wrong. In the first build 
 | One rebuild at a time, and keep excerpts by their hash | Built first. It bounds the heap, but each new sign-off costs what it did. |
 | Keep the order in the core | Every keystroke would pay for it, on every node. |
 | Keep the replica between reads, and read it at a version | Built second, and the figures below are its. A later read applied only the tail, but a second copy stayed in memory for two minutes. |
-| **Walk the node's own history, frozen at one moment** | Chosen (13fe67f): `Manuscript`, which `/text` and the index use too. It keeps nothing. |
+| **Walk the node's own history, frozen at one moment** | Chosen (13fe67f): `TextSnapshot`, which `/text` and the index use too. It keeps nothing. |
 
 Sign-offs alone now come from the core's own list. The check that a version holds all that its edits refer to went with the rebuild, since the hash seemed to guard it. That was [a bug](bugs.md), and the check is back.
 

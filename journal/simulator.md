@@ -11,7 +11,7 @@ network, so the code that we ship can run in a made-up world instead, on one thr
 ./quillhouse simulate --seed 7 --trace     one run again, message by message
 ```
 
-A run is a storm of typing and troubles (the 38 kinds are in `Trouble`), a healing, five quiet seconds and an inquest. Most have 3 to 9 nodes and 2 to 8
+A run is a storm of typing and troubles (the 38 kinds are in `FaultKind`), a healing, five quiet seconds and an inquest. Most have 3 to 9 nodes and 2 to 8
 laptops; one in 300 has 12 to 30 nodes and 50 to 300 laptops. A seed replays only on the code that it ran on, so the seeds here and in [bugs.md](bugs.md) are a record, and mean other runs today.
 
 ## Choices
@@ -57,7 +57,7 @@ with 32 cores. That is 1.68 billion steps and 448 simulated hours (fingerprint 4
 | 207522, 239177 | All three founders died and were replaced, one by one, while a laptop stayed connected. It hears of members only when it is welcomed, so it knew no live node, and stayed unsaved. | The system's. Fixed: a node tells its laptops when the members change, and they keep the list on disk. |
 | 229557 | A laptop was told to reopen a story, and its Open never arrived; it had had one-way cuts. It was still behind after five seconds, because it allowed a catch-up 3 s before its usual patience began. | The system's. Fixed: that allowance is only for a node that answers a ping. |
 | 182086, 186470, 205999, 225950 | A forged id was in dispute, and a home was replaced that its successor had not heard for a second. A saved forged step was then set aside, or saved with other content. | The hole described below. The simulator looks for it too seldom to excuse every case. |
-| 209712, 228299 | A connection that had been reset went on sending, so its stream had a gap. The node hung up, as it should. | The simulator's. `Socket` now sends nothing after a reset. |
+| 209712, 228299 | A connection that had been reset went on sending, so its stream had a gap. The node hung up, as it should. | The simulator's. `SimSocket` now sends nothing after a reset. |
 
 Of these seeds 20,576 wiped a disk, 13,269 rolled one back, 7,971 lost a node for good, 42,373 deleted a shard after a move, 17,953 had a dispute, 5,229 a slow reader and 1,674 sent a page.
 Each kind of trouble came up in at least 9,259. Old reads were excused for part of 5,094 runs, and 149 runs ended early as outside the promises.

@@ -6,7 +6,7 @@ of its sources have written its run down and passed it on, which also shows up t
 ## The problem
 
 A connection to a machine that has lost power stays open for two to four seconds. In that time the machine can return with an empty disk and be refilled. [The model](model.md) found two ways in which that gave a wrong answer, with one lost disk and no hostile client.
-Both were then staged on the code of 4b94e7e, and are in `StaleWordsTest`:
+Both were then staged on the code of 4b94e7e, and are in `StaleReportsTest`:
 
 - **A stale vote.** A guest holds C's vote. C is wiped, and refilled from A and B, which do not have the edit yet. A votes, and the guest acknowledges an edit that is on one disk.
 - **A stale proof.** D is replacing C, and has caught up with it. C is wiped, forgets the move, is refilled under the old placement, and saves an edit with A. D catches up with B, which lags, and is fit. D and B answer "no such story".

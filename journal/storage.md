@@ -7,7 +7,7 @@ are open. Repair must find a story's digest without reading the story. And thirt
 
 ## What is stored
 
-`Layout` has the keys. A story is its [pages](pages.md), a tail of saved edits that fill no page yet, and a log of what was applied since, all under one prefix. So loading
+`DiskLayout` has the keys. A story is its [pages](pages.md), a tail of saved edits that fill no page yet, and a log of what was applied since, all under one prefix. So loading
 it is one scan, and the values are batches just as the wire has them. A snapshot is taken when a page fills, after 2,048 log records, and when the story leaves memory; it writes
 only the new page and the tail. Writing the whole story each time was ruled out beforehand, since earlier trials had traced Hocuspocus's tail to just that.
 

@@ -27,7 +27,7 @@ Two nodes can count a few percent apart, since arrays grow by a quarter at a tim
 | A user may have as much as is left, as for a node's connections | Reasoned only. One user gets half: 77 MB of the reporters' part, which is less than that typed story. |
 | **Seven eighths of what the others leave** | Chosen. One reporter alone can have 135 MB. When a thief has taken all that she can, an honest user is refused only if he has more than she does. |
 
-What the thief leaves to the other reporters is 19 MB and 3,584 authors. `StorySharesTest` fits a backlog of 100,000 scattered edits, and 150 deletes of a million characters, beside a full share.
+What the thief leaves to the other reporters is 19 MB and 3,584 authors. `StorySpaceLimitsTest` fits a backlog of 100,000 scattered edits, and 150 deletes of a million characters, beside a full share.
 
 ## Who judges
 

@@ -13,7 +13,7 @@ Each figure is one run from a fresh clone, pinned to two cores of a 32-core mach
 | `SimulationTest` | 214 | 275 | |
 | `FullMemoryTest` | 197 | 324 | |
 | `ChangingClusterTest` | 170 | 299 | 171, with one more step |
-| `WireFaultsTest` | 91 | 103 | 31 |
+| `SignOffFaultsTest` | 91 | 103 | 31 |
 | `FaultRunTest` | 72 | 87, failed | 60 |
 | The web suite | 344, on two other cores | 393 | |
 | In all | 26 minutes, before the web suite | 47 minutes | not run |

@@ -32,7 +32,7 @@ all that can lie between `a` and its own child `c` is `c`'s left subtree and new
 
 ## What we measured on this code
 
-`NoSplitTest` is a new search, run against the shipped `Replica` and not a model. It counts every
+`NoInterleavingTest` is a new search, run against the shipped `Replica` and not a model. It counts every
 prefix and every naming of the authors, so its totals differ from those above.
 
 | Rule | Edits | Histories | Split |

@@ -103,6 +103,6 @@ No node ran out of memory, and no laptop left its node.
 
 ## How it is checked
 
-With the counts left out (`trials/planted/unmarked-transaction.bug`), `WholeEditTest` finds 130,968 of
+With the counts left out (`trials/planted/unmarked-transaction.bug`), `AtomicEditTest` finds 130,968 of
 250,000 characters saved, the fault run's `half-edit` finds 212,832 of 3,000,000, and the simulator fails
 at seed 1. With them, 5,000 seeds passed, and 1,346 of those sent an edit in parts.

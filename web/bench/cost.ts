@@ -27,7 +27,7 @@ function work(batches: Uint8Array[]): Replica {
   const { replica, marks } = window;
   if (window.text !== watched) throw new Error("two replicas of the same edits differ");
   marks.catchUp(window.annotations.read());
-  for (marks.survey.sweep(); !marks.survey.finished; ) marks.survey.step();
+  for (marks.scan.sweep(); !marks.scan.finished; ) marks.scan.step();
   window.splice(0, 0, "x");
   replica.history.lostFields();
   new Timeline({

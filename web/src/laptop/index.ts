@@ -2,6 +2,7 @@
 
 export type {
   Annotation,
+  AttributedText,
   Caret,
   Change,
   Deed,
@@ -10,13 +11,12 @@ export type {
   IdRange,
   Run,
   Section,
-  Stretch,
 } from "../text";
 export { Author, SECTIONS } from "../text";
 export type { Clock } from "./clock";
-export type { Person } from "./company";
-export { IndexedDbStorage } from "./indexed-db-storage";
+export { type Network, webSockets } from "./connection/network";
 export { Laptop, type LaptopOptions } from "./laptop";
-export { type Network, webSockets } from "./network";
-export type { Storage, StorySummary } from "./storage";
+export type { Person } from "./presence";
+export { IndexedDbStorage } from "./store/indexed-db-storage";
+export type { Storage, StorySummary } from "./store/storage";
 export { type FieldName, isSection, type Story, type StoryVersion } from "./story";

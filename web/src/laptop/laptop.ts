@@ -1,20 +1,20 @@
 import { Author, ByteReader } from "../text";
-import { Alarm } from "./alarm";
+import { BackgroundClock } from "./background-clock";
 import { type Clock, systemClock } from "./clock";
-import { Copy, type CopyOwner } from "./copy";
-import { IndexedDbStorage } from "./indexed-db-storage";
-import { knockingFirst } from "./knock";
+import { CoalescingTimer } from "./coalescing-timer";
+import { Failover } from "./connection/failover";
+import { type Network, webSockets } from "./connection/network";
+import { knockingFirst } from "./connection/ready-probe";
+import type { LaptopContext } from "./laptop-context";
 import { Listeners } from "./listeners";
-import { type Network, webSockets } from "./network";
-import type { Premises } from "./premises";
-import type { Storage, StorySummary } from "./storage";
-import { describeFailure } from "./stored-story";
+import { LocalStory, type LocalStoryOwner } from "./local-story";
+import { Protocol } from "./protocol/protocol";
+import type { Member, Role } from "./protocol/reply";
+import { IndexedDbStorage } from "./store/indexed-db-storage";
+import type { Storage, StorySummary } from "./store/storage";
+import { describeFailure } from "./store/stored-story";
 import { Story } from "./story";
 import { claimsOf } from "./token";
-import { Uplink } from "./uplink";
-import { WakefulClock } from "./wakeful-clock";
-import type { Member, Role } from "./wire/reply";
-import { Wire } from "./wire/wire";
 
 const STORY_ID = /^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$/;
 /** How often storage is searched for edits that another tab left, and how old they must be. */
@@ -44,11 +44,11 @@ export interface LaptopOptions {
  */
 export class Laptop {
   readonly user: string;
-  readonly #premises: Premises;
-  readonly #uplink: Uplink;
-  readonly #sweeping: Alarm;
+  readonly #context: LaptopContext;
+  readonly #failover: Failover;
+  readonly #sweeping: CoalescingTimer;
   readonly #listeners = new Listeners();
-  readonly #copies = new Map<string, Copy>();
+  readonly #localStories = new Map<string, LocalStory>();
   readonly #open = new Map<string, Promise<Story>>();
   readonly #storageFailures = new Map<string, string>();
   readonly #closing = new Set<Promise<void>>();
@@ -63,16 +63,16 @@ export class Laptop {
     const { user, role } = claimsOf(token);
     this.user = user;
     this.#role = role;
-    this.#premises = {
+    this.#context = {
       user,
       isEditor: () => this.isEditor,
-      clock: new WakefulClock(clock),
+      clock: new BackgroundClock(clock),
       network: network ?? knockingFirst(webSockets(WebSocket)),
       storage: storage ?? new IndexedDbStorage(user),
       random: Math.random,
     };
-    this.#sweeping = new Alarm(this.#premises.clock, () => this.#sweep(SWEEP_MILLIS));
-    this.#uplink = new Uplink(this.#premises, servers, token, {
+    this.#sweeping = new CoalescingTimer(this.#context.clock, () => this.#sweep(SWEEP_MILLIS));
+    this.#failover = new Failover(this.#context, servers, token, {
       onSession: () => this.#onSession(),
       onWelcome: ({ role }) => {
         this.#role = role;
@@ -93,8 +93,8 @@ export class Laptop {
   /** Every story's unsaved edits are sent from now on, without being asked for. */
   static async start(options: LaptopOptions): Promise<Laptop> {
     const laptop = new Laptop(options);
-    laptop.#uplink.connect();
-    laptop.#premises.storage.watch((story) => laptop.#onWrittenElsewhere(story));
+    laptop.#failover.connect();
+    laptop.#context.storage.watch((story) => laptop.#onWrittenElsewhere(story));
     void laptop.#recallMembers();
     return laptop;
   }
@@ -109,14 +109,16 @@ export class Laptop {
 
   /** The node that it is connected to. */
   get node(): string | undefined {
-    return this.#uplink.current?.node;
+    return this.#failover.current?.node;
   }
 
   /** The nodes' own URLs, with the one that it is connected to first. */
   get nodeUrls(): string[] {
-    const { current, routes } = this.#uplink;
-    const others = routes.memberUrls.filter((url) => url !== current?.url);
-    return others.length < routes.memberUrls.length && current ? [current.url, ...others] : others;
+    const { current, nodeChooser } = this.#failover;
+    const others = nodeChooser.memberUrls.filter((url) => url !== current?.url);
+    return others.length < nodeChooser.memberUrls.length && current
+      ? [current.url, ...others]
+      : others;
   }
 
   /** Why the token was turned down. Edits are kept, and sent after `renew`. */
@@ -131,8 +133,9 @@ export class Laptop {
 
   /** Whether stopping would lose edits, since neither storage nor a node has taken them. */
   get hasEditsOnlyInMemory(): boolean {
-    const isUnsent = ({ ledger }: Copy) => [...ledger.unacknowledged()].length > 0;
-    return this.storageFailure !== undefined && [...this.#copies.values()].some(isUnsent);
+    const isUnsent = ({ unsavedEdits }: LocalStory) =>
+      [...unsavedEdits.unacknowledged()].length > 0;
+    return this.storageFailure !== undefined && [...this.#localStories.values()].some(isUnsent);
   }
 
   /** Why storage is failing. Writes are tried again until they work. */
@@ -152,20 +155,20 @@ export class Laptop {
     if (this.#isStopped) return;
     this.#role = role;
     this.#rejection = undefined;
-    this.#uplink.renew(token);
-    this.#uplink.connect();
-    for (const { link } of this.#copies.values()) link?.offers.offerAgain();
+    this.#failover.renew(token);
+    this.#failover.connect();
+    for (const { subscription } of this.#localStories.values()) subscription?.outgoing.offerAgain();
     this.#listeners.tell();
   }
 
   /** The network has come back, so there is no sense in waiting to dial. */
   retryNow(): void {
-    this.#uplink.dialAfresh();
+    this.#failover.dialAfresh();
   }
 
   /** The stories that are on this laptop; none if storage fails. */
   stories(): Promise<StorySummary[]> {
-    return this.#premises.storage.covers("all").catch((cause) => {
+    return this.#context.storage.covers("all").catch((cause) => {
       this.#onStorageFailure(WHOLE_STORAGE, describeFailure(cause));
       return [];
     });
@@ -181,14 +184,14 @@ export class Laptop {
     if (this.#isStopped) throw new Error("the laptop has stopped");
     let story = this.#open.get(id);
     if (!story) {
-      if (this.#copies.size >= Wire.MAX_LINKS_PER_LAPTOP)
+      if (this.#localStories.size >= Protocol.MAX_LINKS_PER_LAPTOP)
         throw new Error("too many stories are open");
-      const copy = this.#copies.get(id) ?? this.#load(id);
+      const localStory = this.#localStories.get(id) ?? this.#load(id);
       const onClose = () => {
         this.#open.delete(id);
-        copy.review();
+        localStory.review();
       };
-      story = copy.loading.then(() => new Story(copy, onClose));
+      story = localStory.loading.then(() => new Story(localStory, onClose));
       this.#open.set(id, story);
     }
     return story;
@@ -199,36 +202,38 @@ export class Laptop {
     this.#isStopped = true;
     this.#sweeping.cancel();
     for (const story of await Promise.all(this.#open.values())) story.close();
-    for (const copy of this.#copies.values()) this.#release(copy);
-    this.#uplink.disconnect();
+    for (const localStory of this.#localStories.values()) this.#release(localStory);
+    this.#failover.disconnect();
     await Promise.all(this.#closing);
-    this.#premises.storage.close();
+    this.#context.storage.close();
   }
 
-  readonly #copyOwner: CopyOwner = {
-    onChange: (copy) => {
-      if (copy.isLoaded && !this.#open.has(copy.story) && !copy.hasEditsToSend) this.#release(copy);
+  readonly #localStoryOwner: LocalStoryOwner = {
+    onChange: (localStory) => {
+      if (localStory.isLoaded && !this.#open.has(localStory.story) && !localStory.hasEditsToSend)
+        this.#release(localStory);
     },
-    onLinkWanted: () => this.#uplink.hurry(),
-    onStorageFailure: (copy, reason) => this.#onStorageFailure(copy.story, reason),
+    onLinkWanted: () => this.#failover.hurry(),
+    onStorageFailure: (localStory, reason) => this.#onStorageFailure(localStory.story, reason),
   };
 
-  #load(id: string): Copy {
+  #load(id: string): LocalStory {
     // Always a new author: storage may have lost steps of the last, whose ids would be used again.
-    const copy = new Copy(this.#premises, this.#copyOwner, id, () =>
+    const localStory = new LocalStory(this.#context, this.#localStoryOwner, id, () =>
       Author.of(this.user, drawNonce()),
     );
-    this.#copies.set(id, copy);
-    void copy.loading.then(() => {
-      if (this.#copies.get(id) === copy) copy.relink(this.#uplink.current, false);
+    this.#localStories.set(id, localStory);
+    void localStory.loading.then(() => {
+      if (this.#localStories.get(id) === localStory)
+        localStory.relink(this.#failover.current, false);
     });
-    return copy;
+    return localStory;
   }
 
-  #release(copy: Copy): void {
-    if (this.#copies.get(copy.story) !== copy) return;
-    this.#copies.delete(copy.story);
-    const closing = copy.close().then(() => {
+  #release(localStory: LocalStory): void {
+    if (this.#localStories.get(localStory.story) !== localStory) return;
+    this.#localStories.delete(localStory.story);
+    const closing = localStory.close().then(() => {
       this.#closing.delete(closing);
       this.#listeners.tell();
     });
@@ -236,8 +241,9 @@ export class Laptop {
   }
 
   #onSession(): void {
-    const session = this.#uplink.current;
-    for (const copy of [...this.#copies.values()]) if (copy.isLoaded) copy.relink(session, false);
+    const session = this.#failover.current;
+    for (const localStory of [...this.#localStories.values()])
+      if (localStory.isLoaded) localStory.relink(session, false);
     if (session) this.#deferral = undefined;
     if (session) void this.#sweep(0);
     this.#listeners.tell();
@@ -246,7 +252,7 @@ export class Laptop {
   #rememberMembers(members: readonly Member[]): void {
     if (JSON.stringify(members) !== this.#rememberedMembers) {
       this.#rememberedMembers = JSON.stringify(members);
-      this.#premises.storage.rememberMembers(members).then(
+      this.#context.storage.rememberMembers(members).then(
         () => this.#onStorageFailure(WHOLE_STORAGE, undefined),
         (cause) => this.#onStorageFailure(WHOLE_STORAGE, describeFailure(cause)),
       );
@@ -255,9 +261,9 @@ export class Laptop {
 
   async #recallMembers(): Promise<void> {
     try {
-      const members = await this.#premises.storage.members();
-      if (this.#uplink.routes.knowsMembers) return;
-      this.#uplink.routes.learn(members);
+      const members = await this.#context.storage.members();
+      if (this.#failover.nodeChooser.knowsMembers) return;
+      this.#failover.nodeChooser.learn(members);
       this.#rememberedMembers = JSON.stringify(members);
     } catch (cause) {
       this.#onStorageFailure(WHOLE_STORAGE, describeFailure(cause));
@@ -265,22 +271,22 @@ export class Laptop {
   }
 
   #onWrittenElsewhere(story: string): void {
-    void this.#copies.get(story)?.stored.read();
+    void this.#localStories.get(story)?.stored.read();
     this.#listeners.tell();
   }
 
   /** Takes up stories whose unsaved edits are too old for a living tab to be sending them. */
   async #sweep(minAgeMillis: number): Promise<void> {
-    const { storage, clock } = this.#premises;
+    const { storage, clock } = this.#context;
     // A failure here is reported by whoever next has something to write.
     const covers = await storage.covers("unsaved").catch(() => []);
-    if (this.#isStopped || !this.#uplink.current) return;
+    if (this.#isStopped || !this.#failover.current) return;
     let hasMore = false;
     for (const { id, changedAtMillis } of covers) {
-      const copy = this.#copies.get(id);
+      const localStory = this.#localStories.get(id);
       if (Math.abs(clock.epochMillis() - changedAtMillis) < minAgeMillis) continue;
-      if (copy) void copy.stored.read();
-      else if (this.#copies.size - this.#open.size < MAX_BACKGROUND_COPIES) this.#load(id);
+      if (localStory) void localStory.stored.read();
+      else if (this.#localStories.size - this.#open.size < MAX_BACKGROUND_COPIES) this.#load(id);
       else hasMore = true;
     }
     this.#sweeping.ringWithin(hasMore ? SWEEP_MILLIS / 10 : SWEEP_MILLIS);

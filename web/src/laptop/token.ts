@@ -1,4 +1,4 @@
-import { ROLES, type Role } from "./wire/reply";
+import { ROLES, type Role } from "./protocol/reply";
 
 /** Whom a token names. Only a node can check that, but a laptop must work without one. */
 export function claimsOf(token: string): { user: string; role: Role } {

@@ -1,5 +1,5 @@
 import { element } from "./element";
-import { inColourOf } from "./hues";
+import { inColourOf } from "./user-colours";
 
 /** A disc with a user's initials. It is decoration: the name must be given beside it. */
 export function avatar(user: string): HTMLElement {

@@ -1,7 +1,7 @@
 import type { Laptop } from "../laptop";
 import { claimsOf } from "../laptop/token";
+import { sentence } from "./format";
 import type { Notice, Notices } from "./notices";
-import { sentence } from "./phrases";
 import { askToSignInAgain } from "./sign-in";
 
 const KEEP_WRITING = " You can keep writing: your edits wait on this laptop.";

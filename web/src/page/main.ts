@@ -1,19 +1,19 @@
 import { Laptop } from "../laptop";
 import { claimsOf, isForFeed } from "../laptop/token";
-import { storyIdIn } from "./addresses";
 import { findNodesWith } from "./api";
 import { showCluster } from "./cluster/cluster-page";
 import { button, element } from "./element";
 import { showHome } from "./home/home-page";
 import { renew } from "./laptop-notices";
-import { masthead } from "./masthead";
-import { passThroughSignIn, SIGN_IN_PATH } from "./provider";
+import { passThroughSignIn, SIGN_IN_PATH } from "./oidc-provider";
 import { askToSignIn } from "./sign-in";
 import { followSignInLink } from "./sign-in-link";
 import { leaveWhenSignedOut, signOut } from "./sign-out";
 import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
 import { currentToken, currentUser, onNewToken } from "./token";
+import { masthead } from "./top-bar";
+import { storyIdIn } from "./urls";
 
 /** Each address is a page load of its own, so nothing on a page ever has to be taken down. */
 async function start(): Promise<void> {

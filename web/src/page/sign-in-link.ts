@@ -4,7 +4,7 @@
  */
 import { claimsOf } from "../laptop/token";
 import { askCluster } from "./api";
-import { ask } from "./question";
+import { ask } from "./confirm-dialog";
 import { unsentEditsWarning } from "./sign-out";
 import { currentToken, currentUser, keepToken, tokenIn } from "./token";
 

@@ -1,8 +1,8 @@
 import { button, type Child, element } from "./element";
-import { masthead } from "./masthead";
-import { providerName, signInHere, signInInAnotherWindow } from "./provider";
+import { providerName, signInHere, signInInAnotherWindow } from "./oidc-provider";
 import { isAccepted } from "./sign-in-link";
 import { keepToken, onNewToken, tokenIn } from "./token";
+import { masthead } from "./top-bar";
 
 const COMPLAINT_MILLIS = 3_000;
 

@@ -3,9 +3,9 @@
  * has not got. They stay, and are sent when that user next signs in here.
  */
 import { IndexedDbStorage, type Laptop } from "../laptop";
-import { count } from "./phrases";
-import { ask } from "./question";
-import { forgetReadingPlaces } from "./story/reading-place";
+import { ask } from "./confirm-dialog";
+import { count } from "./format";
+import { forgetReadingPlaces } from "./story/reading-position";
 import { currentUser, keepToken, onTokenChange } from "./token";
 
 /** Signs out of every tab, after asking if there are unsent edits. */

@@ -1,10 +1,11 @@
 /** The CRDT: the twin of the Java module `text`, with the same rules and the same bytes. */
-export { Author } from "./author";
-export { AuthorTable } from "./author-table";
-export { decodeBatch, encodeBatch, packBatch } from "./batch";
-export { ByteReader } from "./byte-reader";
-export { ByteWriter } from "./byte-writer";
-export { MalformedError } from "./checks";
+
+export { AuthorTable } from "./codec/author-table";
+export { decodeBatch, encodeBatch, packBatch } from "./codec/batch";
+export { ByteReader } from "./codec/byte-reader";
+export { ByteWriter } from "./codec/byte-writer";
+export { Author } from "./edit/author";
+export { MalformedError } from "./edit/checks";
 export {
   type Annotation,
   type Edit,
@@ -13,12 +14,12 @@ export {
   slice,
   totalWeight,
   transactionEnd,
-} from "./edit";
-export type { History } from "./history";
-export type { Id, IdRange } from "./id";
-export { Reassembler } from "./reassembler";
+} from "./edit/edit";
+export type { Id, IdRange } from "./edit/id";
+export { SECTIONS, type Section } from "./edit/section";
+export type { History } from "./history/history";
+export { TransactionAssembler } from "./history/transaction-assembler";
+export { covers, raise, type Version, versionWithin, writeVersion } from "./history/version";
+export type { AttributedText, Deed } from "./order/attributed-text";
+export type { Change, SectionChange } from "./order/text-order";
 export { type Caret, type FieldChange, Replica, type Run } from "./replica";
-export { SECTIONS, type Section } from "./section";
-export type { Deed, Stretch } from "./stretch";
-export type { Change, SectionChange } from "./text-order";
-export { covers, raise, type Version, versionWithin, writeVersion } from "./version";

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
-import { expectNothingFromAxe } from "./support/axe";
-import { arrive, cluster, Machine } from "./support/newsroom";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { arrive, cluster, Machine } from "./support/fixtures";
 
 test.each([
   { colorScheme: "light", viewport: { width: 1280, height: 800 }, hasTouch: false },

@@ -2,8 +2,8 @@ import { execFile, execFileSync } from "node:child_process";
 import { promisify } from "node:util";
 import { expect, test } from "vitest";
 import { LAUNCHER } from "./support/cluster";
-import { onTheWire } from "./support/customer";
-import { arrive, cluster, savedText, story } from "./support/newsroom";
+import { onTheWire } from "./support/feed-client";
+import { arrive, cluster, savedText, story } from "./support/fixtures";
 
 const archive = () =>
   execFileSync(LAUNCHER, ["archive", story, "--dir", cluster.dir], { stdio: "pipe" })

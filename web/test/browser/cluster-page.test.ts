@@ -1,6 +1,6 @@
 import axe from "axe-core";
 import { expect, test } from "vitest";
-import { arrive, cluster, expectRefusal, Machine, tokenOf } from "./support/newsroom";
+import { arrive, cluster, expectRefusal, Machine, tokenOf } from "./support/fixtures";
 
 test("somebody who is not an admin is told so, and can sign in as one", async () => {
   const machine = await Machine.start();

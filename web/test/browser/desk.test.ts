@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { arrive, cluster, Machine, story, tokenOf } from "./support/newsroom";
+import { arrive, cluster, Machine, story, tokenOf } from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
 async function atTheDesk(user: string): Promise<Tab> {

@@ -1,5 +1,5 @@
 import { expect, onTestFinished, test } from "vitest";
-import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/newsroom";
+import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 const portOf = (node: number) => Number(new URL(cluster.node(node).url).port);
 

@@ -1,14 +1,14 @@
 import type { Browser } from "puppeteer-core";
 import { afterAll, beforeAll, describe, expect, onTestFinished, test } from "vitest";
 import { FirefoxTab, launchFirefox } from "./support/firefox-tab";
-import { Line } from "./support/line";
-import { arrive, cluster, savedText, story, tokenOf } from "./support/newsroom";
+import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
+import { SocksProxy } from "./support/socks-proxy";
 import { UP_TO_DATE } from "./support/tab";
 
 const { FIREFOX = "" } = process.env;
 
 describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () => {
-  const line = new Line();
+  const line = new SocksProxy();
   let firefox: Browser;
 
   beforeAll(async () => {

@@ -1,9 +1,9 @@
 import { createHash } from "node:crypto";
 import { expect, onTestFinished, test } from "vitest";
 import { Machine } from "../laptop/support/machine";
-import { expectNothingFromAxe } from "./support/axe";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
 import { JavaLaptop } from "./support/java-laptop";
-import { arrive, cluster, savedText, story, tokenOf } from "./support/newsroom";
 
 const HEADLINE = "Train derails near Porto, 12";
 

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
-import { expectNothingFromAxe } from "./support/axe";
-import { arrive } from "./support/newsroom";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { arrive } from "./support/fixtures";
 
 const DRAFT = "She was found not guilty on Monday.\nSentencing is in May.";
 

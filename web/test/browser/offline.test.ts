@@ -1,7 +1,7 @@
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
-import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/newsroom";
+import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 test("edits made offline outlive a reload, and merge when the line returns", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
-import { expectNothingFromAxe } from "./support/axe";
-import { arrive } from "./support/newsroom";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { arrive } from "./support/fixtures";
 
 const DRAFT = "She was found gilty on Monday.\nThe judge said it is over.\nSentencing is in May.";
 

@@ -5,8 +5,8 @@ import type { Page } from "playwright-core";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { claimsOf } from "../../src/laptop/token";
 import { LAUNCHER } from "./support/cluster";
-import { cluster, Machine, savedText, story } from "./support/newsroom";
-import { startProvider } from "./support/provider";
+import { cluster, Machine, savedText, story } from "./support/fixtures";
+import { startProvider } from "./support/oidc-provider";
 
 const files = cluster.nodes.map(({ config }) => join(dirname(config), "sign-in.json"));
 const redirectUri = "https://desk.example/sign-in";

@@ -1,9 +1,9 @@
 import type { Route } from "playwright-core";
 import { expect, test } from "vitest";
 import { Machine } from "../laptop/support/machine";
-import { expectNothingFromAxe } from "./support/axe";
-import { onTheWire } from "./support/customer";
-import { arrive, cluster, story, tokenOf } from "./support/newsroom";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { onTheWire } from "./support/feed-client";
+import { arrive, cluster, story, tokenOf } from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
 const dialogOf = (tab: Tab) => tab.page.getByRole("dialog");

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
-import { expectNothingFromAxe } from "./support/axe";
-import { arrive, cluster, expectRefusal, savedText, story, tokenOf } from "./support/newsroom";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { arrive, cluster, expectRefusal, savedText, story, tokenOf } from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
 const desk = cluster.node(0).url;

@@ -1,9 +1,11 @@
 import { expect, test } from "vitest";
+import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
-import { Stage } from "./support/stage";
 
 test("an action may change 300,000 separately typed pieces, and no more", async () => {
-  const { story } = await (await new Stage().tab(new Machine(undefined, "a1"))).open("budget");
+  const { story } = await (await new LaptopFixture().tab(new Machine(undefined, "a1"))).open(
+    "budget",
+  );
   // Each goes before the last, so they are three pieces.
   for (const piece of ["guilty", "not ", "Verdict: "]) story.insert(0, piece);
   const inserts = Array.from({ length: 299_998 }, () => ({ from: 0, to: 0, inserted: 1 }));

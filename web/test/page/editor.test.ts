@@ -1,7 +1,7 @@
 import { EditorState, Text, Transaction } from "@codemirror/state";
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { composed } from "../../src/page/editor/binding";
+import { composed } from "../../src/page/editor/story-binding";
 import { dividerIfDue, myHistory, redoMine, undoMine } from "../../src/page/editor/undo";
 import { wordCount } from "../../src/page/editor/word-count";
 

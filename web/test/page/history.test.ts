@@ -1,6 +1,6 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { type Restoration, restoration } from "../../src/page/history/restoration";
+import { type Restoration, restoration } from "../../src/page/history/restore-passage";
 import { type Run, Timeline } from "../../src/page/history/timeline";
 import { Author, Replica, type Section } from "../../src/text";
 
@@ -149,7 +149,7 @@ test("an edit of several bursts is one revision, where it was made and where it 
   });
   for (const edit of maker.history.lacking(() => 0, Infinity)) reader.apply(edit);
 
-  expect(maker.history.bursts.count).toBe(3);
+  expect(maker.history.causalIndex.count).toBe(3);
   for (const replica of [maker, reader]) {
     expect(new Timeline(storyOf(replica)).revisions).toMatchObject([
       { user: "ben" },

@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { Author } from "../../src/text";
-import { deleteEdit, fieldEdit, insertEdit } from "../../src/text/edit";
-import { idRange } from "../../src/text/id";
+import { deleteEdit, fieldEdit, insertEdit } from "../../src/text/edit/edit";
+import { idRange } from "../../src/text/edit/id";
 import { Reviewer } from "./support/reviewer";
 
 const STAMP = { epochSeconds: 0, saw: [], transactionSteps: 0 };
@@ -27,7 +27,7 @@ function questionsFor(cuts: number): number {
     questions++;
     return concurrent(a, b);
   };
-  while (!marks.survey.finished) marks.survey.step();
+  while (!marks.scan.finished) marks.scan.step();
   return questions;
 }
 

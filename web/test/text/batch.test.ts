@@ -13,7 +13,7 @@ import {
   writeVersion,
 } from "../../src/text";
 import { golden, toHex } from "./support/golden";
-import { pages } from "./support/writers";
+import { pages } from "./support/random-writers";
 
 const only = (file: string) => golden("text", file)[0] as Uint8Array;
 

@@ -9,9 +9,9 @@ import {
   versionWithin,
   writeVersion,
 } from "../../src/text";
-import { deleteEdit, insertEdit } from "../../src/text/edit";
-import { id, idRange } from "../../src/text/id";
-import { MAX_DELETIONS } from "../../src/text/piece";
+import { deleteEdit, insertEdit } from "../../src/text/edit/edit";
+import { id, idRange } from "../../src/text/edit/id";
+import { MAX_DELETIONS } from "../../src/text/order/piece";
 import { NaiveText } from "./support/naive-text";
 
 const MALLORY = author("mallory", 1);

@@ -2,7 +2,7 @@ import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { expect, test } from "vitest";
 import { Author, Replica } from "../../src/text";
-import { lacking, perform } from "./support/writers";
+import { lacking, perform } from "./support/random-writers";
 
 const CASES = resolve(import.meta.dirname, "../../../text/src/test/resources/order-cases.jsonl");
 

@@ -19,7 +19,7 @@ import {
   moves,
   pages,
   perform,
-} from "./support/writers";
+} from "./support/random-writers";
 
 const RUNS = { numRuns: Number(process.env.RUNS ?? 150) };
 const [ANA, , BEN] = AUTHORS as [Author, Author, Author];
@@ -33,8 +33,8 @@ class Writer {
   receive(edits: Edit[]): void {
     for (const edit of edits) {
       const changes: SectionChange[] = [];
-      const admission = this.replica.apply(edit, changes);
-      expect(admission.kind).toBe("applied");
+      const result = this.replica.apply(edit, changes);
+      expect(result.kind).toBe("applied");
       this.model.apply(edit);
       for (const { section, at, deleted, inserted } of changes) {
         const shown = this.shown[section];

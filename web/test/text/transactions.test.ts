@@ -4,9 +4,9 @@ import {
   Author,
   type Edit,
   endsInsideTransaction,
-  Reassembler,
   Replica,
   raise,
+  TransactionAssembler,
 } from "../../src/text";
 
 const ANA = Author.of("ana", "0000000000000001");
@@ -28,14 +28,14 @@ test("downloads that overlap and break off never show part of an action", () => 
   fc.assert(
     fc.property(fc.array(fc.oneof(action, fetching, fetching), { size: "large" }), (turns) => {
       const [source, reader] = [new Replica(), new Replica()];
-      const reassembler = new Reassembler(reader.history);
+      const assembler = new TransactionAssembler(reader.history);
       const ends = new Map([ANA, BEN].map((author) => [author, new Set([0])]));
       const downloads = [new Map<Author, number>(), new Map<Author, number>()];
       const take = (has: Map<Author, number>, weight: number): Edit[] => {
         const page = source.history.lacking((author) => has.get(author) ?? 0, weight);
         raise(has, page);
         for (const edit of page) {
-          for (const part of reassembler.add(edit)) {
+          for (const part of assembler.add(edit)) {
             expect(["applied", "duplicate"]).toContain(reader.apply(part).kind);
           }
         }
@@ -59,16 +59,16 @@ test("downloads that overlap and break off never show part of an action", () => 
           continue;
         }
         if (turn.restart !== "no") {
-          const kept = turn.restart === "resumed" ? reassembler.lastParts : [];
+          const kept = turn.restart === "resumed" ? assembler.lastParts : [];
           downloads[turn.download] = raise(reader.history.version(), kept);
         }
-        const wasEmpty = reassembler.isEmpty;
+        const wasEmpty = assembler.isEmpty;
         const page = take(downloads[turn.download] as Map<Author, number>, turn.weight);
-        if (wasEmpty && !endsInsideTransaction(page)) expect(reassembler.isEmpty).toBe(true);
+        if (wasEmpty && !endsInsideTransaction(page)) expect(assembler.isEmpty).toBe(true);
       }
 
       take(reader.history.version(), Infinity);
-      expect([reader.text(), reassembler.isEmpty]).toEqual([source.text(), true]);
+      expect([reader.text(), assembler.isEmpty]).toEqual([source.text(), true]);
     }),
     { numRuns: 100 },
   );

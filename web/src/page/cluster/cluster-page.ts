@@ -1,9 +1,9 @@
 import { askCluster, findNodesWith } from "../api";
 import { type Child, element, fill, say } from "../element";
-import { masthead } from "../masthead";
-import { count, figure, moment, names } from "../phrases";
+import { count, figure, moment, names } from "../format";
 import { askToSignIn } from "../sign-in";
 import { themeButton } from "../theme";
+import { masthead } from "../top-bar";
 import { duration, savesSince, total, within } from "./save-times";
 import type { Bucket, NodeStatus, Status } from "./status";
 import "./cluster.css";

@@ -1,4 +1,4 @@
-import { figure } from "../phrases";
+import { figure } from "../format";
 import type { Bucket, NodeStatus, Status } from "./status";
 
 /** The saves of `nodes` since `earlier`, or since each started. A restart empties a node's counts. */

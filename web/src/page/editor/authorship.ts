@@ -1,7 +1,7 @@
 import { type Extension, RangeSetBuilder, StateEffect, StateField } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 import type { Story } from "../../laptop";
-import { hueOf } from "../hues";
+import { hueOf } from "../user-colours";
 
 export const colourByAuthor = StateEffect.define<boolean>();
 

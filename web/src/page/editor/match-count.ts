@@ -1,6 +1,6 @@
 import type { SearchQuery } from "@codemirror/search";
 import type { EditorState } from "@codemirror/state";
-import { figure } from "../phrases";
+import { figure } from "../format";
 
 /** Searching this much takes a few milliseconds, and keys are taken between two slices. */
 const SLICE_LENGTH = 30_000;

@@ -1,11 +1,11 @@
 import {
+  type AttributedText,
   type Deed,
   type FieldName,
   isSection,
   SECTIONS,
   type Section,
   type Story,
-  type Stretch,
 } from "../../laptop";
 import { FIELD_LABELS } from "../fields";
 
@@ -42,7 +42,7 @@ export interface Run {
 
 interface Life {
   readonly section: Section;
-  readonly stretch: Stretch;
+  readonly stretch: AttributedText;
   readonly text: string;
   /** The revisions in which it came and went. */
   readonly born: number;

@@ -3,7 +3,7 @@ import { button, element, fill, say } from "../element";
 import { icon } from "../icons";
 import { termsOf } from "../search-terms";
 import { throttle } from "../throttle";
-import { DeskFeed, type Listing } from "./desk-feed";
+import { DeskQuery, type Listing } from "./desk-query";
 import { type Row, StoryList } from "./story-list";
 
 const VIEWS = { all: "All", mine: "Mine", laptop: "On this laptop" };
@@ -30,7 +30,7 @@ export class Desk {
   readonly #list = new StoryList();
   readonly #foot = element("div", { class: "desk-foot" });
   readonly #more = button({ class: "button" }, () => this.#ask(this.#limit + PAGE), "Show more");
-  readonly #feed = new DeskFeed((listing) => {
+  readonly #feed = new DeskQuery((listing) => {
     this.#listing = listing;
     this.#draw();
   });

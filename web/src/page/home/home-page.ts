@@ -1,13 +1,13 @@
 import type { Laptop } from "../../laptop";
-import { newStoryId, STORY_ID, storyAddress } from "../addresses";
 import { avatar } from "../avatar";
 import { button, type Child, element, say } from "../element";
 import { icon } from "../icons";
 import { reportLaptopTrouble } from "../laptop-notices";
-import { masthead } from "../masthead";
 import { Notices } from "../notices";
 import { signOut } from "../sign-out";
 import { themeButton } from "../theme";
+import { masthead } from "../top-bar";
+import { newStoryId, STORY_ID, storyAddress } from "../urls";
 import { Desk } from "./desk";
 
 const FIRST_DIAL_MILLIS = 2_000;

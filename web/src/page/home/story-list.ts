@@ -1,11 +1,11 @@
-import { storyAddress } from "../addresses";
 import { avatar } from "../avatar";
 import { type Child, element, fill } from "../element";
-import { count, moment } from "../phrases";
+import { count, moment } from "../format";
 import { termsOf } from "../search-terms";
+import { storyAddress } from "../urls";
 import { stateTags } from "../wire-state";
-import type { Card } from "./desk-feed";
-import { marked } from "./marked";
+import type { Card } from "./desk-query";
+import { marked } from "./search-highlight";
 
 export interface Row extends Card {
   /** Edits on this laptop that the cluster lacks. */

@@ -1,6 +1,6 @@
 import type { Author, Deed } from "../../laptop";
-import type { Checker, ReviewAnnotations, UnseenReason } from "./annotations";
-import { type Causality, type Effect, firstWhere, groupBy, had } from "./effects";
+import { type Causality, type Effect, firstWhere, groupBy, had } from "./edit-effects";
+import type { Checker, ReviewAnnotations, UnseenReason } from "./review-annotations";
 
 /** A sentence that takes more comparisons than this, some milliseconds' worth, is just marked. */
 const MAX_COMPARISONS = 100_000;
@@ -22,7 +22,7 @@ export type Standing = "unchecked" | "checked" | "cleared";
  *
  * Stamps say who was aware of what. The other cases are brought to this rule from outside: an edit
  * can say that it was unaware of what had arrived (`UnseenClaim`), and a moved passage brings
- * with it the effects on its old place (`Moves`).
+ * with it the effects on its old place (`MovedText`).
  */
 export class Clashes {
   /** Whether it may have been moved away from a clash. Then only a check of all of it will do. */

@@ -2,8 +2,8 @@ import type { FieldChange, FieldName, Laptop, Section, Story } from "../../lapto
 import { avatar } from "../avatar";
 import { button, element, fill } from "../element";
 import { FIELD_LABELS, inWords, REPLACED_FIELDS } from "../fields";
-import { moment, names } from "../phrases";
-import type { ReviewAnnotations } from "./annotations";
+import { moment, names } from "../format";
+import type { ReviewAnnotations } from "./review-annotations";
 
 /** A field whose values were lost to a change by somebody who had not seen them. */
 interface FieldMark {

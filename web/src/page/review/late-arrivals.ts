@@ -1,5 +1,5 @@
 import type { Author, Deed, Edit, Story } from "../../laptop";
-import { groupBy } from "./effects";
+import { groupBy } from "./edit-effects";
 
 /** An edit that took this much longer to come than its user's usually do was made offline. */
 const LATE_SECONDS = 3;

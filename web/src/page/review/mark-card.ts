@@ -1,13 +1,13 @@
 import type { Deed, Story } from "../../laptop";
 import { button, type Child, element } from "../element";
-import { listed } from "../phrases";
-import type { Checker } from "./annotations";
+import { listed } from "../format";
+import type { Wording } from "./alternative-wordings";
+import type { Examination } from "./clash-marks";
+import { deedRow, passage, shortened } from "./clash-view";
 import type { Clash, Standing } from "./clashes";
-import { type Effect, groupBy, had } from "./effects";
-import type { Examination } from "./marks";
-import { deedRow, passage, shortened } from "./passage";
+import { type Effect, groupBy, had } from "./edit-effects";
+import type { Checker } from "./review-annotations";
 import type { Range } from "./sentences";
-import type { Wording } from "./wordings";
 
 const MAX_CLASHES_TOLD = 32;
 const MAX_ROWS = 4;

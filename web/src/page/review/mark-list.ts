@@ -1,13 +1,13 @@
 import type { EditorView } from "@codemirror/view";
 import type { Laptop, Section, Story, StoryVersion } from "../../laptop";
 import { button, type Child, element } from "../element";
-import type { ReviewAnnotations } from "./annotations";
+import { wordingsOf } from "./alternative-wordings";
+import type { ClashMarks, Examination, Mark } from "./clash-marks";
 import type { Standing } from "./clashes";
 import { describeMark, offerWordings } from "./mark-card";
-import type { Examination, Mark, Marks } from "./marks";
-import { SECTIONS_IN_ORDER, Stepper } from "./stepper";
+import { MarkNavigator, SECTIONS_IN_ORDER } from "./mark-navigator";
+import type { ReviewAnnotations } from "./review-annotations";
 import { RESOLVE } from "./unseen-edits";
-import { wordingsOf } from "./wordings";
 
 /** A card tells only of the start of a mark that has more. */
 const MAX_SENTENCES_DRAWN = 24;
@@ -34,7 +34,7 @@ export interface MarkListOptions {
   laptop: Laptop;
   story: Story;
   annotations: ReviewAnnotations;
-  marks: Record<Section, Marks>;
+  marks: Record<Section, ClashMarks>;
   views: ReadonlyMap<Section, EditorView>;
   /** Whether the whole story has been looked at. */
   isFinished(): boolean;
@@ -45,7 +45,7 @@ export interface MarkListOptions {
 
 /** The section of the review pane for the marks of one standing, and what can be done about them. */
 export class MarkList {
-  readonly stepper: Stepper<Mark["finding"]>;
+  readonly markNavigator: MarkNavigator<Mark["finding"]>;
   readonly #standing: Standing;
   readonly #options: MarkListOptions;
   /** What the card shows. A check covers that, and not what has arrived since it was drawn. */
@@ -59,11 +59,12 @@ export class MarkList {
       options.isFinished()
         ? "Nothing to check. A sentence is marked here when two people change it at once."
         : "Looking…";
-    this.stepper = new Stepper({
+    this.markNavigator = new MarkNavigator({
       title,
       noun,
       places: () => this.all(),
-      remark: () => (this.stepper.size > 0 ? remark : standing === "unchecked" ? whenEmpty() : ""),
+      remark: () =>
+        this.markNavigator.size > 0 ? remark : standing === "unchecked" ? whenEmpty() : "",
       draw: (mark) => this.#draw(mark),
       onStep: options.onStep,
     });
@@ -97,7 +98,7 @@ export class MarkList {
       { class: "card-actions" },
       button({ class: "button primary" }, () => this.#checkShown(), "Checked"),
       button({ class: "button" }, () => this.#edit(), "Edit"),
-      this.stepper.size > 1 && button({ class: "tool" }, () => this.#checkAll(), "Check all"),
+      this.markNavigator.size > 1 && button({ class: "tool" }, () => this.#checkAll(), "Check all"),
     );
     return {
       passage,
@@ -131,8 +132,8 @@ export class MarkList {
   }
 
   #edit(): void {
-    const section = this.stepper.place?.text.sectionName;
-    this.stepper.step(0);
+    const section = this.markNavigator.place?.text.sectionName;
+    this.markNavigator.step(0);
     if (section) this.#options.views.get(section)?.focus();
   }
 
@@ -140,14 +141,14 @@ export class MarkList {
   #keep(words: string): void {
     const { story, marks, views, finish } = this.#options;
     finish();
-    const mark = this.stepper.place;
+    const mark = this.markNavigator.place;
     const section = mark?.text.sectionName ?? "body";
     const view = views.get(section);
     const text = story.section(section);
     const wordings = mark ? wordingsOf(text, this.#examine(mark), this.#standing) : [];
     const wording = wordings.find((each) => each.text === words);
     if (!mark || !view || !wording) {
-      this.stepper.refresh();
+      this.markNavigator.refresh();
       return;
     }
     const before = text.slice(mark.from, mark.to);

@@ -1,12 +1,12 @@
 import type { Deed, FieldChange, Section, Story } from "../../laptop";
 import { button, element } from "../element";
 import { FIELD_LABELS, REPLACED_FIELDS } from "../fields";
+import { count, listed, names } from "../format";
 import type { Notices } from "../notices";
-import { count, listed, names } from "../phrases";
-import { passage } from "./passage";
+import { ClashScan, type Findings, type Place } from "./clash-scan";
+import { passage } from "./clash-view";
+import { MarkNavigator, SECTIONS_IN_ORDER } from "./mark-navigator";
 import type { Range } from "./sentences";
-import { SECTIONS_IN_ORDER, Stepper } from "./stepper";
-import { type Findings, type Place, Survey } from "./survey";
 
 const CONTEXT_LENGTH = 56;
 const MAX_PLACE_LENGTH = 400;
@@ -33,8 +33,8 @@ export interface MissedChangesOptions {
 
 /** Highlights changes that the user did not see being made, says so once, and steps through them. */
 export class MissedChanges {
-  readonly stepper: Stepper<Set<string>>;
-  readonly surveys: ReadonlyMap<Section, Survey<Set<string>>>;
+  readonly markNavigator: MarkNavigator<Set<string>>;
+  readonly scans: ReadonlyMap<Section, ClashScan<Set<string>>>;
   readonly #story: Story;
   readonly #options: MissedChangesOptions;
   #hasNews = false;
@@ -43,13 +43,13 @@ export class MissedChanges {
     const { title, explanation, source, onStep } = options;
     this.#story = story;
     this.#options = options;
-    this.surveys = new Map(
+    this.scans = new Map(
       SECTIONS_IN_ORDER.map((section) => {
         const text = story.section(section);
-        return [section, new Survey(text, (range) => find(text, source, range))];
+        return [section, new ClashScan(text, (range) => find(text, source, range))];
       }),
     );
-    this.stepper = new Stepper<Set<string>>({
+    this.markNavigator = new MarkNavigator<Set<string>>({
       title,
       noun: "change",
       places: () => this.#places(),
@@ -73,7 +73,7 @@ export class MissedChanges {
   /** The source has more. */
   onNews(): void {
     this.#hasNews = true;
-    for (const survey of this.surveys.values()) survey.sweep();
+    for (const scan of this.scans.values()) scan.sweep();
   }
 
   /** The fields whose values were missed. */
@@ -85,10 +85,10 @@ export class MissedChanges {
 
   /** Puts up the notice, once all that is new has been found. */
   announce(): void {
-    if (!this.#hasNews || [...this.surveys.values()].some(({ finished }) => !finished)) return;
+    if (!this.#hasNews || [...this.scans.values()].some(({ finished }) => !finished)) return;
     this.#hasNews = false;
     const { title, noticeTitle, notices, onReview } = this.#options;
-    const placesIn = (section: Section) => this.surveys.get(section)?.places.length ?? 0;
+    const placesIn = (section: Section) => this.scans.get(section)?.places.length ?? 0;
     const fields = this.fields();
     const changed = Object.entries(FIELD_LABELS)
       .filter(
@@ -112,13 +112,13 @@ export class MissedChanges {
   }
 
   #places(): Place<Set<string>>[] {
-    return [...this.surveys.values()].flatMap(({ places }) => places);
+    return [...this.scans.values()].flatMap(({ places }) => places);
   }
 
   #forget(): void {
     const { title, source, notices, onForgotten } = this.#options;
     source.forget();
-    for (const survey of this.surveys.values()) survey.clear();
+    for (const scan of this.scans.values()) scan.clear();
     notices.set(title, undefined);
     onForgotten();
   }

@@ -1,6 +1,6 @@
 import type { Story } from "../../laptop";
-import { storyAddress } from "../addresses";
 import type { Notices } from "../notices";
+import { storyAddress } from "../urls";
 
 const CARRIED_ON = "carried-on";
 

@@ -3,7 +3,7 @@ import { SECTIONS, type Story } from "../../laptop";
 import { avatar } from "../avatar";
 import type { SectionViews } from "../editor/editor";
 import { button, element, fill, say } from "../element";
-import { count, figure } from "../phrases";
+import { count, figure } from "../format";
 import { throttle } from "../throttle";
 import type { Pane } from "./side-panel";
 

@@ -1,4 +1,4 @@
-import { count } from "../phrases";
+import { count } from "../format";
 
 export interface SaveFacts {
   unsaved: number;

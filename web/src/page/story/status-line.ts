@@ -4,7 +4,7 @@ import type { Laptop, Story } from "../../laptop";
 import { colouredByAuthor } from "../editor/authorship";
 import { wordCount, wordsStartingIn } from "../editor/word-count";
 import { element, say } from "../element";
-import { count, figure, moment } from "../phrases";
+import { count, figure, moment } from "../format";
 import { throttle } from "../throttle";
 
 /** The foot of the page: the word count, who typed the text at the caret, and the node in use. */

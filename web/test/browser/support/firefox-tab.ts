@@ -5,7 +5,7 @@ import { expect } from "vitest";
  * Starts the machine's own Firefox, through WebDriver BiDi. Playwright drives only a build of its
  * own, which is not what a newsroom has.
  *
- * @param socksPort that of a `Line`, which all its traffic goes through
+ * @param socksPort that of a `SocksProxy`, which all its traffic goes through
  */
 export function launchFirefox(executablePath: string, socksPort: number): Promise<Browser> {
   return launch({

@@ -6,8 +6,8 @@ import type { Clock, Story } from "../../../src/laptop";
 import { systemClock } from "../../../src/laptop/clock";
 import { Cluster } from "../../browser/support/cluster";
 import { JavaLaptop } from "../../browser/support/java-laptop";
-import { HeldClock } from "../support/held-clock";
 import { Line, Machine, unsignedToken } from "../support/machine";
+import { PausableClock } from "../support/pausable-clock";
 
 const { dir, tokens } = inject("cluster");
 const cluster = new Cluster(dir);
@@ -42,7 +42,7 @@ async function typing(machine: Machine, line?: Line, clock?: Clock) {
 async function typingBehindDoor(real = systemClock) {
   const line = new Line((url) => (url === DOOR ? cluster.node(0).url : url));
   // A laptop is right to distrust a node that takes 150 ms, as one on a busy machine may.
-  const clock = new HeldClock(real, 149);
+  const clock = new PausableClock(real, 149);
   const typed = await typing(new Machine(tokens.ana, DOOR), line, clock);
   clock.release();
   return typed;

@@ -23,7 +23,7 @@ import {
   type Move,
   moves,
   perform,
-} from "../../text/support/writers";
+} from "../../text/support/random-writers";
 
 /** `quillhouse twin`, which keeps a Java replica for each author. */
 class JavaReplicas {

@@ -1,16 +1,16 @@
-import { ReviewAnnotations } from "../../../src/page/review/annotations";
+import { type Wording, wordingsOf } from "../../../src/page/review/alternative-wordings";
+import { ClashMarks, type Markable } from "../../../src/page/review/clash-marks";
 import type { Standing } from "../../../src/page/review/clashes";
-import { type Markable, Marks } from "../../../src/page/review/marks";
-import { type Wording, wordingsOf } from "../../../src/page/review/wordings";
+import { ReviewAnnotations } from "../../../src/page/review/review-annotations";
 import { Author, type Edit, Replica, type SectionChange } from "../../../src/text";
-import { lacking } from "../../text/support/writers";
+import { lacking } from "../../text/support/random-writers";
 
 /** One person's copy of a story, with the marks that their page would keep of it. */
 export class Reviewer {
   readonly replica: Replica;
   readonly author: Author;
   readonly annotations: ReviewAnnotations;
-  readonly marks: Marks;
+  readonly marks: ClashMarks;
   readonly story: Markable;
   seconds = 1_000;
 
@@ -39,7 +39,7 @@ export class Reviewer {
         void replica.annotate(isPrivileged ? privileged : this.author, isPrivileged, body),
       count: (author) => replica.history.count(author),
     });
-    this.marks = new Marks(this.story, this.annotations);
+    this.marks = new ClashMarks(this.story, this.annotations);
   }
 
   get text(): string {
@@ -51,7 +51,7 @@ export class Reviewer {
     if (deleted > 0)
       edits.push(...this.replica.delete(this.author, at, at + deleted, this.seconds));
     if (inserted !== "") edits.push(this.replica.insert(this.author, at, inserted, this.seconds));
-    this.marks.survey.changed(at, at + inserted.length);
+    this.marks.scan.changed(at, at + inserted.length);
     return edits;
   }
 
@@ -71,7 +71,7 @@ export class Reviewer {
     for (const { replica } of others) {
       const changes: SectionChange[] = [];
       for (const edit of lacking(this.replica, replica)) this.replica.apply(edit, changes);
-      this.marks.survey.received(changes);
+      this.marks.scan.received(changes);
     }
     return this;
   }
@@ -85,7 +85,7 @@ export class Reviewer {
   standings(): Record<number, Standing> {
     this.#finish();
     return Object.fromEntries(
-      this.marks.survey.places.map(({ from, finding }) => [from, finding.standing]),
+      this.marks.scan.places.map(({ from, finding }) => [from, finding.standing]),
     );
   }
 
@@ -106,9 +106,9 @@ export class Reviewer {
 
   #finish(): void {
     this.marks.catchUp(this.annotations.read());
-    for (let steps = 0; !this.marks.survey.finished; steps++) {
+    for (let steps = 0; !this.marks.scan.finished; steps++) {
       if (steps > 2_000) throw new Error("the survey does not end");
-      this.marks.survey.step();
+      this.marks.scan.step();
     }
   }
 }

@@ -3,13 +3,15 @@ package org.quillhouse.cli;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.quillhouse.cli.common.DurationConverter;
+import org.quillhouse.cli.common.NodeSpec;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.disk.DataFolder;
-import org.quillhouse.node.membership.MemberFolder;
+import org.quillhouse.node.membership.zookeeper.ZooKeeperFolder;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.node.Layout;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -44,7 +46,7 @@ final class InitCommand implements Runnable {
   @Option(
       names = "--replace-after",
       paramLabel = "TIME",
-      converter = Lifetime.class,
+      converter = DurationConverter.class,
       description = "How long a node may be dead before others take its shards (5m).")
   Duration replaceAfter = REPLACE_AFTER;
 
@@ -87,8 +89,8 @@ final class InitCommand implements Runnable {
         replaceAfter,
         restoresSnapshots,
         config -> {
-          DataFolder.prepare(config, Layout.firstMarks(config.self().name(), founders));
-          MemberFolder.prepare(config);
+          DataFolder.prepare(config, DiskLayout.firstMarks(config.self().name(), founders));
+          ZooKeeperFolder.prepare(config);
         });
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.sync.Names;
-import org.quillhouse.sync.node.Layout;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,7 +32,8 @@ final class InspectCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "a story's id is " + Names.RULE);
     }
     List<byte[]> batches =
-        DataFolder.inspect(data, Layout.storyPrefix(story), Layout::batches).orElse(List.of());
+        DataFolder.inspect(data, DiskLayout.storyPrefix(story), DiskLayout::batches)
+            .orElse(List.of());
     if (batches.isEmpty()) {
       System.err.println("no copy");
       return 1;

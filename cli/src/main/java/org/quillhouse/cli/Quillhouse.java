@@ -2,13 +2,13 @@ package org.quillhouse.cli;
 
 import org.quillhouse.cli.archive.ArchiveCommand;
 import org.quillhouse.cli.archive.HistoryCommand;
-import org.quillhouse.cli.backup.Backup;
-import org.quillhouse.cli.backup.Restore;
+import org.quillhouse.cli.backup.BackupCommand;
+import org.quillhouse.cli.backup.RestoreCommand;
 import org.quillhouse.cli.cluster.ClusterCommand;
 import org.quillhouse.cli.laptops.LaptopsCommand;
-import org.quillhouse.cli.scripts.Cat;
-import org.quillhouse.cli.scripts.Put;
-import org.quillhouse.cli.scripts.Tail;
+import org.quillhouse.cli.scripts.CatCommand;
+import org.quillhouse.cli.scripts.PutCommand;
+import org.quillhouse.cli.scripts.TailCommand;
 import org.quillhouse.node.config.SetupException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -42,12 +42,12 @@ import picocli.CommandLine.ScopeType;
       ArchiveCommand.class,
       StatusCommand.class,
       ClusterCommand.class,
-      Backup.class,
-      Restore.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       InspectCommand.class,
-      Cat.class,
-      Put.class,
-      Tail.class,
+      CatCommand.class,
+      PutCommand.class,
+      TailCommand.class,
       LaptopsCommand.class,
       ReplayCommand.class,
     })

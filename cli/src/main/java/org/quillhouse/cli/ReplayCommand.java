@@ -28,7 +28,7 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws NoSuchAlgorithmException {
-    Trace trace = Trace.read(file);
+    EditingTrace trace = EditingTrace.read(file);
     long startNanos = System.nanoTime();
     String text;
     try {

@@ -1,10 +1,12 @@
 package org.quillhouse.cli;
 
+import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.signin.RevocationRoutes;
 import org.quillhouse.node.signin.RevocationRoutes.Outcome;
-import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.node.token.Tokens;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

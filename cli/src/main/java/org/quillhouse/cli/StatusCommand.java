@@ -6,9 +6,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.node.api.ClusterStatus;
+import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.config.Json;
-import org.quillhouse.node.http.ClusterStatus;
-import org.quillhouse.node.http.NodeView;
 import org.quillhouse.sync.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +30,7 @@ final class StatusCommand implements Callable<Integer> {
     var folder = dir.folder();
     var members = new LinkedHashMap<String, Member>();
     folder.clusterFile().nodes().forEach(node -> members.put(node.name(), node.member()));
-    var views = new HashMap<String, NodeView>();
+    var views = new HashMap<String, NodeStatus>();
     try (var admin = new AdminClient(folder)) {
       ask(admin, members.values(), views);
       // This copy of cluster.json may not know of nodes that were added from another.
@@ -44,7 +46,8 @@ final class StatusCommand implements Callable<Integer> {
     return status.hasEveryCopy() ? 0 : 1;
   }
 
-  private static void ask(AdminClient admin, Collection<Member> whom, Map<String, NodeView> views) {
+  private static void ask(
+      AdminClient admin, Collection<Member> whom, Map<String, NodeStatus> views) {
     var answers = whom.stream().map(member -> admin.view(member.url())).toList();
     answers.forEach(answer -> answer.join().ifPresent(view -> views.put(view.node(), view)));
   }

@@ -5,9 +5,10 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.quillhouse.cli.common.DurationConverter;
 import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.signin.Tokens;
-import org.quillhouse.sync.Role;
+import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.UserRole;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -30,12 +31,12 @@ final class TokenCommand implements Runnable {
       names = "--role",
       paramLabel = "ROLE",
       description = "wire (a customer), reader, reporter, editor (the default) or admin.")
-  Role role = Role.EDITOR;
+  UserRole role = UserRole.EDITOR;
 
   @Option(
       names = "--valid-for",
       paramLabel = "TIME",
-      converter = Lifetime.class,
+      converter = DurationConverter.class,
       description = "Such as 90s, 12h or 30d (the default).")
   Duration lifetime = LIFETIME;
 

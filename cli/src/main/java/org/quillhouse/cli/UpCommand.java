@@ -17,14 +17,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.node.config.Address;
+import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.Role;
+import org.quillhouse.sync.UserRole;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -60,13 +62,13 @@ final class UpCommand implements Callable<Integer> {
     var folder = new ClusterFolder(dir);
     List<Member> wanted = wantedNodes();
     if (!folder.isFounded()) {
-      wanted.forEach(member -> checkIsFree(Address.of(member.url())));
+      wanted.forEach(member -> checkIsFree(NodeAddress.of(member.url())));
       System.err.printf("Making a cluster of %d nodes in %s%n", wanted.size(), folder.path());
       InitCommand.found(folder, wanted, InitCommand.REPLACE_AFTER, false);
     }
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
     if ((count != null && count != nodes.size())
-        || (port != null && port != Address.of(nodes.getFirst().url()).port())) {
+        || (port != null && port != NodeAddress.of(nodes.getFirst().url()).port())) {
       System.err.println(
           folder.path() + " holds a cluster already, which keeps its nodes and ports.");
     }
@@ -94,7 +96,7 @@ final class UpCommand implements Callable<Integer> {
     if (nodes < Placement.HOMES) {
       throw new ParameterException(spec.commandLine(), "a cluster has at least three nodes");
     }
-    if (first < 1 || first + (long) nodes * Address.PORTS > 65_536) {
+    if (first < 1 || first + (long) nodes * NodeAddress.PORTS > 65_536) {
       throw new ParameterException(spec.commandLine(), "each node needs ten ports below 65536");
     }
     return IntStream.range(0, nodes)
@@ -102,12 +104,12 @@ final class UpCommand implements Callable<Integer> {
             new Member(
                 "n" + (i + 1),
                 "r" + (i % Placement.HOMES + 1),
-                new Address("127.0.0.1", first + i * Address.PORTS).url(false)))
+                new NodeAddress("127.0.0.1", first + i * NodeAddress.PORTS).url(false)))
         .toList();
   }
 
   // Before anything is written, so that the same folder can be tried with another port.
-  private static void checkIsFree(Address address) {
+  private static void checkIsFree(NodeAddress address) {
     for (int port : new int[] {address.port(), address.peerPort()}) {
       try {
         new ServerSocket(port, 1, address.literal().orElseThrow()).close();
@@ -161,7 +163,7 @@ final class UpCommand implements Callable<Integer> {
     folder.tokenHolders().add(List.of(user));
     String token =
         new Tokens(folder.secret(), InstantSource.system())
-            .issue(user, Role.ADMIN, TokenCommand.LIFETIME);
+            .issue(user, UserRole.ADMIN, TokenCommand.LIFETIME);
     return node.url() + "/#token=" + token;
   }
 

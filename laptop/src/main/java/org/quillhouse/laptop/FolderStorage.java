@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.laptop.Storage;
+import org.quillhouse.sync.laptop.store.Storage;
 
 /// A laptop's [Storage] in a real folder, worked on by threads that many laptops share.
 ///

@@ -25,7 +25,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
-import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.sync.protocol.Protocol;
 
 /// A laptop's WebSocket to a node, from before it is made until it has ended. Lives on the laptop's
 /// event loop. What it queues is bounded by the protocol's windows.
@@ -59,12 +59,12 @@ final class NodeSocket extends SimpleChannelInboundHandler<Object> implements Co
             /* subprotocol= */ null,
             /* allowExtensions= */ false,
             EmptyHttpHeaders.INSTANCE,
-            Wire.MAX_NODE_MESSAGE_BYTES);
+            Protocol.MAX_NODE_MESSAGE_BYTES);
     to.pipeline()
         .addLast(
             new HttpClientCodec(),
             new HttpObjectAggregator(MAX_HANDSHAKE_BYTES),
-            new WebSocketFrameAggregator(Wire.MAX_NODE_MESSAGE_BYTES),
+            new WebSocketFrameAggregator(Protocol.MAX_NODE_MESSAGE_BYTES),
             this);
   }
 

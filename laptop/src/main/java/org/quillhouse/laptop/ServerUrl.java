@@ -2,7 +2,7 @@ package org.quillhouse.laptop;
 
 import java.net.URI;
 import java.net.URISyntaxException;
-import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.sync.protocol.Protocol;
 
 /// A node's `http(s)://HOST:PORT`, taken apart.
 ///
@@ -27,7 +27,7 @@ record ServerUrl(boolean tls, String host, int port) {
   }
 
   URI socketUri() {
-    return URI.create((tls ? "wss://" : "ws://") + authority() + Wire.SOCKET_PATH);
+    return URI.create((tls ? "wss://" : "ws://") + authority() + Protocol.SOCKET_PATH);
   }
 
   @Override

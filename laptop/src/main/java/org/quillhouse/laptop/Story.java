@@ -8,17 +8,17 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.text.Caret;
-import org.quillhouse.text.Edit;
 import org.quillhouse.text.Replica;
-import org.quillhouse.text.Section;
-import org.quillhouse.text.Version;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.Version;
 
 /// A laptop's open copy of a story, with a caret. Positions count code points of the body, and
 /// ranges are half-open.
 ///
 /// An edit changes the text at once and returns its number, which counts from 1, goes on after a
-/// restart, and comes back in [LaptopListener#onSaved]. A bad argument gets an
-/// `IllegalArgumentException`, and a closed story or a failed disk a [LaptopException]; then
+/// restart, and comes back in `LaptopListener.onSaved`. A bad argument gets an
+/// `IllegalArgumentException`, and a closed story or a failed disk a `LaptopException`; then
 /// nothing has changed.
 ///
 /// Others' edits move the text between any two calls. To read it and then edit at what you read, do

@@ -1,4 +1,4 @@
-/// The Java client library. A [Fleet] runs any number of [Laptop]s, and each opens [Story]s.
+/// The Java client library. A [LaptopPool] runs any number of [Laptop]s, and each opens [Story]s.
 ///
 /// ```java
 /// try (var fleet = new Fleet()) {

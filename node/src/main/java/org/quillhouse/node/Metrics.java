@@ -26,13 +26,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.DoubleStream;
-import org.quillhouse.node.http.NodeView;
-import org.quillhouse.node.http.Response;
+import org.quillhouse.node.api.NodeStatus;
+import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
-import org.quillhouse.node.net.Dismissal;
-import org.quillhouse.node.net.Dismissals;
+import org.quillhouse.node.net.DropCounters;
+import org.quillhouse.node.net.DropReason;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 
@@ -85,16 +85,16 @@ final class Metrics {
     saves.record(waitedMillis, TimeUnit.MILLISECONDS);
   }
 
-  List<NodeView.Bucket> saveTimes() {
+  List<NodeStatus.Bucket> saveTimes() {
     HistogramSnapshot snapshot = saves.takeSnapshot();
-    var buckets = new ArrayList<NodeView.Bucket>();
+    var buckets = new ArrayList<NodeStatus.Bucket>();
     long quicker = 0;
     for (CountAtBucket upTo : snapshot.histogramCounts()) {
       long count = Math.max(quicker, (long) upTo.count());
-      buckets.add(new NodeView.Bucket(upTo.bucket(TimeUnit.MILLISECONDS), count - quicker));
+      buckets.add(new NodeStatus.Bucket(upTo.bucket(TimeUnit.MILLISECONDS), count - quicker));
       quicker = count;
     }
-    buckets.add(new NodeView.Bucket(null, Math.max(0, snapshot.count() - quicker)));
+    buckets.add(new NodeStatus.Bucket(null, Math.max(0, snapshot.count() - quicker)));
     return buckets;
   }
 
@@ -126,12 +126,12 @@ final class Metrics {
     add(name, help, copy::get);
   }
 
-  void add(Dismissals dismissals) {
-    for (Dismissal reason : Dismissal.values()) {
+  void add(DropCounters drops) {
+    for (DropReason reason : DropReason.values()) {
       add(
           "dismissals_total",
           "Connections ended at the edge",
-          () -> dismissals.count(reason),
+          () -> drops.count(reason),
           "reason",
           reason.name().toLowerCase(Locale.ROOT));
     }
@@ -160,7 +160,7 @@ final class Metrics {
     return Route.open("/metrics", _ -> scrape());
   }
 
-  private Response scrape() throws InterruptedException {
+  private ApiResponse scrape() throws InterruptedException {
     try {
       core.await(done -> {
         copies.forEach(Runnable::run);
@@ -169,7 +169,7 @@ final class Metrics {
     } catch (CoreBusyException _) {
       // The core's figures stay as they were. The others are wanted now more than ever.
     }
-    return Response.of(
+    return ApiResponse.of(
         "text/plain; version=0.0.4; charset=utf-8", registry.scrape().getBytes(UTF_8));
   }
 

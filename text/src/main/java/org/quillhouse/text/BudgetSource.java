@@ -1,6 +1,6 @@
 package org.quillhouse.text;
 
-/// What a [Budget] draws on: a larger budget, or a user's part of what a node has.
+/// What a [ByteBudget] draws on: a larger budget, or a user's part of what a node has.
 public interface BudgetSource {
   boolean tryTake(long bytes);
 

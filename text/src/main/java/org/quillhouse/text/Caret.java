@@ -1,6 +1,7 @@
 package org.quillhouse.text;
 
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.Id;
 
 /// A place in the text that others' edits do not move. It sticks to the character on its `left`,
 /// even once that is deleted, or with none to the start.

@@ -2,6 +2,14 @@ package org.quillhouse.text;
 
 import static java.util.Objects.requireNonNull;
 
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.history.History;
+
 /// Tells whether two replicas hold the same contents under the same ids (R5).
 ///
 /// The checksum of some steps is the sum, modulo 2^64, of a keyed mix of each one. So it does not
@@ -89,7 +97,7 @@ public record Checksum(long key) {
   }
 
   private long absorbStamp(long state, Edit edit) {
-    Stamp stamp = edit.stamp();
+    CausalStamp stamp = edit.stamp();
     if (stamp == null) {
       return state;
     }

@@ -8,12 +8,17 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 
 /// Edits that came before something they refer to, filed under the step that each waits for (R7).
 ///
-/// Every held edit is paid for from a [Budget], so a sender that crashes mid-stream costs a bounded
-/// amount until its owner calls `clear`. Holding or waking an edit costs O(log held). For one
-/// thread.
+/// Every held edit is paid for from a [ByteBudget], so a sender that crashes mid-stream costs a
+/// bounded amount until its owner calls `clear`. Holding or waking an edit costs O(log held). For
+/// one thread.
 public final class HoldBack {
   /// The objects that keep an edit in memory, beyond its weight.
   private static final int OVERHEAD_BYTES = 160;
@@ -35,7 +40,7 @@ public final class HoldBack {
     }
   }
 
-  private final Budget budget;
+  private final ByteBudget budget;
 
   /// Edits that wait for their own author, and those that wait for another, by that author.
   private final Map<Author, PriorityQueue<Held>> forOwn = new LinkedHashMap<>();
@@ -44,7 +49,7 @@ public final class HoldBack {
   private long heldBytes;
   private long arrivals;
 
-  public HoldBack(Budget budget) {
+  public HoldBack(ByteBudget budget) {
     this.budget = budget;
   }
 
@@ -84,7 +89,7 @@ public final class HoldBack {
 
   /// Offers to `apply` all that waited for the edit just `applied`, and all that waited for those.
   /// An edit that still misses something stays held.
-  public void release(Edit applied, Function<Edit, Admission> apply) {
+  public void release(Edit applied, Function<Edit, ApplyResult> apply) {
     if (isEmpty()) {
       return;
     }
@@ -92,9 +97,9 @@ public final class HoldBack {
     while (!ready.isEmpty()) {
       Edit edit = ready.remove();
       switch (apply.apply(edit)) {
-        case Admission.Missing(Id missing) -> file(edit, missing);
-        case Admission.Duplicate _, Admission.Invalid _ -> refund(edit);
-        case Admission.Applied _ -> {
+        case ApplyResult.Missing(Id missing) -> file(edit, missing);
+        case ApplyResult.Duplicate _, ApplyResult.Invalid _ -> refund(edit);
+        case ApplyResult.Applied _ -> {
           refund(edit);
           ready.addAll(take(edit.author(), edit.end(), edit.end()));
         }
@@ -159,7 +164,7 @@ public final class HoldBack {
 
   private static long cost(Edit edit) {
     long bytes = (long) OVERHEAD_BYTES + edit.weight() + edit.author().user().length();
-    Stamp stamp = edit.stamp();
+    CausalStamp stamp = edit.stamp();
     if (stamp != null) {
       for (Id seen : stamp.saw()) {
         bytes += SEEN_BYTES + seen.author().user().length();

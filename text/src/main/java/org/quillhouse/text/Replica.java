@@ -1,11 +1,29 @@
 package org.quillhouse.text;
 
-import static org.quillhouse.text.Checks.checkArgument;
-import static org.quillhouse.text.Checks.checkState;
+import static org.quillhouse.text.edit.Checks.checkArgument;
+import static org.quillhouse.text.edit.Checks.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.edit.Unicode;
+import org.quillhouse.text.history.AuthorLog;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Piece;
+import org.quillhouse.text.history.TextBuilder;
+import org.quillhouse.text.history.Version;
+import org.quillhouse.text.order.ChangeListener;
+import org.quillhouse.text.order.PieceTree;
+import org.quillhouse.text.order.TextOrder;
 
 /// One copy of a story that can be read and edited: a [History], and the order of its text.
 ///
@@ -46,18 +64,18 @@ public final class Replica {
     return history;
   }
 
-  public Admission apply(Edit edit) {
+  public ApplyResult apply(Edit edit) {
     return history.apply(edit);
   }
 
   /// Applies `edit`, and tells `listener` what that did to the body.
-  public Admission apply(Edit edit, ChangeListener listener) {
+  public ApplyResult apply(Edit edit, ChangeListener listener) {
     order.catchUp();
-    Admission admission = history.apply(edit);
-    if (admission instanceof Admission.Applied(Edit fresh)) {
+    ApplyResult result = history.apply(edit);
+    if (result instanceof ApplyResult.Applied(Edit fresh)) {
       order.follow(fresh, listener);
     }
-    return admission;
+    return result;
   }
 
   /// A hint that `edits` are about to be applied with a listener. It pays for tens of scattered
@@ -254,7 +272,7 @@ public final class Replica {
   /// Checks the order against the history, for tests. O(story).
   public void checkInvariants() {
     order.pieces().checkInvariants();
-    Manuscript walked = Manuscript.of(history);
+    TextSnapshot walked = TextSnapshot.of(history);
     checkState(walked.text().equals(text()), "a walk gives another text");
     for (Section section : List.of(Section.HEADLINE, Section.NOTE)) {
       String start = text(section, 0, Math.min(length(section), Edit.Field.MAX_VALUE_BYTES));
@@ -265,14 +283,15 @@ public final class Replica {
     long weight = 0;
     var again = new History();
     for (Edit edit : history.lacking(Version.EMPTY, Integer.MAX_VALUE)) {
-      checkState(again.apply(edit) instanceof Admission.Applied, "the spans are out of order");
+      checkState(again.apply(edit) instanceof ApplyResult.Applied, "the spans are out of order");
       weight += edit.weight();
     }
     checkState(weight == history.weight(), "the weight is wrong");
   }
 
   private Edit.Insert stampedIfDue(Edit.Insert bare, @Nullable AuthorLog log, long epochSeconds) {
-    Stamp stamp = stampIfDue(bare.author(), log, bare.length(), epochSeconds, bare.continuesRun());
+    CausalStamp stamp =
+        stampIfDue(bare.author(), log, bare.length(), epochSeconds, bare.continuesRun());
     if (stamp == null) {
       return bare;
     }
@@ -281,7 +300,7 @@ public final class Replica {
   }
 
   /// The stamp for the first of the `steps` that one call takes, unless they need none.
-  private @Nullable Stamp stampIfDue(
+  private @Nullable CausalStamp stampIfDue(
       Author author, @Nullable AuthorLog log, int steps, long epochSeconds, boolean continues) {
     int begun = steps;
     if (transactionStepsLeft > 0) {
@@ -289,8 +308,8 @@ public final class Replica {
       begun = transactionStepsLeft == transactionSteps ? transactionSteps : 0;
       transactionStepsLeft -= steps;
     }
-    return begun > 1 || history.bursts.isStampDue(log, epochSeconds, continues)
-        ? history.bursts.newStamp(author, epochSeconds, null).covering(begun)
+    return begun > 1 || history.causalIndex.isStampDue(log, epochSeconds, continues)
+        ? history.causalIndex.newStamp(author, epochSeconds, null).covering(begun)
         : null;
   }
 
@@ -298,7 +317,7 @@ public final class Replica {
   private Edit deleteFirst(Author author, IdRange target, int steps, long epochSeconds) {
     AuthorLog log = history.logs.find(author);
     boolean continues = log != null && history.lastDeletedBeside(log, target);
-    Stamp stamp = stampIfDue(author, log, steps, epochSeconds, continues);
+    CausalStamp stamp = stampIfDue(author, log, steps, epochSeconds, continues);
     var delete = new Edit.Delete(author, log == null ? 0 : log.count(), stamp, target, false);
     history.append(log == null ? history.logs.findOrAdd(author) : log, delete);
     return delete;

@@ -1,6 +1,10 @@
 package org.quillhouse.text;
 
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.history.AuthorLog;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Piece;
 
 /// The characters known to stand on either side of where the last local edit ended: consecutive
 /// steps of one author on the left, and some more of the same author on the right. Typing on,

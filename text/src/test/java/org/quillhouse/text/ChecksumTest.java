@@ -5,6 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.history.History;
 
 class ChecksumTest {
   private static final Author ANA = new Author("ana", 1);
@@ -58,9 +65,9 @@ class ChecksumTest {
             new Edit.Insert(ANA, 5, null, bens, Side.LEFT, "no"),
             new Edit.Insert(ANA, 5, null, new Id(ANA, 3), Side.RIGHT, "no"),
             new Edit.Insert(ANA, 5, null, null, Side.RIGHT, "no"),
-            new Edit.Insert(ANA, 5, new Stamp(1, List.of()), own, Side.RIGHT, "no"),
-            new Edit.Insert(ANA, 5, new Stamp(2, List.of()), own, Side.RIGHT, "no"),
-            new Edit.Insert(ANA, 5, new Stamp(1, List.of(bens)), own, Side.RIGHT, "no"),
+            new Edit.Insert(ANA, 5, new CausalStamp(1, List.of()), own, Side.RIGHT, "no"),
+            new Edit.Insert(ANA, 5, new CausalStamp(2, List.of()), own, Side.RIGHT, "no"),
+            new Edit.Insert(ANA, 5, new CausalStamp(1, List.of(bens)), own, Side.RIGHT, "no"),
             new Edit.Delete(ANA, 5, null, new IdRange(ANA, 0, 2), false),
             new Edit.Delete(ANA, 5, null, new IdRange(ANA, 0, 2), true),
             new Edit.Delete(ANA, 5, null, new IdRange(BEN, 0, 2), false),

@@ -12,8 +12,15 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.Version;
 
-/// Random histories, checked against the naive [Model].
+/// Random histories, checked against the naive [NaiveText].
 class ConvergenceTest {
   @Test
   void anyArrivalOrderGivesTheSameText() {
@@ -30,21 +37,21 @@ class ConvergenceTest {
     Seeds.forEach(
         200,
         random -> {
-          Desk desk = Desk.withText("");
+          ReplicaGroup group = ReplicaGroup.withText("");
           var people =
               IntStream.rangeClosed(0, random.nextInt(6))
-                  .mapToObj(i -> desk.person("p" + i))
+                  .mapToObj(i -> group.person("p" + i))
                   .toList();
           for (int step = 0; step < 150; step++) {
-            Desk.Person person = people.get(random.nextInt(people.size()));
+            ReplicaGroup.Person person = people.get(random.nextInt(people.size()));
             person.clock += random.nextInt(3);
             if (random.nextInt(4) == 0) {
               person.receive(people.get(random.nextInt(people.size())));
             }
             editAndCompare(random, person);
           }
-          assertThat(desk.agreedText())
-              .isEqualTo(Model.of(Desk.everything(people.getFirst().replica)).text());
+          assertThat(group.agreedText())
+              .isEqualTo(NaiveText.of(ReplicaGroup.everything(people.getFirst().replica)).text());
         });
   }
 
@@ -54,7 +61,7 @@ class ConvergenceTest {
         300,
         random -> {
           var replica = new Replica();
-          Model model = Model.of(List.of());
+          NaiveText model = NaiveText.of(List.of());
           var meant = new StringBuilder();
           for (int key = 0, caret = 0; key < 300; key++) {
             var author = new Author("ana", random.nextInt(20) == 0 ? 1 : 0);
@@ -86,7 +93,7 @@ class ConvergenceTest {
         200,
         random -> {
           var replica = new Replica();
-          Model model = Model.of(List.of());
+          NaiveText model = NaiveText.of(List.of());
           var texts = new LinkedHashMap<Version, String>();
           var carets = new ArrayList<Id>();
           for (Edit edit : HostileHistory.recut(random, HostileHistory.generate(random, 150))) {
@@ -97,9 +104,9 @@ class ConvergenceTest {
               carets.add(replica.idAt(random.nextInt(replica.length())));
             }
           }
-          Manuscript last = Manuscript.of(replica.history());
-          texts.forEach(
-              (version, text) -> assertThat(last.at(version).map(Manuscript::text)).contains(text));
+          TextSnapshot last = TextSnapshot.of(replica.history());
+          texts.forEach((version, text) ->
+              assertThat(last.at(version).map(TextSnapshot::text)).contains(text));
           carets.forEach(id ->
               assertThat(replica.positionOf(new Caret(id))).isEqualTo(model.positionAfter(id)));
         });
@@ -129,7 +136,7 @@ class ConvergenceTest {
     var jumbled = new ArrayList<>(HostileHistory.recut(random, edits));
     jumbled.addAll(HostileHistory.recut(random, edits));
     Collections.shuffle(jumbled, random);
-    Model model = Model.of(edits);
+    NaiveText model = NaiveText.of(edits);
     Replica first = deliver(edits, random, 0);
     for (Replica replica :
         List.of(
@@ -160,8 +167,8 @@ class ConvergenceTest {
   /// Reads the text after one edit in `readOneIn`, or never for 0, which decides how it is ordered.
   private static Replica deliver(List<Edit> edits, Random random, int readOneIn) {
     var replica = new Replica();
-    var holdBack = new HoldBack(new Budget(Long.MAX_VALUE));
-    Function<Edit, Admission> apply =
+    var holdBack = new HoldBack(new ByteBudget(Long.MAX_VALUE));
+    Function<Edit, ApplyResult> apply =
         edit -> {
           if (readOneIn > 0 && random.nextInt(readOneIn) == 0) {
             assertThat(replica.length()).isNotNegative();
@@ -169,7 +176,7 @@ class ConvergenceTest {
           return replica.apply(edit);
         };
     for (Edit edit : edits) {
-      if (apply.apply(edit) instanceof Admission.Missing missing) {
+      if (apply.apply(edit) instanceof ApplyResult.Missing missing) {
         holdBack.hold(edit, missing.id());
       } else {
         holdBack.release(edit, apply);
@@ -179,8 +186,8 @@ class ConvergenceTest {
     return replica;
   }
 
-  private static void editAndCompare(Random random, Desk.Person person) {
-    Model model = Model.of(Desk.everything(person.replica));
+  private static void editAndCompare(Random random, ReplicaGroup.Person person) {
+    NaiveText model = NaiveText.of(ReplicaGroup.everything(person.replica));
     var expected = new StringBuilder(model.text());
     int length = person.replica.length();
     int at = List.of(0, length, random.nextInt(length + 1)).get(random.nextInt(3));

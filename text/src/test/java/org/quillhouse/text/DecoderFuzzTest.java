@@ -8,6 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.PageLoaderTest;
+import org.quillhouse.text.history.Version;
 
 /// Feeds the decoders whatever Jazzer invents, starting from the golden files. The build gives it a
 /// few seconds. For longer: `./mvnw -pl text test -Dfuzz.duration=1h`.
@@ -27,7 +34,7 @@ class DecoderFuzzTest {
   @FuzzTest
   void anyBytesAreRefusedOrGiveAStoryThatHoldsTogether(byte[] bytes) {
     checkVersion(bytes);
-    PageReaderTest.checkAgainstEditByEdit(List.of(), bytes);
+    PageLoaderTest.checkAgainstEditByEdit(List.of(), bytes);
     List<Edit> edits;
     try {
       edits = Batch.decode(bytes, MAX_WEIGHT);
@@ -36,9 +43,9 @@ class DecoderFuzzTest {
     }
     assertThat(Batch.decode(Batch.pack(edits), MAX_WEIGHT)).isEqualTo(edits);
     var replica = new Replica();
-    Model model = Model.of(List.of());
+    NaiveText model = NaiveText.of(List.of());
     for (Edit edit : edits) {
-      if (replica.apply(edit) instanceof Admission.Applied applied) {
+      if (replica.apply(edit) instanceof ApplyResult.Applied applied) {
         model.apply(applied.edit());
       }
     }

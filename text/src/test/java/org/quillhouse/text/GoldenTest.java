@@ -10,6 +10,13 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
 
 /// Holds the encoding to the bytes that are on people's disks. A change that fails here needs a new
 /// format number, not new golden files.
@@ -17,9 +24,9 @@ class GoldenTest {
   private static final Path FOLDER =
       Path.of(System.getProperty("quillhouse.root"), "text/src/test/resources/golden");
 
-  private final Desk desk = Desk.withText("");
-  private final Desk.Person ana = desk.person("ana");
-  private final Desk.Person zoe = desk.person("zoë😀");
+  private final ReplicaGroup group = ReplicaGroup.withText("");
+  private final ReplicaGroup.Person ana = group.person("ana");
+  private final ReplicaGroup.Person zoe = group.person("zoë😀");
 
   /// A story with every kind of edit, as the batches that it was typed in.
   final List<List<Edit>> typed = new ArrayList<>();
@@ -62,7 +69,7 @@ class GoldenTest {
       assertThat(Batch.encode(edits, writer)).isEqualTo(batch);
       edits.forEach(replica::apply);
     }
-    List<Edit> joined = Desk.everything(replica);
+    List<Edit> joined = ReplicaGroup.everything(replica);
 
     assertThat(replica.text()).isEqualTo(zoe.replica.text());
     assertThat(Batch.encode(joined)).isEqualTo(read("rows.hex").getFirst());
@@ -77,7 +84,7 @@ class GoldenTest {
     List<Edit> annotations =
         List.of(
             new Edit.Annotation(ana.author, 0, null, false, "é"),
-            new Edit.Annotation(ana.author, 1, new Stamp(100, List.of()), true, "ok"));
+            new Edit.Annotation(ana.author, 1, new CausalStamp(100, List.of()), true, "ok"));
     byte[] bytes = read("annotations.hex").getFirst();
 
     assertThat(Batch.encode(annotations)).isEqualTo(bytes);

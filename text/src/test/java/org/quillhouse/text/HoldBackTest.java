@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.history.History;
 
 class HoldBackTest {
   private static final Author ANA = new Author("ana", 1);
@@ -11,8 +17,8 @@ class HoldBackTest {
   private static final Edit TYPED =
       new Edit.Insert(ANA, 0, null, null, Side.RIGHT, "x".repeat(1000));
 
-  private final Budget node = new Budget(3000);
-  private final HoldBack connection = new HoldBack(new Budget(2000, node));
+  private final ByteBudget node = new ByteBudget(3000);
+  private final HoldBack connection = new HoldBack(new ByteBudget(2000, node));
 
   @Test
   void aSenderThatSkippedAnEditIsRefusedAtItsBound() {
@@ -25,7 +31,7 @@ class HoldBackTest {
 
   @Test
   void allConnectionsTogetherStayWithinTheNodesBound() {
-    var otherBudget = new Budget(2000, node);
+    var otherBudget = new ByteBudget(2000, node);
     var other = new HoldBack(otherBudget);
     fill(connection);
     fill(other);
@@ -37,10 +43,10 @@ class HoldBackTest {
   @Test
   void aKeystrokeThatNamesManyStrangersPaysForTheirNames() {
     var strangers =
-        IntStream.range(0, Stamp.MAX_SAW)
+        IntStream.range(0, CausalStamp.MAX_SAW)
             .mapToObj(nonce -> new Id(new Author("n".repeat(Author.MAX_USER_BYTES), nonce), 0))
             .toList();
-    var key = new Edit.Insert(ANA, 0, new Stamp(0, strangers), null, Side.RIGHT, "x");
+    var key = new Edit.Insert(ANA, 0, new CausalStamp(0, strangers), null, Side.RIGHT, "x");
 
     assertThat(connection.hold(key, strangers.getFirst())).isEqualTo(HoldBack.Outcome.FULL);
   }

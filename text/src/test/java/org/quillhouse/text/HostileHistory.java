@@ -5,10 +5,20 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Checks;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.history.History;
 
 /// Valid edits that no editor would make: any parent, either side, the same character deleted
 /// again. Each history leans its own way, towards long ties, deep chains or scattered cuts.
-final class HostileHistory {
+public final class HostileHistory {
   private static final List<String> USERS = List.of("ana", "ben", "\uFFFF", "😀", "é");
   private static final List<String> LETTERS =
       List.of("a", "b", "\r", "\n", "é", "\uFEFF", "字", "😀");
@@ -23,7 +33,7 @@ final class HostileHistory {
   private final int longest;
 
   /// `count` edits in an order in which they apply.
-  static List<Edit> generate(Random random, int count) {
+  public static List<Edit> generate(Random random, int count) {
     var generator = new HostileHistory(random);
     while (generator.edits.size() < count) {
       generator.add(generator.next());
@@ -36,7 +46,7 @@ final class HostileHistory {
   }
 
   /// The same steps, with some edits cut in two.
-  static List<Edit> recut(Random random, List<Edit> edits) {
+  public static List<Edit> recut(Random random, List<Edit> edits) {
     var cut = new ArrayList<Edit>();
     for (Edit edit : edits) {
       int at = edit.number() + random.nextInt(edit.length());
@@ -62,7 +72,7 @@ final class HostileHistory {
     boolean goesOn = !edits.isEmpty() && random.nextInt(3) == 0;
     Author author = goesOn ? edits.getLast().author() : pick(authors);
     int number = history.count(author);
-    Stamp stamp = random.nextInt(4) == 0 ? stamp(author) : null;
+    CausalStamp stamp = random.nextInt(4) == 0 ? stamp(author) : null;
     int kind = characters.isEmpty() ? 0 : random.nextInt(40);
     if (kind == 1) {
       return new Edit.Field(author, number, stamp, pick(USERS), text(random, random.nextInt(4)));
@@ -84,7 +94,7 @@ final class HostileHistory {
     return new Edit.Insert(author, number, stamp, character(), pick(List.of(Side.values())), text);
   }
 
-  private Stamp stamp(Author author) {
+  private CausalStamp stamp(Author author) {
     List<Id> saw =
         random
             .ints(random.nextInt(4), 0, authors.size())
@@ -92,7 +102,7 @@ final class HostileHistory {
             .filter(other -> !other.equals(author) && history.count(other) > 0)
             .map(other -> new Id(other, random.nextInt(history.count(other))))
             .toList();
-    return new Stamp(Desk.NOON + random.nextInt(1000), saw);
+    return new CausalStamp(ReplicaGroup.NOON + random.nextInt(1000), saw);
   }
 
   private IdRange target(Author author) {
@@ -129,7 +139,8 @@ final class HostileHistory {
   }
 
   private void add(Edit edit) {
-    Checks.checkState(history.apply(edit) instanceof Admission.Applied, "a valid edit was refused");
+    Checks.checkState(
+        history.apply(edit) instanceof ApplyResult.Applied, "a valid edit was refused");
     edits.add(edit);
     for (int number = edit.number(); edit instanceof Edit.Insert && number < edit.end(); number++) {
       characters.add(new Id(edit.author(), number));

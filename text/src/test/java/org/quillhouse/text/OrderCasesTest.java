@@ -17,17 +17,17 @@ class OrderCasesTest {
     Path file = Path.of("src/test/resources/order-cases.jsonl");
     for (String line : Files.readAllLines(file)) {
       JsonNode recorded = JsonMapper.shared().readTree(line);
-      Desk desk = Desk.withText("");
+      ReplicaGroup group = ReplicaGroup.withText("");
       for (JsonNode step : recorded.get("steps")) {
-        Desk.Person person = desk.person(name(step.get(1)));
+        ReplicaGroup.Person person = group.person(name(step.get(1)));
         int at = step.get(2).intValue();
         switch (step.get(0).stringValue()) {
           case "insert" -> person.type(at, step.get(3).stringValue());
           case "delete" -> person.delete(at, at + step.get(3).intValue());
-          default -> person.receive(desk.person(name(step.get(2))));
+          default -> person.receive(group.person(name(step.get(2))));
         }
       }
-      assertThat(desk.agreedText()).as(line).isEqualTo(recorded.get("text").stringValue());
+      assertThat(group.agreedText()).as(line).isEqualTo(recorded.get("text").stringValue());
     }
   }
 

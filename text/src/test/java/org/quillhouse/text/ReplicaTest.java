@@ -9,18 +9,24 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.history.Version;
 
 class ReplicaTest {
-  private final Desk desk = Desk.withText("Verdict: ");
-  private final Desk.Person ana = desk.person("ana");
-  private final Desk.Person ben = desk.person("ben");
+  private final ReplicaGroup group = ReplicaGroup.withText("Verdict: ");
+  private final ReplicaGroup.Person ana = group.person("ana");
+  private final ReplicaGroup.Person ben = group.person("ben");
 
   @Test
   void runsTypedIntoTheSameGapStayWhole() {
     ana.typeKeys(9, "guilty");
     ben.typeKeys(9, "pending");
 
-    assertThat(desk.agreedText()).isEqualTo("Verdict: guiltypending");
+    assertThat(group.agreedText()).isEqualTo("Verdict: guiltypending");
   }
 
   @Test
@@ -29,7 +35,7 @@ class ReplicaTest {
     ana.receive(ben).typeKeys(12, "?");
     ben.typeKeys(12, "lty");
 
-    assertThat(desk.agreedText()).isEqualTo("Verdict: guilty?");
+    assertThat(group.agreedText()).isEqualTo("Verdict: guilty?");
   }
 
   @Test
@@ -39,7 +45,7 @@ class ReplicaTest {
     ana.receive(ben).type(11, "c");
     ana.replica.insert(new Author("ana", 2), 12, "d", 0);
 
-    assertThat(desk.agreedText()).isEqualTo(">Verdict: acdb");
+    assertThat(group.agreedText()).isEqualTo(">Verdict: acdb");
   }
 
   /// A replica remembers where it last found a position, and must forget that if anything moves it.
@@ -73,7 +79,7 @@ class ReplicaTest {
     ana.delete(0, 7);
     ben.type(3, "!");
 
-    assertThat(desk.agreedText()).isEqualTo("!: ");
+    assertThat(group.agreedText()).isEqualTo("!: ");
   }
 
   @Test
@@ -106,7 +112,7 @@ class ReplicaTest {
     assertThat(ana.replica.idsBetween(9, 19))
         .containsExactly(new IdRange(ana.author, 0, 4), new IdRange(ben.author, 0, 6));
     assertThat(ana.replica.history().editsOf(ben.author, 0, 1).getFirst().stamp())
-        .returns(ben.clock, Stamp::epochSeconds);
+        .returns(ben.clock, CausalStamp::epochSeconds);
   }
 
   @Test
@@ -138,7 +144,7 @@ class ReplicaTest {
 
     mistakes.forEach(mistake -> assertThatIllegalArgumentException().isThrownBy(mistake::run));
     assertThat(ana.replica.history().version()).isEqualTo(before);
-    assertThat(desk.agreedText()).isEqualTo("😀Verdict: ");
+    assertThat(group.agreedText()).isEqualTo("😀Verdict: ");
   }
 
   @Test
@@ -191,7 +197,7 @@ class ReplicaTest {
 
     String digits =
         IntStream.range(0, depth).mapToObj(i -> "" + i % 10).collect(Collectors.joining());
-    assertThat(desk.agreedText()).isEqualTo(digits + "Verdict: ");
+    assertThat(group.agreedText()).isEqualTo(digits + "Verdict: ");
   }
 
   @Test
@@ -204,6 +210,6 @@ class ReplicaTest {
     }
     ana.delete(9, 2_000_009);
 
-    assertThat(desk.agreedText()).isEqualTo("Verdict: " + "y".repeat(100_000));
+    assertThat(group.agreedText()).isEqualTo("Verdict: " + "y".repeat(100_000));
   }
 }

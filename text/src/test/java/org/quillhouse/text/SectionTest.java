@@ -2,9 +2,9 @@ package org.quillhouse.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.quillhouse.text.Section.BODY;
-import static org.quillhouse.text.Section.HEADLINE;
-import static org.quillhouse.text.Section.NOTE;
+import static org.quillhouse.text.edit.Section.BODY;
+import static org.quillhouse.text.edit.Section.HEADLINE;
+import static org.quillhouse.text.edit.Section.NOTE;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,11 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.edit.Side;
 
 class SectionTest {
-  private final Desk desk = Desk.withText("Body.");
-  private final Desk.Person ana = desk.person("ana");
-  private final Desk.Person ben = desk.person("ben");
+  private final ReplicaGroup group = ReplicaGroup.withText("Body.");
+  private final ReplicaGroup.Person ana = group.person("ana");
+  private final ReplicaGroup.Person ben = group.person("ben");
 
   @Test
   void twoPeopleTypeInTheHeadlineAtOnceAndTheBodyStaysAsItWas() {
@@ -27,8 +33,8 @@ class SectionTest {
     type(ben, HEADLINE, 0, "URGENT: ");
     type(ben, NOTE, 0, "More to come");
 
-    assertThat(desk.agreedText()).isEqualTo("Body.");
-    assertThat(Manuscript.of(ana.replica.history()).fields())
+    assertThat(group.agreedText()).isEqualTo("Body.");
+    assertThat(TextSnapshot.of(ana.replica.history()).fields())
         .isEqualTo(Map.of("headline", "URGENT: Train derails, 12 dead", "note", "More to come"));
   }
 
@@ -38,7 +44,7 @@ class SectionTest {
     ben.receive(ana).replica.replace(ben.author, HEADLINE, "Toll rises to 30", ben.clock);
     ana.replica.replace(ana.author, HEADLINE, "12 dead", ana.clock);
 
-    desk.agreedText();
+    group.agreedText();
 
     assertThat(ana.replica.text(HEADLINE))
         .isIn("12 deadToll rises to 30", "Toll rises to 3012 dead");
@@ -62,7 +68,7 @@ class SectionTest {
     ana.replica.apply(both);
     var heard = new ArrayList<String>();
 
-    for (Edit edit : Desk.everything(ana.replica)) {
+    for (Edit edit : ReplicaGroup.everything(ana.replica)) {
       ben.replica.apply(edit, (at, deleted, inserted) -> heard.add(at + "-" + deleted + inserted));
     }
 
@@ -90,7 +96,7 @@ class SectionTest {
     return new Edit.Insert(new Author("a", 1), 0, null, null, root, Side.RIGHT, "Hi");
   }
 
-  private static void type(Desk.Person person, Section section, int at, String text) {
+  private static void type(ReplicaGroup.Person person, Section section, int at, String text) {
     person.replica.insert(person.author, section, at, text, person.clock);
   }
 }

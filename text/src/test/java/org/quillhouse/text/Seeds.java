@@ -7,10 +7,10 @@ import java.util.stream.LongStream;
 /// Runs a random test for many seeds, and on failure says how to run that one again.
 ///
 /// `-Dseed=N` runs one seed, and `-Dseeds=N` runs that many in place of the test's usual number.
-final class Seeds {
+public final class Seeds {
   private Seeds() {}
 
-  static void forEach(int usualCount, Consumer<Random> test) {
+  public static void forEach(int usualCount, Consumer<Random> test) {
     Long only = Long.getLong("seed");
     (only != null ? LongStream.of(only) : LongStream.range(0, Long.getLong("seeds", usualCount)))
         .forEach(seed -> run(seed, test));

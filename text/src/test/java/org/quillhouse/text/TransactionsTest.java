@@ -10,6 +10,18 @@ import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.edit.Transactions;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.TransactionAssembler;
+import org.quillhouse.text.history.Version;
 
 /// One action is applied whole or not at all, however it is cut.
 class TransactionsTest {
@@ -33,7 +45,7 @@ class TransactionsTest {
     replica.beginTransaction(7);
     replica.delete(ANA, 6, 9, 0);
     replica.insert(ANA, 6, "very", 0);
-    Manuscript story = Manuscript.of(replica.history());
+    TextSnapshot story = TextSnapshot.of(replica.history());
 
     var texts = new ArrayList<String>();
     for (int count = 1; count <= 24; count++) {
@@ -58,14 +70,14 @@ class TransactionsTest {
 
     assertThat(obstacle(first, cut, after(3, null, new Id(ANA, 1)))).isNull();
     assertThat(obstacle(first, cut, after(3, null, new Id(BEN, 5))))
-        .isEqualTo(new Admission.Missing(new Id(BEN, 5)));
+        .isEqualTo(new ApplyResult.Missing(new Id(BEN, 5)));
     assertThat(obstacle(first, cut, after(3, null, new Id(ANA, 2))))
         .as("its parent is a delete")
-        .isInstanceOf(Admission.Invalid.class);
-    assertThat(obstacle(first, cut, after(3, new Stamp(0, List.of(), 2), new Id(ANA, 1))))
+        .isInstanceOf(ApplyResult.Invalid.class);
+    assertThat(obstacle(first, cut, after(3, new CausalStamp(0, List.of(), 2), new Id(ANA, 1))))
         .as("it overlaps another")
-        .isInstanceOf(Admission.Invalid.class);
-    assertThat(obstacle(first, cut)).as("unfinished").isInstanceOf(Admission.Invalid.class);
+        .isInstanceOf(ApplyResult.Invalid.class);
+    assertThat(obstacle(first, cut)).as("unfinished").isInstanceOf(ApplyResult.Invalid.class);
   }
 
   @Test
@@ -88,7 +100,7 @@ class TransactionsTest {
       assertThat(Transactions.obstacle(parts, before) == null)
           .as("seed %d", seed)
           .isEqualTo(
-              parts.stream().map(after::apply).allMatch(Admission.Applied.class::isInstance));
+              parts.stream().map(after::apply).allMatch(ApplyResult.Applied.class::isInstance));
     }
   }
 
@@ -99,7 +111,7 @@ class TransactionsTest {
       var source = new Replica();
       var ends = new HashSet<Id>();
       var reader = new Replica();
-      var reassembler = new Reassembler(reader.history());
+      var assembler = new TransactionAssembler(reader.history());
       var downloads = new Version[] {Version.EMPTY, Version.EMPTY};
       for (int turn = 0; turn < 400; turn++) {
         if (turn < 200 && random.nextInt(4) == 0) {
@@ -107,17 +119,17 @@ class TransactionsTest {
         }
         int which = random.nextInt(downloads.length);
         if (random.nextInt(10) == 0) {
-          Version resumed = random.nextBoolean() ? reassembler.reach() : Version.EMPTY;
+          Version resumed = random.nextBoolean() ? assembler.reach() : Version.EMPTY;
           downloads[which] = reader.history().version().union(resumed);
         }
         int weight = turn == 399 ? 1 << 20 : random.nextInt(1, 150);
         List<Edit> page = source.history().lacking(downloads[which], weight);
         downloads[which] = downloads[which].with(page);
-        reader.history().applyPage(Batch.pack(page), 1 << 20, reassembler);
+        reader.history().applyPage(Batch.pack(page), 1 << 20, assembler);
         assertEndsAt(reader, ends, seed);
       }
       assertThat(reader.text()).as("seed %d", seed).isEqualTo(source.text());
-      assertThat(reassembler.isEmpty()).isTrue();
+      assertThat(assembler.isEmpty()).isTrue();
     }
   }
 
@@ -145,15 +157,15 @@ class TransactionsTest {
         .forEach(end -> assertThat(ends.contains(end)).as("seed %d: %s", seed, end).isTrue());
   }
 
-  private @Nullable Admission obstacle(Edit... parts) {
+  private @Nullable ApplyResult obstacle(Edit... parts) {
     return Transactions.obstacle(List.of(parts), replica.history());
   }
 
   private static Edit begin(int steps, String text) {
-    return new Edit.Insert(ANA, 0, new Stamp(0, List.of(), steps), null, Side.RIGHT, text);
+    return new Edit.Insert(ANA, 0, new CausalStamp(0, List.of(), steps), null, Side.RIGHT, text);
   }
 
-  private static Edit after(int number, @Nullable Stamp stamp, Id parent) {
+  private static Edit after(int number, @Nullable CausalStamp stamp, Id parent) {
     return new Edit.Insert(ANA, number, stamp, parent, Side.RIGHT, "x");
   }
 }

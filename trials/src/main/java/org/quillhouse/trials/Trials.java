@@ -5,7 +5,6 @@ import org.quillhouse.trials.faults.FaultsCommand;
 import org.quillhouse.trials.model.ModelCommand;
 import org.quillhouse.trials.planted.PlantCommand;
 import org.quillhouse.trials.simulator.SimulateCommand;
-import org.quillhouse.trials.text.TwinCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,14 +17,14 @@ import picocli.CommandLine.ScopeType;
     description = "The simulator, fault runs and benchmarks.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
-      Bench.class,
+      BenchCommand.class,
       FaultsCommand.class,
       FuzzCommand.class,
-      TwinCommand.class,
+      DifferentialCommand.class,
       SimulateCommand.class,
       ModelCommand.class,
       PlantCommand.class,
-      Rehearsal.class,
+      AotTraining.class,
     })
 public final class Trials {
   @Option(

@@ -2,18 +2,24 @@ package org.quillhouse.trials;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.net.Socket;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/// Which module may use which. It lives here because only this module sees them all.
+/// Which module and which package may use which. It lives here because only this module sees them
+/// all.
 class ModulesTest {
   private static final String TEXT = "org.quillhouse.text..";
   private static final String SYNC = "org.quillhouse.sync..";
@@ -23,6 +29,78 @@ class ModulesTest {
   private static final String TRIALS = "org.quillhouse.trials..";
   private static final String JDK = "java..";
   private static final String NULLNESS = "org.jspecify..";
+
+  /// Every package. Within a module, one may use only those that come after it.
+  private static final List<String> ORDER =
+      List.of(
+          "text",
+          "text.order",
+          "text.history",
+          "text.codec",
+          "text.edit",
+          "sync.node",
+          "sync.node.session",
+          "sync.node.story",
+          "sync.node.cluster",
+          "sync.node.quorum",
+          "sync.node.pacing",
+          "sync.node.replica",
+          "sync.node.storage",
+          "sync.node.env",
+          "sync.laptop",
+          "sync.laptop.connection",
+          "sync.laptop.store",
+          "sync.quota",
+          "sync.protocol",
+          "sync",
+          "node",
+          "node.membership",
+          "node.membership.zookeeper",
+          "node.search",
+          "node.search.index",
+          "node.signoff",
+          "node.signoff.feed",
+          "node.api",
+          "node.archive",
+          "node.backup",
+          "node.signin",
+          "node.http",
+          "node.token",
+          "node.net.client",
+          "node.net.peer",
+          "node.net",
+          "node.disk",
+          "node.config",
+          "laptop",
+          "cli",
+          "cli.archive",
+          "cli.backup",
+          "cli.cluster",
+          "cli.laptops",
+          "cli.scripts",
+          "cli.common",
+          "trials",
+          "trials.planted",
+          "trials.bench",
+          "trials.bench.load",
+          "trials.bench.fixture",
+          "trials.bench.harness",
+          "trials.bench.text",
+          "trials.cost",
+          "trials.faults",
+          "trials.faults.nemesis",
+          "trials.faults.nemesis.laptop",
+          "trials.faults.workload",
+          "trials.faults.rig",
+          "trials.faults.check",
+          "trials.faults.history",
+          "trials.attacks",
+          "trials.model",
+          "trials.simulator",
+          "trials.simulator.actors",
+          "trials.simulator.oracle",
+          "trials.simulator.world",
+          "trials.cluster");
 
   private static final JavaClasses CODE =
       new ClassFileImporter()
@@ -68,6 +146,71 @@ class ModulesTest {
         .orShould()
         .callConstructor(SplittableRandom.class)
         .check(CODE);
+  }
+
+  @Test
+  void everyPackageHasAPlaceInTheOrder() {
+    assertThat(CODE.stream().map(ModulesTest::packageOf).collect(toSet()))
+        .containsExactlyInAnyOrderElementsOf(ORDER);
+  }
+
+  @Test
+  void aPackageUsesOnlyThoseAfterItInItsModule() {
+    assertThat(
+            CODE.stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .filter(use -> pointsUp(use.getOriginClass(), use.getTargetClass()))
+                .map(use -> use.getDescription()))
+        .isEmpty();
+  }
+
+  @Test
+  void noPackagesFormACycle() {
+    slices().matching("org.quillhouse.(**)").should().beFreeOfCycles().check(CODE);
+  }
+
+  @Test
+  void theNodeAndTheLaptopShareOnlyTheProtocol() {
+    neverUses("org.quillhouse.sync.node..", "org.quillhouse.sync.laptop..");
+    neverUses("org.quillhouse.sync.laptop..", "org.quillhouse.sync.node..");
+  }
+
+  @Test
+  void theOrderOfTheTextIsHiddenButForItsListener() {
+    classes()
+        .that()
+        .resideInAPackage("org.quillhouse.text.order")
+        .and()
+        .doNotHaveSimpleName("ChangeListener")
+        .should()
+        .onlyHaveDependentClassesThat()
+        .resideInAPackage(TEXT)
+        .check(CODE);
+  }
+
+  @Test
+  void noTwoClassesShareAName() {
+    assertThat(
+            CODE.stream()
+                .filter(JavaClass::isTopLevelClass)
+                .map(JavaClass::getSimpleName)
+                .filter(name -> !name.equals("package-info")))
+        .doesNotHaveDuplicates();
+  }
+
+  private static boolean pointsUp(JavaClass user, JavaClass used) {
+    int place = ORDER.indexOf(packageOf(used));
+    return place >= 0
+        && place < ORDER.indexOf(packageOf(user))
+        && moduleOf(user).equals(moduleOf(used));
+  }
+
+  private static String packageOf(JavaClass type) {
+    return type.getPackageName().replace("org.quillhouse.", "");
+  }
+
+  private static String moduleOf(JavaClass type) {
+    return packageOf(type).split("\\.", 2)[0];
   }
 
   private static void usesOnly(String module, String... allowed) {

@@ -9,20 +9,20 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.cli.AdminClient;
-import org.quillhouse.cli.FolderOption;
+import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.scripts.ScriptLaptop;
 import org.quillhouse.node.archive.ArchiveRoutes;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.text.Author;
-import org.quillhouse.text.Edit;
-import org.quillhouse.text.History;
-import org.quillhouse.text.Manuscript;
-import org.quillhouse.text.Section;
-import org.quillhouse.text.Version;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -106,9 +106,9 @@ public final class ArchiveCommand implements Callable<Integer> {
             .orElseThrow(() -> new SetupException("`history --user` has no version " + after));
   }
 
-  private CarriedText carry(History history, Version kept) {
-    return CarriedText.of(
-        Manuscript.of(history),
+  private SuccessorText carry(History history, Version kept) {
+    return SuccessorText.of(
+        TextSnapshot.of(history),
         author -> author.user().equals(without) ? kept.count(author) : history.count(author));
   }
 
@@ -142,10 +142,10 @@ public final class ArchiveCommand implements Callable<Integer> {
         .orElseThrow();
   }
 
-  private void write(CarriedText text, Succession succession, History written)
+  private void write(SuccessorText text, Succession succession, History written)
       throws InterruptedException, IOException {
     Author author = text.author(succession.epochSeconds());
-    if (!written.authorsOf(CarriedText.USER).stream().allMatch(author::equals)) {
+    if (!written.authorsOf(SuccessorText.USER).stream().allMatch(author::equals)) {
       throw new SetupException(
           story
               + " already carries on as "
@@ -153,7 +153,7 @@ public final class ArchiveCommand implements Callable<Integer> {
               + ", with other text; see --again");
     }
     try (var laptop =
-        ScriptLaptop.asAdmin(dir.folder(), succession.successor(), CarriedText.USER, TIMEOUT)) {
+        ScriptLaptop.asAdmin(dir.folder(), succession.successor(), SuccessorText.USER, TIMEOUT)) {
       for (Edit edit : text.edits(succession.epochSeconds())) {
         if (edit.end() > written.count(author)) {
           laptop.story().take(List.of(edit));

@@ -9,16 +9,16 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.quillhouse.cli.AdminClient;
+import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.node.api.NodeStatus;
+import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes;
-import org.quillhouse.node.backup.Parcel;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.node.http.NodeView;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.text.Batch;
-import org.quillhouse.text.History;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.history.History;
 
 /// Brings a story's whole history into this process, which may have more memory than a node.
 record HistoryReader(AdminClient admin, ClusterFile cluster) {
@@ -28,13 +28,13 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
   History read(String story) {
     List<String> homes = homesInSync(Shards.of(story));
     for (String home : homes) {
-      Optional<Parcel> saved = fetch(savedRead(home, story));
+      Optional<BackupEntry> saved = fetch(savedRead(home, story));
       if (saved.isPresent()) {
         return historyOf(List.of(saved.get()));
       }
     }
     // No node can load it. Whatever was saved is on one of any two of these disks.
-    List<Parcel> disks =
+    List<BackupEntry> disks =
         homes.stream()
             .map(home -> admin.request(home + "/api/stories/" + story + "/edits"))
             .flatMap(request -> fetch(request).stream())
@@ -47,7 +47,7 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
 
   /// The URLs of the homes that have caught up under the latest placement.
   private List<String> homesInSync(int shard) {
-    record Home(String url, NodeView.Shard shard) {}
+    record Home(String url, NodeStatus.Shard shard) {}
     var asked =
         cluster.nodes().stream()
             .map(node ->
@@ -69,23 +69,23 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
     return admin.request(url + BackupRoutes.STORIES).POST(BodyPublishers.ofString(wanted));
   }
 
-  private Optional<Parcel> fetch(HttpRequest.Builder request) {
+  private Optional<BackupEntry> fetch(HttpRequest.Builder request) {
     return admin
         .bytes(request.timeout(TIMEOUT).build())
         .join()
         .map(bytes -> {
           try {
-            return Parcel.read(new DataInputStream(new ByteArrayInputStream(bytes)));
+            return BackupEntry.read(new DataInputStream(new ByteArrayInputStream(bytes)));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         });
   }
 
-  private static History historyOf(List<Parcel> parcels) {
+  private static History historyOf(List<BackupEntry> entries) {
     var history = new History();
-    for (Parcel parcel : parcels) {
-      parcel.batches().forEach(it -> Batch.decode(it, Integer.MAX_VALUE).forEach(history::apply));
+    for (BackupEntry entry : entries) {
+      entry.batches().forEach(it -> Batch.decode(it, Integer.MAX_VALUE).forEach(history::apply));
     }
     return history;
   }

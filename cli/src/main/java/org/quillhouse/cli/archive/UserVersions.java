@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.text.Author;
-import org.quillhouse.text.Edit;
-import org.quillhouse.text.History;
-import org.quillhouse.text.Version;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 
 /// The versions of a story at which an operator can cut one user's edits off: one after each of the
 /// user's bursts, in the order in which the node got them. The user's own clock is shown but orders

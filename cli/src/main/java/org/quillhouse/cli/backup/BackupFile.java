@@ -17,12 +17,12 @@ import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
-import org.quillhouse.node.backup.Parcel;
+import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.DurableFiles;
 
 /// A backup, written and read as a stream. Inside gzip, whose checksum covers it all, are a line
-/// with the format, the archived stories, each [Parcel] after a byte 1, and a byte 0. It has its
-/// name only once it is complete and fsynced. Any thread may add to it.
+/// with the format, the archived stories, each [BackupEntry] after a byte 1, and a byte 0. It has
+/// its name only once it is complete and fsynced. Any thread may add to it.
 final class BackupFile implements AutoCloseable {
   private static final byte[] FORMAT = "quillhouse backup 2\n".getBytes(US_ASCII);
   private static final int BUFFER_BYTES = 64 << 10;
@@ -52,7 +52,7 @@ final class BackupFile implements AutoCloseable {
   }
 
   /// Hands over each story, and returns how many there were. Damage may show only at the end.
-  static long read(Path path, Consumer<Succession> archived, Consumer<Parcel> each)
+  static long read(Path path, Consumer<Succession> archived, Consumer<BackupEntry> each)
       throws IOException {
     try (InputStream file = Files.newInputStream(path);
         var in =
@@ -65,7 +65,7 @@ final class BackupFile implements AutoCloseable {
       }
       long stories = 0;
       for (; in.readBoolean(); stories++) {
-        each.accept(Parcel.read(in));
+        each.accept(BackupEntry.read(in));
       }
       if (in.read() >= 0) {
         throw new IOException("it goes on after its end");
@@ -74,9 +74,9 @@ final class BackupFile implements AutoCloseable {
     }
   }
 
-  synchronized void add(Parcel parcel) throws IOException {
+  synchronized void add(BackupEntry entry) throws IOException {
     out.writeBoolean(true);
-    parcel.write(out);
+    entry.write(out);
     stories++;
   }
 

@@ -4,20 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.concurrent.Executor;
-import org.quillhouse.sync.laptop.Watcher;
+import org.quillhouse.sync.laptop.StoryWatcher;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /// Prints the `changed` events of one story on one laptop. They outnumber all other lines by
 /// hundreds to one, so what they have in common is turned into JSON only once.
-final class ChangePrinter implements Watcher {
-  private final Output output;
+final class ChangePrinter implements StoryWatcher {
+  private final JsonLineWriter output;
   private final Executor loop;
   private final byte[] start;
 
   /// @param shared the fields that every event has
-  ChangePrinter(Output output, Executor loop, ObjectNode shared) {
+  ChangePrinter(JsonLineWriter output, Executor loop, ObjectNode shared) {
     this.output = output;
     this.loop = loop;
     byte[] json = JsonMapper.shared().writeValueAsBytes(shared);

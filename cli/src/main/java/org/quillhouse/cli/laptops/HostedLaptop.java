@@ -8,40 +8,40 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.laptop.Fleet;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.LaptopOptions;
+import org.quillhouse.laptop.LaptopPool;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One named laptop, through all its starts and stops: what each request does to it, and the events
-/// that it prints. Its [Lane] calls it, one request at a time.
+/// that it prints. Its [RequestQueue] calls it, one request at a time.
 final class HostedLaptop implements LaptopListener {
   private static final Set<String> EDITS = Set.of("type", "delete", "backspace", "field");
 
   private final String name;
   private final Path folder;
-  private final Fleet fleet;
-  private final Output output;
+  private final LaptopPool pool;
+  private final JsonLineWriter output;
   private final Map<String, Story> stories = new HashMap<>();
-  private final Map<String, Digest> digests = new HashMap<>();
+  private final Map<String, TextDigest> digests = new HashMap<>();
   private volatile @Nullable Laptop laptop;
 
-  HostedLaptop(String name, Path folder, Fleet fleet, Output output) {
+  HostedLaptop(String name, Path folder, LaptopPool pool, JsonLineWriter output) {
     this.name = name;
     this.folder = folder;
-    this.fleet = fleet;
+    this.pool = pool;
     this.output = output;
   }
 
-  static boolean isEdit(Order order) {
-    return EDITS.contains(order.json().path("do").stringValue(""));
+  static boolean isEdit(JsonRequest request) {
+    return EDITS.contains(request.json().path("do").stringValue(""));
   }
 
-  static boolean isOpen(Order order) {
-    return order.json().path("do").stringValue("").equals("open");
+  static boolean isOpen(JsonRequest request) {
+    return request.json().path("do").stringValue("").equals("open");
   }
 
   /// Null unless it is running.
@@ -49,22 +49,22 @@ final class HostedLaptop implements LaptopListener {
     return laptop;
   }
 
-  CompletableFuture<ObjectNode> carryOut(Order order) {
-    return switch (order.string("do")) {
-      case "start" -> start(order);
-      case "open" -> open(order);
-      case "stop" -> stop(order);
-      case "type" -> completedFuture(StoryOrders.type(story(order), order));
-      case "delete" -> completedFuture(StoryOrders.delete(story(order), order));
-      case "backspace" -> completedFuture(StoryOrders.backspace(story(order), order));
-      case "field" -> completedFuture(StoryOrders.field(story(order), order));
-      case "caret" -> completedFuture(StoryOrders.caret(story(order), order));
-      case "text" -> completedFuture(StoryOrders.text(story(order), order));
-      case "digest" -> completedFuture(digest(story(order), order));
-      case "close" -> replyAfter(order, () -> close(story(order)));
-      case "offline" -> replyAfter(order, running()::offline);
-      case "online" -> replyAfter(order, running()::online);
-      case "renew" -> replyAfter(order, () -> running().renew(order.string("token")));
+  CompletableFuture<ObjectNode> carryOut(JsonRequest request) {
+    return switch (request.string("do")) {
+      case "start" -> start(request);
+      case "open" -> open(request);
+      case "stop" -> stop(request);
+      case "type" -> completedFuture(StoryRequests.type(story(request), request));
+      case "delete" -> completedFuture(StoryRequests.delete(story(request), request));
+      case "backspace" -> completedFuture(StoryRequests.backspace(story(request), request));
+      case "field" -> completedFuture(StoryRequests.field(story(request), request));
+      case "caret" -> completedFuture(StoryRequests.caret(story(request), request));
+      case "text" -> completedFuture(StoryRequests.text(story(request), request));
+      case "digest" -> completedFuture(digest(story(request), request));
+      case "close" -> replyAfter(request, () -> close(story(request)));
+      case "offline" -> replyAfter(request, running()::offline);
+      case "online" -> replyAfter(request, running()::online);
+      case "renew" -> replyAfter(request, () -> running().renew(request.string("token")));
       default ->
           throw new IllegalArgumentException(
               "\"do\" must be start, open, close, type, delete, backspace, field, caret, text,"
@@ -93,45 +93,44 @@ final class HostedLaptop implements LaptopListener {
     output.print(event("failed").put("reason", reason));
   }
 
-  private CompletableFuture<ObjectNode> start(Order order) {
+  private CompletableFuture<ObjectNode> start(JsonRequest request) {
     if (laptop != null) {
       throw new IllegalArgumentException("the laptop has already started");
     }
     var options =
         new LaptopOptions(
-            order.string("token"),
-            order.strings("servers"),
-            order.flag("only"),
-            order.flag("offline"));
-    return fleet
-        .start(folder, options, this)
+            request.string("token"),
+            request.strings("servers"),
+            request.flag("only"),
+            request.flag("offline"));
+    return pool.start(folder, options, this)
         .thenApply(started -> {
           laptop = started;
-          return order.reply();
+          return request.reply();
         });
   }
 
-  private CompletableFuture<ObjectNode> open(Order order) {
-    String id = order.string("story");
+  private CompletableFuture<ObjectNode> open(JsonRequest request) {
+    String id = request.string("story");
     var printer = new ChangePrinter(output, running().thread(), event("changed").put("story", id));
     return running()
-        .open(id, order.flag("watch") ? printer : null)
+        .open(id, request.flag("watch") ? printer : null)
         .thenApply(story -> {
           stories.put(id, story);
-          return order.reply().put("length", story.length());
+          return request.reply().put("length", story.length());
         });
   }
 
-  private ObjectNode digest(Story story, Order order) {
-    Digest digest = Digest.of(story, digests.get(story.id()));
+  private ObjectNode digest(Story story, JsonRequest request) {
+    TextDigest digest = TextDigest.of(story, digests.get(story.id()));
     digests.put(story.id(), digest);
     ObjectNode reply =
-        order
+        request
             .reply()
             .put("length", story.length())
             .put("sha256", digest.sha256())
             .put("unsaved", story.unsaved());
-    return order.flag("since")
+    return request.flag("since")
         ? reply.put("unchangedSince", story.unchangedSince().toString())
         : reply;
   }
@@ -142,14 +141,14 @@ final class HostedLaptop implements LaptopListener {
     story.close();
   }
 
-  private CompletableFuture<ObjectNode> stop(Order order) {
+  private CompletableFuture<ObjectNode> stop(JsonRequest request) {
     return running()
         .stop()
         .thenApply(_ -> {
           stories.clear();
           digests.clear();
           laptop = null;
-          return order.reply();
+          return request.reply();
         });
   }
 
@@ -161,9 +160,9 @@ final class HostedLaptop implements LaptopListener {
     return running;
   }
 
-  private Story story(Order order) {
+  private Story story(JsonRequest request) {
     running();
-    Story story = stories.get(order.string("story"));
+    Story story = stories.get(request.string("story"));
     if (story == null) {
       throw new IllegalArgumentException("the story is not open");
     }
@@ -174,8 +173,8 @@ final class HostedLaptop implements LaptopListener {
     return JsonNodeFactory.instance.objectNode().put("event", kind).put("laptop", name);
   }
 
-  private static CompletableFuture<ObjectNode> replyAfter(Order order, Runnable work) {
+  private static CompletableFuture<ObjectNode> replyAfter(JsonRequest request, Runnable work) {
     work.run();
-    return completedFuture(order.reply());
+    return completedFuture(request.reply());
   }
 }

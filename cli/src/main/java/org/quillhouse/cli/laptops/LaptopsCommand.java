@@ -7,12 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.laptop.Fleet;
+import org.quillhouse.laptop.LaptopPool;
 import org.quillhouse.node.config.SetupException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// Connects a [Switchboard] to this process's standard input and output.
+/// Connects a [RequestDispatcher] to this process's standard input and output.
 @Command(
     name = "laptops",
     description = "Hosts laptops, driven by one JSON object a line on stdin.",
@@ -45,16 +45,16 @@ public final class LaptopsCommand implements Callable<Integer> {
     } catch (IOException e) {
       throw new SetupException("cannot make the folder " + dir, e);
     }
-    try (var output = new Output(new FileOutputStream(FileDescriptor.out));
-        var fleet = fleet()) {
-      new Switchboard(dir, fleet, output).serve(System.in);
+    try (var output = new JsonLineWriter(new FileOutputStream(FileDescriptor.out));
+        var pool = pool()) {
+      new RequestDispatcher(dir, pool, output).serve(System.in);
     }
     return 0;
   }
 
-  private Fleet fleet() {
+  private LaptopPool pool() {
     try {
-      return new Fleet(ca);
+      return new LaptopPool(ca);
     } catch (IllegalArgumentException e) {
       throw new SetupException("cannot trust " + ca, e);
     }

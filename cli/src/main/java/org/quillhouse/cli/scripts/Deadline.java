@@ -17,7 +17,7 @@ final class Deadline {
   private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(2);
   private static final long POLL_MILLIS = 100;
 
-  private final Target target;
+  private final StoryTarget target;
   private final long endNanos;
   private final String excuse;
   private long nextCheckNanos;
@@ -25,7 +25,7 @@ final class Deadline {
   private volatile String trouble = "";
   private volatile @Nullable SetupException hopeless;
 
-  Deadline(Target target, Duration timeout, String excuse) {
+  Deadline(StoryTarget target, Duration timeout, String excuse) {
     long now = System.nanoTime();
     this.target = target;
     this.endNanos = now + timeout.toNanos();

@@ -3,31 +3,31 @@ package org.quillhouse.cli.scripts;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.laptop.Fleet;
 import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.LaptopPool;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.sync.Role;
+import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.laptop.LaptopListener;
 
 /// A laptop that lives for one command and edits one story. Where a person's laptop would keep its
 /// edits and wait, this one fails with a line for the user.
 public final class ScriptLaptop implements AutoCloseable {
   private final Deadline deadline;
-  private final Fleet fleet;
+  private final LaptopPool pool;
   private final Laptop laptop;
   private final Story story;
   private volatile @Nullable String refusal;
 
-  ScriptLaptop(Target target, Duration timeout) throws InterruptedException, IOException {
+  ScriptLaptop(StoryTarget target, Duration timeout) throws InterruptedException, IOException {
     deadline = new Deadline(target, timeout, "not known to be saved; run it again");
-    fleet = target.newFleet();
+    pool = target.newFleet();
     try {
-      laptop = deadline.await(fleet.start(Scratch.folder(), target.options(), new Refusals()));
+      laptop = deadline.await(pool.start(TempFolder.folder(), target.options(), new Refusals()));
       story = deadline.await(laptop.open(target.story()));
     } catch (RuntimeException e) {
-      fleet.close();
+      pool.close();
       throw e;
     }
   }
@@ -35,7 +35,7 @@ public final class ScriptLaptop implements AutoCloseable {
   public static ScriptLaptop asAdmin(
       ClusterFolder folder, String story, String user, Duration timeout)
       throws InterruptedException, IOException {
-    return new ScriptLaptop(Target.in(folder, story, user, Role.ADMIN), timeout);
+    return new ScriptLaptop(StoryTarget.in(folder, story, user, UserRole.ADMIN), timeout);
   }
 
   public Story story() {
@@ -59,7 +59,7 @@ public final class ScriptLaptop implements AutoCloseable {
 
   @Override
   public void close() {
-    fleet.close();
+    pool.close();
   }
 
   private final class Refusals implements LaptopListener {

@@ -4,11 +4,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.cli.FolderOption;
-import org.quillhouse.cli.Lifetime;
-import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.cli.common.DurationConverter;
+import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Names;
-import org.quillhouse.sync.Role;
+import org.quillhouse.sync.UserRole;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -16,8 +16,8 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/// How a command is told its [Target]. A token comes through the environment, where `ps` does not
-/// show it.
+/// How a command is told its [StoryTarget]. A token comes through the environment, where `ps` does
+/// not show it.
 final class TargetOptions {
   private static final String TOKEN = "QUILLHOUSE_TOKEN";
 
@@ -44,20 +44,20 @@ final class TargetOptions {
   @Option(
       names = "--timeout",
       paramLabel = "TIME",
-      converter = Lifetime.class,
+      converter = DurationConverter.class,
       description = "How long to wait for the cluster (60s).")
   Duration timeout = Duration.ofMinutes(1);
 
-  Target target() {
+  StoryTarget target() {
     require(Names.isValid(story), "a story's id is " + Names.RULE);
     if (servers.isEmpty()) {
       require(Tokens.isValidUser(user), "a user's name is " + Tokens.USER_RULE);
-      return Target.in(dir.folder(), story, user, Role.REPORTER);
+      return StoryTarget.in(dir.folder(), story, user, UserRole.REPORTER);
     }
     String token = System.getenv().getOrDefault(TOKEN, "").strip();
     require(!token.isEmpty(), "--server needs a token in " + TOKEN);
     try {
-      return Target.at(servers, ca, story, token);
+      return StoryTarget.at(servers, ca, story, token);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
     }

@@ -5,10 +5,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.quillhouse.node.http.Problem;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
-import org.quillhouse.node.net.GossipMap;
-import org.quillhouse.sync.Role;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.sync.UserRole;
 
 /// Which stories are archived, and which carry them on. This is kept outside the stories, so it
 /// works for one that no node can load. Any thread may call it; a check is one lookup.
@@ -64,7 +64,7 @@ public record ArchivedStories(GossipMap orders) {
   /// Keeps `handler`'s answers about an archived `{story}` from all but admins.
   public Route.Handler guarding(Route.Handler handler) {
     return request -> {
-      if (request.hasRole(Role.ADMIN)) {
+      if (request.hasRole(UserRole.ADMIN)) {
         return handler.answer(request);
       }
       refuseIfArchived(request.name("story"));
@@ -79,7 +79,8 @@ public record ArchivedStories(GossipMap orders) {
 
   public void refuseIfArchived(String story) {
     if (find(story).isPresent()) {
-      throw new Problem(403, "This story is archived. It carries on as " + latestOf(story) + ".");
+      throw new HttpProblem(
+          403, "This story is archived. It carries on as " + latestOf(story) + ".");
     }
   }
 }

@@ -8,20 +8,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.node.http.Hatch;
-import org.quillhouse.node.http.Problem;
-import org.quillhouse.node.http.Request;
-import org.quillhouse.node.http.Response;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Names;
-import org.quillhouse.sync.Role;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.Reading;
-import org.quillhouse.sync.wire.Reply.StoryDigest;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.protocol.Reply.StoryDigest;
 
 /// What `quillhouse backup` asks of a node. One request is served at a time, and one story at a
 /// time, so a backup never takes more than one of the threads that read the disk.
@@ -29,7 +29,7 @@ public final class BackupRoutes {
   /// With a shard's number after it, gives a [Backups.Inventory].
   public static final String SHARDS = "/api/backup/shards/";
 
-  /// Takes a list of [Wanted], and gives a [Parcel] for each of the first few.
+  /// Takes a list of [Wanted], and gives a [BackupEntry] for each of the first few.
   public static final String STORIES = "/api/backup/stories";
 
   private static final int FULL_BYTES = 2 << 20;
@@ -43,7 +43,7 @@ public final class BackupRoutes {
   private final CoreLoop core;
   private final Node node;
   private final Backups backups;
-  private final Hatch hatch = new Hatch(1);
+  private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(1);
 
   public BackupRoutes(CoreLoop core, Node node) {
     this.core = core;
@@ -53,32 +53,32 @@ public final class BackupRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.get(SHARDS + "{shard}", Role.ADMIN, hatch.serving(this::inventory)),
-        Route.post(STORIES, Role.ADMIN, hatch.serving(this::parcels)));
+        Route.get(SHARDS + "{shard}", UserRole.ADMIN, concurrencyLimit.serving(this::inventory)),
+        Route.post(STORIES, UserRole.ADMIN, concurrencyLimit.serving(this::parcels)));
   }
 
   /// Under way or waiting. Any thread may ask.
   public int requests() {
-    return hatch.crowd();
+    return concurrencyLimit.crowd();
   }
 
-  private Response inventory(Request request) throws InterruptedException, CoreBusyException {
+  private ApiResponse inventory(ApiRequest request) throws InterruptedException, CoreBusyException {
     String shard = request.name("shard");
     if (!shard.matches("[0-9]{1,3}") || Integer.parseInt(shard) >= Shards.COUNT) {
-      throw Problem.badRequest("Shards are numbered from 0 to " + (Shards.COUNT - 1) + ".");
+      throw HttpProblem.badRequest("Shards are numbered from 0 to " + (Shards.COUNT - 1) + ".");
     }
     String prefix = request.query().getOrDefault("prefix", List.of("")).getFirst();
     Backups.Inventory all =
         core.<Optional<Backups.Inventory>>await(
                 asker -> backups.list(Integer.parseInt(shard), asker))
-            .orElseThrow(() -> Problem.notNow("This node does not vouch for the shard."));
-    return Response.json(
+            .orElseThrow(() -> HttpProblem.notNow("This node does not vouch for the shard."));
+    return ApiResponse.json(
         new Backups.Inventory(
             all.placement(),
             all.stories().stream().filter(it -> it.story().startsWith(prefix)).toList()));
   }
 
-  private Response parcels(Request request) throws InterruptedException, CoreBusyException {
+  private ApiResponse parcels(ApiRequest request) throws InterruptedException, CoreBusyException {
     var bytes = new ByteArrayOutputStream();
     long startNanos = System.nanoTime();
     try (var out = new DataOutputStream(bytes)) {
@@ -91,26 +91,27 @@ public final class BackupRoutes {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Response.of("application/octet-stream", bytes.toByteArray());
+    return ApiResponse.of("application/octet-stream", bytes.toByteArray());
   }
 
-  private Parcel parcel(@Nullable Wanted wanted) throws InterruptedException, CoreBusyException {
+  private BackupEntry parcel(@Nullable Wanted wanted)
+      throws InterruptedException, CoreBusyException {
     if (wanted == null
         || wanted.story() == null
         || !(Names.isValid(wanted.story()) || Names.isInternal(wanted.story()))) {
-      throw Problem.badRequest("An id is " + Names.RULE + ".");
+      throw HttpProblem.badRequest("An id is " + Names.RULE + ".");
     }
     String story = wanted.story();
     Long digest = wanted.digest();
-    Reading<List<byte[]>> reading =
+    ReadResult<List<byte[]>> result =
         digest == null
             ? core.await(asker -> node.read(story, asker))
             : core.await(asker -> backups.read(new StoryDigest(story, digest), asker));
-    return switch (reading) {
-      case Reading.Found<List<byte[]>> found -> new Parcel(story, found.content());
-      case Reading.NoSuchStory<List<byte[]>> _ -> new Parcel(story, List.of());
-      case Reading.NotNow<List<byte[]>> _ ->
-          throw Problem.notNow("This node cannot be sure of " + story + ".");
+    return switch (result) {
+      case ReadResult.Found<List<byte[]>> found -> new BackupEntry(story, found.content());
+      case ReadResult.NoSuchStory<List<byte[]>> _ -> new BackupEntry(story, List.of());
+      case ReadResult.NotNow<List<byte[]>> _ ->
+          throw HttpProblem.notNow("This node cannot be sure of " + story + ".");
     };
   }
 }

@@ -83,7 +83,7 @@ public final class ClusterFolder {
       DurableFiles.createFolder(dir.resolve("nodes"));
       DurableFiles.writeSecret(dir.resolve(SECRET), ClusterSecret.generate().fileText());
       if (tls) {
-        Authority.Issued authority = Authority.found(id);
+        CertificateAuthority.Issued authority = CertificateAuthority.found(id);
         DurableFiles.write(dir.resolve(CA), authority.certificate());
         DurableFiles.writeSecret(dir.resolve(CA_KEY), authority.key());
       }
@@ -126,9 +126,9 @@ public final class ClusterFolder {
       DurableFiles.writeSecret(folder.resolve(file.secret()), secret().fileText());
       ConfigFile.Tls tls = file.tls();
       if (tls != null) {
-        Authority.Issued issued =
-            Authority.read(dir.resolve(CA), dir.resolve(CA_KEY))
-                .issue(member.name(), Address.of(member.url()));
+        CertificateAuthority.Issued issued =
+            CertificateAuthority.read(dir.resolve(CA), dir.resolve(CA_KEY))
+                .issue(member.name(), NodeAddress.of(member.url()));
         DurableFiles.write(folder.resolve(tls.certificate()), issued.certificate());
         DurableFiles.writeSecret(folder.resolve(tls.key()), issued.key());
         DurableFiles.write(folder.resolve(tls.ca()), Files.readString(dir.resolve(CA)));

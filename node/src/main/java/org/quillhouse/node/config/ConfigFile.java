@@ -108,7 +108,7 @@ public record ConfigFile(
           "the name of a node or a rack is " + Names.RULE);
       require(names.add(member.name()), member.name() + " is listed twice");
       require(member.url().startsWith(scheme), member.url() + " should start with " + scheme);
-      Address.of(member.url());
+      NodeAddress.of(member.url());
     }
   }
 

@@ -40,7 +40,7 @@ public record NodeConfig(
     return ConfigFile.read(file).resolve(file);
   }
 
-  public Address address() {
-    return Address.of(self.url());
+  public NodeAddress address() {
+    return NodeAddress.of(self.url());
   }
 }

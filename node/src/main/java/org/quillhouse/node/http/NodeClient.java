@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.Pem;
-import org.quillhouse.node.signin.Tokens;
+import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
 
 /// Asks other nodes as an admin, on their public ports, where no keystroke between nodes can queue

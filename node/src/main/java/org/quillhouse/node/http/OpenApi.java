@@ -17,7 +17,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /// put together when first asked for.
 public final class OpenApi {
   private final List<Route> routes;
-  private volatile @Nullable Response answer;
+  private volatile @Nullable ApiResponse answer;
 
   /// Describes `routes`, as they are at the first request. Its own should be among them by then.
   public OpenApi(List<Route> routes) {
@@ -37,8 +37,8 @@ public final class OpenApi {
     }
   }
 
-  private Response answer() {
-    Response known = answer;
+  private ApiResponse answer() {
+    ApiResponse known = answer;
     if (known == null) {
       ObjectNode document = source();
       JsonNode written = document.get("paths");
@@ -52,7 +52,7 @@ public final class OpenApi {
         complete(operation, route);
         paths.withObjectProperty(route.pattern()).set(method, operation);
       }
-      known = Response.json(document);
+      known = ApiResponse.json(document);
       answer = known;
     }
     return known;

@@ -2,18 +2,18 @@ package org.quillhouse.node.http;
 
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.sync.Role;
+import org.quillhouse.sync.UserRole;
 
 /// One kind of request, and who may make it.
 ///
 /// @param pattern a path in which a segment such as `{story}` stands for any one valid name
 /// @param role the least that will do. Routes under `/api` have one, and no others do.
-public record Route(String method, String pattern, @Nullable Role role, Handler handler) {
+public record Route(String method, String pattern, @Nullable UserRole role, Handler handler) {
   /// Runs on a virtual thread, so it may block, but must leave long computations to other threads.
-  /// It may throw a [Problem].
+  /// It may throw a [HttpProblem].
   @FunctionalInterface
   public interface Handler {
-    Response answer(Request request) throws InterruptedException, CoreBusyException;
+    ApiResponse answer(ApiRequest request) throws InterruptedException, CoreBusyException;
   }
 
   public Route {
@@ -27,11 +27,11 @@ public record Route(String method, String pattern, @Nullable Role role, Handler 
     return new Route("GET", pattern, null, handler);
   }
 
-  public static Route get(String pattern, Role role, Handler handler) {
+  public static Route get(String pattern, UserRole role, Handler handler) {
     return new Route("GET", pattern, role, handler);
   }
 
-  public static Route post(String pattern, Role role, Handler handler) {
+  public static Route post(String pattern, UserRole role, Handler handler) {
     return new Route("POST", pattern, role, handler);
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import org.apache.helix.HelixManager;
 import org.apache.helix.InstanceType;
 import org.apache.helix.manager.zk.ZKHelixManager;
+import org.quillhouse.node.membership.zookeeper.ZooKeeperSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,12 +27,12 @@ final class HelixConnection implements AutoCloseable {
   /// Enough for Helix to stop its own threads, after a second's wait for the connection.
   private static final Duration CLOSING = Duration.ofMillis(1_500);
 
-  private final Session session;
+  private final ZooKeeperSession session;
   private final CompletableFuture<HelixManager> connected = new CompletableFuture<>();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private final Thread thread;
 
-  HelixConnection(String name, InstanceType type, Session session) {
+  HelixConnection(String name, InstanceType type, ZooKeeperSession session) {
     this.session = session;
     thread = Thread.ofPlatform().name("helix-connection").daemon().start(() -> run(name, type));
   }

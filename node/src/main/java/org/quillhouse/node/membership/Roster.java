@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.quillhouse.node.config.Address;
+import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
@@ -39,7 +39,7 @@ public record Roster(List<Entry> entries) {
       if (!Names.isValid(member.name()) || !Names.isValid(member.rack()) || standing == null) {
         throw new IllegalArgumentException("a node needs a valid name, a rack and a standing");
       }
-      Address.of(member.url());
+      NodeAddress.of(member.url());
     }
 
     private Entry merge(Entry other) {

@@ -18,7 +18,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLException;
-import org.quillhouse.node.config.Address;
+import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.Pem;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.config.TlsFiles;
@@ -42,9 +42,9 @@ public final class Tls {
       threads(
           "tls",
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-          Strangers.MAX_CLIENTS);
+          UnauthenticatedPool.MAX_CLIENTS);
   private final ThreadPoolExecutor nodeHandshakes =
-      threads("tls-nodes", 1, 4 * Strangers.MAX_PEERS);
+      threads("tls-nodes", 1, 4 * UnauthenticatedPool.MAX_PEERS);
 
   public Tls(TlsFiles files) {
     List<X509Certificate> chain = Pem.certificates(files.certificate());
@@ -83,7 +83,7 @@ public final class Tls {
 
   /// Shakes hands with itself in memory. A JVM's first handshake is mostly loading classes, and
   /// every other node would queue behind it.
-  public void warmUp(Address own) {
+  public void warmUp(NodeAddress own) {
     var caller = new EmbeddedChannel();
     var listener = new EmbeddedChannel();
     try {
@@ -106,20 +106,20 @@ public final class Tls {
   }
 
   /// Whether a connection failed because its handshake found the queue full.
-  static boolean isOverload(Throwable failure) {
+  public static boolean isOverload(Throwable failure) {
     return failure instanceof RejectedExecutionException
         || failure.getCause() instanceof RejectedExecutionException;
   }
 
-  SslHandler forVisitor() {
+  public SslHandler forVisitor() {
     return visitors.newHandler(BUFFERS, visitorHandshakes);
   }
 
-  SslHandler fromNode() {
+  public SslHandler fromNode() {
     return callers.newHandler(BUFFERS, nodeHandshakes);
   }
 
-  SslHandler toNode(Address address) {
+  public SslHandler toNode(NodeAddress address) {
     return calls.newHandler(BUFFERS, address.host(), address.peerPort(), nodeHandshakes);
   }
 

@@ -7,17 +7,18 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.node.http.Hatch;
-import org.quillhouse.node.http.Problem;
-import org.quillhouse.node.http.Request;
-import org.quillhouse.node.http.Response;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
+import org.quillhouse.node.token.Tokens;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Trades a sign-in at the agency's provider for a token of this cluster.
 ///
-/// The [ProviderFile] is read for each request, so it can change without a restart, and a node
+/// The [OidcProviderFile] is read for each request, so it can change without a restart, and a node
 /// starts without loading the library or waiting for the provider. Strangers can call these routes,
 /// so only a few at a time get as far as the provider.
 public final class SignInRoutes {
@@ -37,13 +38,13 @@ public final class SignInRoutes {
 
   @FunctionalInterface
   private interface Step {
-    Object take(ProviderFile file, Provider provider) throws Exception;
+    Object take(OidcProviderFile file, OidcProvider provider) throws Exception;
   }
 
   private final Path path;
   private final Tokens tokens;
-  private final Hatch hatch = new Hatch(MAX_UNDER_WAY);
-  private volatile @Nullable Provider known;
+  private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(MAX_UNDER_WAY);
+  private volatile @Nullable OidcProvider known;
 
   public SignInRoutes(Path path, Tokens tokens) {
     this.path = path;
@@ -54,73 +55,73 @@ public final class SignInRoutes {
     return List.of(
         Route.open(
             "/sign-in/provider",
-            _ -> Response.json(new Offer(Files.exists(path) ? file().name() : null))),
-        new Route("POST", "/sign-in/begin", null, hatch.serving(this::begin)),
-        new Route("POST", "/sign-in/finish", null, hatch.serving(this::finish)));
+            _ -> ApiResponse.json(new Offer(Files.exists(path) ? file().name() : null))),
+        new Route("POST", "/sign-in/begin", null, concurrencyLimit.serving(this::begin)),
+        new Route("POST", "/sign-in/finish", null, concurrencyLimit.serving(this::finish)));
   }
 
   /// Under way or waiting. Any thread may ask.
   public int requests() {
-    return hatch.crowd();
+    return concurrencyLimit.crowd();
   }
 
-  private Response begin(Request request) {
+  private ApiResponse begin(ApiRequest request) {
     URI redirect = address(request.json(Beginning.class).redirectUri());
     return withProvider((_, provider) -> provider.begin(redirect));
   }
 
-  private Response finish(Request request) {
+  private ApiResponse finish(ApiRequest request) {
     Return back = request.json(Return.class);
     URI redirect = address(back.redirectUri());
     if (back.code() == null
         || back.code().isBlank()
         || back.verifier() == null
         || !back.verifier().matches("[\\w.~-]{43,128}")) {
-      throw Problem.badRequest("This needs the provider's code, and the verifier.");
+      throw HttpProblem.badRequest("This needs the provider's code, and the verifier.");
     }
     return withProvider((file, provider) -> {
-      Provider.Person person = provider.finish(redirect, back.code(), back.verifier());
+      OidcProvider.Person person = provider.finish(redirect, back.code(), back.verifier());
       LOG.info("{} signed in as {}", person.user(), person.role());
       Duration lifetime = Duration.ofSeconds(file.validForSeconds());
       return new Granted(tokens.issue(person.user(), person.role(), lifetime));
     });
   }
 
-  private Response withProvider(Step step) {
-    ProviderFile file = file();
+  private ApiResponse withProvider(Step step) {
+    OidcProviderFile file = file();
     try {
-      Provider provider = known;
+      OidcProvider provider = known;
       if (provider == null || !provider.isFrom(file)) {
-        provider = new Provider(file);
+        provider = new OidcProvider(file);
         known = provider;
       }
-      return Response.json(step.take(file, provider));
+      return ApiResponse.json(step.take(file, provider));
     } catch (RuntimeException e) {
       throw e;
     } catch (Exception e) {
       // Its addresses may have changed.
       known = null;
       LOG.warn("Cannot sign in at {}: {}", file.issuer(), e.toString());
-      throw Problem.notNow(file.name() + " does not answer as it should.");
+      throw HttpProblem.notNow(file.name() + " does not answer as it should.");
     }
   }
 
-  private ProviderFile file() {
+  private OidcProviderFile file() {
     if (!Files.exists(path)) {
-      throw Problem.notFound("This cluster has no sign-in provider.");
+      throw HttpProblem.notFound("This cluster has no sign-in provider.");
     }
     try {
-      return ProviderFile.read(path);
+      return OidcProviderFile.read(path);
     } catch (SetupException e) {
       LOG.warn("{}", e.getMessage());
-      throw Problem.notNow("Sign-in is not set up properly; this node's log says why.");
+      throw HttpProblem.notNow("Sign-in is not set up properly; this node's log says why.");
     }
   }
 
   private static URI address(@Nullable String redirectUri) {
     if (redirectUri == null
         || !redirectUri.matches("https?://([\\w.-]+|\\[[0-9a-f:]+])(:[0-9]+)?/sign-in")) {
-      throw Problem.badRequest("The redirectUri is the desk's address, and then /sign-in.");
+      throw HttpProblem.badRequest("The redirectUri is the desk's address, and then /sign-in.");
     }
     return URI.create(redirectUri);
   }

@@ -7,23 +7,31 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
-import org.quillhouse.node.http.Clocks;
-import org.quillhouse.node.http.Hatch;
-import org.quillhouse.node.http.Press;
-import org.quillhouse.node.http.Problem;
-import org.quillhouse.node.http.Request;
-import org.quillhouse.node.http.Response;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
-import org.quillhouse.sync.Role;
-import org.quillhouse.sync.node.Memory;
+import org.quillhouse.node.signoff.feed.Feed;
+import org.quillhouse.node.signoff.feed.FeedCursor;
+import org.quillhouse.node.signoff.feed.Ninjs;
+import org.quillhouse.node.signoff.feed.SignOffRecord;
+import org.quillhouse.node.signoff.feed.SignOffStore;
+import org.quillhouse.node.signoff.feed.SignOffs;
+import org.quillhouse.node.signoff.feed.SignedText;
+import org.quillhouse.node.signoff.feed.SignedTextStore;
+import org.quillhouse.node.token.ClockSkew;
+import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.replica.HeapBudget;
 
 /// The requests of editors and wire systems. Only a proof, and a first attempt to sign words off,
-/// read the story's text. Each kind of request has its own [Hatch], so that a kill never waits
-/// behind a long release, nor a flash behind a crowd that is reading drafts.
+/// read the story's text. Each kind of request has its own [ConcurrencyLimit], so that a kill never
+/// waits behind a long release, nor a flash behind a crowd that is reading drafts.
 public final class SignOffRoutes {
   private static final String SIGN_OFFS = "/api/stories/{story}/sign-offs";
 
@@ -33,48 +41,53 @@ public final class SignOffRoutes {
   /// For the words joined, as a string, and as the bytes of the answer.
   private static final int BYTES_A_CHARACTER = 8;
 
-  private final Archive archive;
+  private final SignOffStore store;
   private final ArchivedStories archived;
   private final Feed feed;
-  private final WordStore wordStore;
+  private final SignedTextStore textStore;
   private final InstantSource clock;
-  private final Press press;
-  private final Memory memory;
-  private final Hatch signingWords = new Hatch(4);
-  private final Hatch holdsAndKills = new Hatch(16);
-  private final Hatch polls = new Hatch(32);
-  private final Hatch lookUps = new Hatch(32);
-  private final Hatch shortWords = new Hatch(32);
-  private final Hatch longWords = new Hatch(2);
-  private final Hatch lists = new Hatch(16);
-  private final Hatch editorsLists = new Hatch(16);
-  private final Hatch proofs = new Hatch(4);
+  private final TextRenderer renderer;
+  private final HeapBudget heapBudget;
+  private final ConcurrencyLimit signingWords = new ConcurrencyLimit(4);
+  private final ConcurrencyLimit holdsAndKills = new ConcurrencyLimit(16);
+  private final ConcurrencyLimit polls = new ConcurrencyLimit(32);
+  private final ConcurrencyLimit lookUps = new ConcurrencyLimit(32);
+  private final ConcurrencyLimit shortWords = new ConcurrencyLimit(32);
+  private final ConcurrencyLimit longWords = new ConcurrencyLimit(2);
+  private final ConcurrencyLimit lists = new ConcurrencyLimit(16);
+  private final ConcurrencyLimit editorsLists = new ConcurrencyLimit(16);
+  private final ConcurrencyLimit proofs = new ConcurrencyLimit(4);
 
   public SignOffRoutes(
-      CoreLoop core, Node node, Press press, ArchivedStories archived, InstantSource clock) {
+      CoreLoop core,
+      Node node,
+      TextRenderer renderer,
+      ArchivedStories archived,
+      InstantSource clock) {
     this.archived = archived;
-    this.archive = new CoreArchive(core, node);
-    this.feed = new Feed(archive);
-    this.wordStore = new WordStore(archive);
-    this.press = press;
-    this.memory = node.memory();
+    this.store = new CoreSignOffStore(core, node);
+    this.feed = new Feed(store);
+    this.textStore = new SignedTextStore(store);
+    this.renderer = renderer;
+    this.heapBudget = node.heapBudget();
     this.clock = clock;
   }
 
   public List<Route> routes() {
     return List.of(
-        Route.post(SIGN_OFFS, Role.EDITOR, this::sign),
-        Route.get(SIGN_OFFS, Role.READER, this::list),
+        Route.post(SIGN_OFFS, UserRole.EDITOR, this::sign),
+        Route.get(SIGN_OFFS, UserRole.READER, this::list),
         Route.get(
             "/api/stories/{story}/proof",
-            Role.READER,
+            UserRole.READER,
             archived.guarding(proofs.serving(this::proof))),
-        Route.get(SIGN_OFFS + "/{id}/text", Role.WIRE, item((_, text) -> Response.text(text))),
+        Route.get(
+            SIGN_OFFS + "/{id}/text", UserRole.WIRE, item((_, text) -> ApiResponse.text(text))),
         Route.get(
             SIGN_OFFS + "/{id}/ninjs",
-            Role.WIRE,
-            item((statement, text) -> Response.json(Ninjs.of(statement, text)))),
-        Route.get("/api/wire", Role.WIRE, polls.serving(this::poll)));
+            UserRole.WIRE,
+            item((signOff, text) -> ApiResponse.json(Ninjs.of(signOff, text)))),
+        Route.get("/api/wire", UserRole.WIRE, polls.serving(this::poll)));
   }
 
   /// Under way or waiting. Any thread may ask.
@@ -89,47 +102,50 @@ public final class SignOffRoutes {
             lists,
             editorsLists,
             proofs)
-        .mapToInt(Hatch::crowd)
+        .mapToInt(ConcurrencyLimit::crowd)
         .sum();
   }
 
-  private Response sign(Request request) throws InterruptedException, CoreBusyException {
-    Approval approval = Approval.parse(request.body());
-    Hatch hatch = approval.wordsToProve() == null ? holdsAndKills : signingWords;
-    return hatch.serve(request, () -> sign(approval, request));
+  private ApiResponse sign(ApiRequest request) throws InterruptedException, CoreBusyException {
+    SignOffRequest approval = SignOffRequest.parse(request.body());
+    ConcurrencyLimit concurrencyLimit =
+        approval.wordsToProve() == null ? holdsAndKills : signingWords;
+    return concurrencyLimit.serve(request, () -> sign(approval, request));
   }
 
-  private Response sign(Approval approval, Request request)
+  private ApiResponse sign(SignOffRequest approval, ApiRequest request)
       throws InterruptedException, CoreBusyException {
     String draft = request.name("story");
     String user = request.user();
     SignOffs signOffs = signOffsOf(draft);
     String story = archived.originOf(draft);
     request.checkTokenAgain().run();
-    Optional<Statement> earlierAttempt = signOffs.findFirst(it -> approval.made(it, user));
+    Optional<SignOffRecord> earlierAttempt = signOffs.findFirst(it -> approval.made(it, user));
     if (earlierAttempt.isPresent()) {
       // Its node may have died before it could tell anybody.
-      archive.announce(archived.latestOf(story));
-      return Response.json(signOffs.summaryOf(earlierAttempt.get()));
+      store.announce(archived.latestOf(story));
+      return ApiResponse.json(signOffs.summaryOf(earlierAttempt.get()));
     }
-    Words words = approval.wordsToProve();
+    SignedText words = approval.wordsToProve();
     if (words != null) {
       archived.refuseIfArchived(draft);
     }
-    Proof.Range proof =
+    VersionedText.Range proof =
         words == null
             ? null
-            : press.saved(draft, saved -> Proof.of(words, saved)).orElseThrow(Proof::notSaved);
-    Statement statement = approval.check(story, user, signOffs, proof, clock.instant());
+            : renderer
+                .saved(draft, saved -> VersionedText.of(words, saved))
+                .orElseThrow(VersionedText::notSaved);
+    SignOffRecord signOff = approval.check(story, user, signOffs, proof, clock.instant());
     if (words != null && proof != null) {
-      wordStore.put(story, words, proof.text());
+      textStore.put(story, words, proof.text());
       request.checkTokenAgain().run();
     }
-    feed.publish(statement);
+    feed.publish(signOff);
     if (archived.find(story).isPresent()) {
-      archive.announce(archived.latestOf(story));
+      store.announce(archived.latestOf(story));
     }
-    return Response.json(feed.signOffsOf(story).summaryOf(statement));
+    return ApiResponse.json(feed.signOffsOf(story).summaryOf(signOff));
   }
 
   /// A story that carries an archived one on shares its sign-offs, so that it can update or kill
@@ -142,43 +158,45 @@ public final class SignOffRoutes {
   }
 
   /// An editor looks at the list before every kill, so must not wait behind those who only watch.
-  private Response list(Request request) throws InterruptedException, CoreBusyException {
+  private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
     String after = request.query().getOrDefault("after", List.of("")).getFirst();
-    Hatch hatch = request.hasRole(Role.EDITOR) ? editorsLists : lists;
-    return hatch.serve(
+    ConcurrencyLimit concurrencyLimit = request.hasRole(UserRole.EDITOR) ? editorsLists : lists;
+    return concurrencyLimit.serve(
         request,
-        () -> Response.json(Listing.of(signOffsOf(request.name("story")), after, clock.instant())));
+        () ->
+            ApiResponse.json(
+                SignOffListing.of(signOffsOf(request.name("story")), after, clock.instant())));
   }
 
-  private Response proof(Request request) throws InterruptedException, CoreBusyException {
-    return Response.json(
-        press
-            .saved(request.name("story"), Proof::whole)
-            .orElseThrow(() -> Problem.notFound("There is no such story.")));
+  private ApiResponse proof(ApiRequest request) throws InterruptedException, CoreBusyException {
+    return ApiResponse.json(
+        renderer
+            .saved(request.name("story"), VersionedText::whole)
+            .orElseThrow(() -> HttpProblem.notFound("There is no such story.")));
   }
 
-  private Response poll(Request request) throws InterruptedException, CoreBusyException {
+  private ApiResponse poll(ApiRequest request) throws InterruptedException, CoreBusyException {
     Instant now = clock.instant();
     String given = request.query().getOrDefault("cursor", List.of("")).getFirst();
-    Cursor cursor =
+    FeedCursor cursor =
         switch (given) {
           case "" -> Feed.beginning(now);
           case "recent" -> feed.recent(now);
-          default -> Cursor.parse(given);
+          default -> FeedCursor.parse(given);
         };
-    return Response.json(feed.after(cursor, now));
+    return ApiResponse.json(feed.after(cursor, now));
   }
 
   /// Answers with one sign-off and its words, in the given `form`.
-  private Route.Handler item(BiFunction<Statement, String, Response> form) {
+  private Route.Handler item(BiFunction<SignOffRecord, String, ApiResponse> form) {
     return request -> {
-      Statement statement = lookUps.serve(request, () -> statementFor(request));
-      Words words = statement.words();
+      SignOffRecord signOff = lookUps.serve(request, () -> statementFor(request));
+      SignedText words = signOff.words();
       if (words == null || words.length() == 0) {
-        return form.apply(statement, "");
+        return form.apply(signOff, "");
       }
-      Hatch.Work<Response> answer =
-          () -> form.apply(statement, wordStore.get(statement.story(), words));
+      ConcurrencyLimit.Work<ApiResponse> answer =
+          () -> form.apply(signOff, textStore.get(signOff.story(), words));
       return words.length() <= SHORT_CHARACTERS
           ? shortWords.serve(request, answer)
           : longWords.serve(
@@ -186,39 +204,40 @@ public final class SignOffRoutes {
     };
   }
 
-  private Response borrowing(long bytes, Hatch.Work<Response> work)
+  private ApiResponse borrowing(long bytes, ConcurrencyLimit.Work<ApiResponse> work)
       throws InterruptedException, CoreBusyException {
-    if (!memory.tryBorrow(bytes)) {
-      throw Problem.notNow("This node is short of memory.");
+    if (!heapBudget.tryBorrow(bytes)) {
+      throw HttpProblem.notNow("This node is short of memory.");
     }
     try {
       return work.run();
     } finally {
-      memory.giveBack(bytes);
+      heapBudget.giveBack(bytes);
     }
   }
 
   /// Anybody below an editor gets only what the feed lists.
-  private Statement statementFor(Request request) throws InterruptedException, CoreBusyException {
+  private SignOffRecord statementFor(ApiRequest request)
+      throws InterruptedException, CoreBusyException {
     SignOffs signOffs = signOffsOf(request.name("story"));
-    Statement statement =
+    SignOffRecord signOff =
         signOffs
             .find(request.name("id"))
-            .orElseThrow(() -> Problem.notFound("There is no such sign-off."));
-    if (Objects.requireNonNull(request.pass()).role().includes(Role.EDITOR)) {
-      return statement;
+            .orElseThrow(() -> HttpProblem.notFound("There is no such sign-off."));
+    if (Objects.requireNonNull(request.pass()).role().includes(UserRole.EDITOR)) {
+      return signOff;
     }
-    if (signOffs.isWithdrawn(statement)) {
-      throw new Problem(410, "This sign-off was withdrawn while under embargo.");
+    if (signOffs.isWithdrawn(signOff)) {
+      throw new HttpProblem(410, "This sign-off was withdrawn while under embargo.");
     }
     Instant now = clock.instant();
-    if (statement.isEmbargoedAt(now.plus(Clocks.DIFFER_BY_AT_MOST))) {
-      throw new Problem(403, "This is under embargo.");
-    } else if (statement.isEmbargoedAt(now)) {
+    if (signOff.isEmbargoedAt(now.plus(ClockSkew.DIFFER_BY_AT_MOST))) {
+      throw new HttpProblem(403, "This is under embargo.");
+    } else if (signOff.isEmbargoedAt(now)) {
       // A node whose clock is ahead may have listed it in the feed already.
-      Thread.sleep(Clocks.DIFFER_BY_AT_MOST);
+      Thread.sleep(ClockSkew.DIFFER_BY_AT_MOST);
       return statementFor(request);
     }
-    return statement;
+    return signOff;
   }
 }

@@ -14,17 +14,17 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quillhouse.node.Configs;
+import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.sync.node.Disk;
+import org.quillhouse.sync.node.env.Disk;
 
 final class RocksDiskTest {
   private final NodeConfig config;
   private final List<String> failures = new CopyOnWriteArrayList<>();
 
   RocksDiskTest(@TempDir Path dir) {
-    config = Configs.found(dir, false).getFirst();
+    config = TestConfigs.found(dir, false).getFirst();
   }
 
   @Test
@@ -67,7 +67,7 @@ final class RocksDiskTest {
   @Test
   void aWriteThatAPowerCutToreIsLostAndThoseBeforeItAreNot() throws IOException {
     try (DataFolder folder = DataFolder.claim(config);
-        Store store = folder.openStore()) {
+        RocksStore store = folder.openStore()) {
       store.write(List.of(put("whole")));
       store.write(List.of(put("torn1"), put("torn2")));
     }

@@ -3,7 +3,7 @@ package org.quillhouse.sync.laptop;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.text.Author;
+import org.quillhouse.text.edit.Author;
 
 /// The author under which this run of a laptop edits one story. It is drawn at the first edit and
 /// never read from disk (R8).

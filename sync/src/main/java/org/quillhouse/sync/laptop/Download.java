@@ -3,26 +3,28 @@ package org.quillhouse.sync.laptop;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.wire.Reply;
-import org.quillhouse.sync.wire.Request;
-import org.quillhouse.sync.wire.Wire;
-import org.quillhouse.text.Batch;
-import org.quillhouse.text.Edit;
+import org.quillhouse.sync.laptop.connection.NodeConnection;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
 
-/// The chunks by which one [Link] catches up.
+/// The chunks by which one [Subscription] catches up.
 ///
 /// With nobody watching, a chunk goes straight into the history, and the text is put in order once,
-/// at the end. A [Watcher] must be told where each edit went, which costs ten times as much. So
-/// then a chunk is applied in slices, between which the thread serves the user and other laptops.
+/// at the end. A [StoryWatcher] must be told where each edit went, which costs ten times as much.
+/// So then a chunk is applied in slices, between which the thread serves the user and other
+/// laptops.
 final class Download {
   private static final int SLICE_EDITS = 1024;
   private static final int MAX_WAITING_CHUNKS = 3;
   private static final int LONG_TURN_MILLIS = 20;
 
   private final Clock clock;
-  private final Session session;
+  private final NodeConnection session;
   private final int link;
-  private final Copy copy;
+  private final LocalStory localStory;
   private final ArrayDeque<byte[]> waiting = new ArrayDeque<>(0);
 
   /// What is left of the first waiting chunk, once that has been begun.
@@ -30,11 +32,11 @@ final class Download {
 
   private long bytes;
 
-  Download(Clock clock, Session session, int link, Copy copy) {
+  Download(Clock clock, NodeConnection session, int link, LocalStory localStory) {
     this.clock = clock;
     this.session = session;
     this.link = link;
-    this.copy = copy;
+    this.localStory = localStory;
   }
 
   long bytes() {
@@ -43,10 +45,10 @@ final class Download {
 
   void onChunk(Reply.Chunk chunk) {
     bytes += chunk.batch().length;
-    if (waiting.isEmpty() && !copy.isWatched()) {
+    if (waiting.isEmpty() && !localStory.isWatched()) {
       askForMore();
-      copy.applyPage(chunk.batch());
-      copy.stored().replica().history().expect(chunk.remainingWeight());
+      localStory.applyPage(chunk.batch());
+      localStory.stored().replica().history().expect(chunk.remainingWeight());
       return;
     }
     waiting.add(chunk.batch());
@@ -93,9 +95,9 @@ final class Download {
     byte[] batch = waiting.element();
     if (rest.isEmpty()) {
       askForMore();
-      rest = Batch.decode(batch, Wire.MAX_BATCH_WEIGHT);
+      rest = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
     }
-    if (copy.rebaseIfForked(rest)) {
+    if (localStory.rebaseIfForked(rest)) {
       return;
     }
     List<Edit> slice = rest.subList(0, Math.min(rest.size(), SLICE_EDITS));
@@ -103,8 +105,8 @@ final class Download {
     if (rest.isEmpty()) {
       waiting.remove();
     }
-    copy.stored().recordPage(batch);
-    copy.apply(slice);
+    localStory.stored().recordPage(batch);
+    localStory.apply(slice);
   }
 
   /// Before a chunk is applied, so that the next one travels meanwhile.

@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.wire.Wire;
-import org.quillhouse.text.Edit;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
-import org.quillhouse.text.Section;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
 
 /// A story that a laptop has open. Called only on the laptop's thread.
 ///
@@ -16,21 +16,21 @@ import org.quillhouse.text.Section;
 /// closed story or a failed disk a [LaptopException]; then nothing has changed.
 public final class OpenStory {
   /// The most characters that one edit may insert or delete.
-  public static final int MAX_EDIT_CHARACTERS = Wire.MAX_TRANSACTION_CHARACTERS;
+  public static final int MAX_EDIT_CHARACTERS = Protocol.MAX_TRANSACTION_CHARACTERS;
 
-  private final Copy copy;
+  private final LocalStory localStory;
   private final Clock clock;
   private final Runnable onClose;
   private boolean closed;
 
-  OpenStory(Copy copy, Clock clock, Runnable onClose) {
-    this.copy = copy;
+  OpenStory(LocalStory localStory, Clock clock, Runnable onClose) {
+    this.localStory = localStory;
     this.clock = clock;
     this.onClose = onClose;
   }
 
   public String id() {
-    return copy.story();
+    return localStory.story();
   }
 
   /// For reading only. An edit made on it directly would be neither kept nor sent.
@@ -41,16 +41,16 @@ public final class OpenStory {
   public long insert(int at, String text) {
     Replica replica = replica();
     checkSize(text.codePointCount(0, text.length()));
-    return copy.edit(author -> List.of(replica.insert(author, at, text, epochSeconds())));
+    return localStory.edit(author -> List.of(replica.insert(author, at, text, epochSeconds())));
   }
 
   public long delete(int from, int to) {
     Replica replica = replica();
     checkSize((long) to - from);
-    if (to - from > Wire.MAX_TRANSACTION_RANGES) {
+    if (to - from > Protocol.MAX_TRANSACTION_RANGES) {
       checkRanges(replica.idsBetween(from, to).size());
     }
-    return copy.edit(author -> replica.delete(author, from, to, epochSeconds()));
+    return localStory.edit(author -> replica.delete(author, from, to, epochSeconds()));
   }
 
   /// The names `headline` and `note` stand for those sections, whose text is then replaced.
@@ -60,7 +60,8 @@ public final class OpenStory {
     if (section != null) {
       return replace(section, value);
     }
-    return copy.edit(author -> List.of(replica.setField(author, name, value, epochSeconds())));
+    return localStory.edit(
+        author -> List.of(replica.setField(author, name, value, epochSeconds())));
   }
 
   /// Applies, keeps and sends edits that this laptop did not make. They must be all the steps of
@@ -72,7 +73,7 @@ public final class OpenStory {
 
   /// How many of this laptop's edits are not yet saved.
   public int unsaved() {
-    return open().stored().ledger().unsavedCount();
+    return open().stored().unsavedEdits().unsavedCount();
   }
 
   /// Whether it has caught up with a node, and is getting each edit as it is saved.
@@ -91,13 +92,13 @@ public final class OpenStory {
   }
 
   /// Takes the place of any watcher before.
-  public void watch(@Nullable Watcher watcher) {
+  public void watch(@Nullable StoryWatcher watcher) {
     open().watch(watcher);
   }
 
   /// Tells the others where the user is, and asks to hear where they are.
   public void here(byte[] whereabouts) {
-    if (whereabouts.length == 0 || whereabouts.length > Wire.MAX_WHEREABOUTS_BYTES) {
+    if (whereabouts.length == 0 || whereabouts.length > Protocol.MAX_WHEREABOUTS_BYTES) {
       throw new IllegalArgumentException("whereabouts are 1 to 400 bytes");
     }
     open().here(whereabouts.clone());
@@ -107,7 +108,7 @@ public final class OpenStory {
   public void close() {
     if (!closed) {
       closed = true;
-      copy.leave();
+      localStory.leave();
       onClose.run();
     }
   }
@@ -122,15 +123,15 @@ public final class OpenStory {
     checkSize(replica.length(section));
     checkRanges(replica.idsBetween(section, 0, replica.length(section)).size() + 1);
     return text.isEmpty() && replica.length(section) == 0
-        ? copy.stored().ledger().last()
-        : copy.edit(author -> replica.replace(author, section, text, epochSeconds()));
+        ? localStory.stored().unsavedEdits().last()
+        : localStory.edit(author -> replica.replace(author, section, text, epochSeconds()));
   }
 
-  private Copy open() {
+  private LocalStory open() {
     if (closed) {
       throw new LaptopException("the story is closed");
     }
-    return copy;
+    return localStory;
   }
 
   private long epochSeconds() {
@@ -138,7 +139,7 @@ public final class OpenStory {
   }
 
   private static void checkRanges(int ranges) {
-    if (ranges > Wire.MAX_TRANSACTION_RANGES) {
+    if (ranges > Protocol.MAX_TRANSACTION_RANGES) {
       throw new IllegalArgumentException(
           "one edit changes at most 300,000 separately typed pieces");
     }

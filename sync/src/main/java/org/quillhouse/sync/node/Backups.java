@@ -6,11 +6,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.sync.wire.Reply.StoryDigest;
-import org.quillhouse.text.Batch;
+import org.quillhouse.sync.node.cluster.Shard;
+import org.quillhouse.sync.node.cluster.ShardTable;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeapReservation;
+import org.quillhouse.sync.node.replica.LoadedReplica;
+import org.quillhouse.sync.node.replica.SnapshotPages;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.node.story.HostedStory;
+import org.quillhouse.sync.protocol.Reply.StoryDigest;
 import org.quillhouse.text.Checksum;
-import org.quillhouse.text.Edit;
-import org.quillhouse.text.MalformedException;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Edit;
 
 /// A node's part in a backup, and what a restore puts on a disk.
 ///
@@ -24,13 +36,13 @@ public final class Backups {
 
   private final NodeContext context;
   private final ShardTable shards;
-  private final Memory memory;
-  private final Reads reads;
+  private final HeapBudget heapBudget;
+  private final StoryReads reads;
 
-  Backups(NodeContext context, ShardTable shards, Memory memory, Reads reads) {
+  Backups(NodeContext context, ShardTable shards, HeapBudget heapBudget, StoryReads reads) {
     this.context = context;
     this.shards = shards;
-    this.memory = memory;
+    this.heapBudget = heapBudget;
     this.reads = reads;
   }
 
@@ -42,8 +54,8 @@ public final class Backups {
     Shard shard = shards.get(index);
     int generation = shard.generation();
     context.read(
-        Layout.digestsPrefix(index),
-        Digests::list,
+        DiskLayout.digestsPrefix(index),
+        ShardDigests::list,
         stories ->
             asker.accept(
                 Optional.of(new Inventory(shard.fingerprint(), stories))
@@ -51,20 +63,20 @@ public final class Backups {
   }
 
   /// Gives the content that two homes agreed on or, if it has changed since, the saved story.
-  public void read(StoryDigest agreed, Consumer<Reading<List<byte[]>>> asker) {
+  public void read(StoryDigest agreed, Consumer<ReadResult<List<byte[]>>> asker) {
     String story = agreed.story();
     if (!context.isReady() || !shards.get(Shards.of(story)).isStored()) {
-      reads.saved(story, Story::savedBatches, asker);
+      reads.saved(story, HostedStory::savedBatches, asker);
       return;
     }
     context.read(
-        Layout.storyPrefix(story),
+        DiskLayout.storyPrefix(story),
         entries -> batchesIf(agreed.digest(), entries),
         batches -> {
           if (batches.isEmpty()) {
-            reads.saved(story, Story::savedBatches, asker);
+            reads.saved(story, HostedStory::savedBatches, asker);
           } else {
-            asker.accept(new Reading.Found<>(batches));
+            asker.accept(new ReadResult.Found<>(batches));
           }
         });
   }
@@ -73,35 +85,38 @@ public final class Backups {
   ///
   /// @throws MalformedException if the edits are not a story
   public static List<Disk.Change> entriesOf(String story, List<byte[]> batches, long checksumKey) {
-    var copy = new Copy(new Checksum(checksumKey));
+    var replica = new StoryReplica(new Checksum(checksumKey));
     for (byte[] batch : batches) {
       for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
-        if (!copy.addSaved(edit)) {
+        if (!replica.addSaved(edit)) {
           throw new MalformedException("an edit of " + story + " does not apply");
         }
       }
     }
-    var pages = new Pages(copy);
+    var pages = new SnapshotPages(replica);
     var entries = new ArrayList<Disk.Change>();
     while (pages.maySeal() && pages.seal()) {
       int index = pages.size() - 1;
       entries.add(
-          new Disk.Put(Layout.batch(story, Layout.Section.PAGE, index), pages.get(index).batch()));
+          new Disk.Put(
+              DiskLayout.batch(story, DiskLayout.Section.PAGE, index), pages.get(index).batch()));
     }
     entries.add(
-        new Disk.Put(Layout.batch(story, Layout.Section.TAIL, 0), Batch.encode(pages.tail())));
-    entries.add(Layout.digest(story, copy.digest()));
+        new Disk.Put(
+            DiskLayout.batch(story, DiskLayout.Section.TAIL, 0), Batch.encode(pages.tail())));
+    entries.add(DiskLayout.digest(story, replica.digest()));
     return entries;
   }
 
   private List<byte[]> batchesIf(long digest, Iterator<Disk.Entry> cursor) {
     var entries = new ArrayList<Disk.Entry>();
     cursor.forEachRemaining(entries::add);
-    var footprint = new Footprint(memory);
-    Optional<Stored> stored = Stored.read(entries.iterator(), context.checksum(), footprint, 0);
-    footprint.release();
-    return stored.isPresent() && stored.get().copy().digest() == digest
-        ? Layout.batches(entries.iterator())
+    var reservation = new HeapReservation(heapBudget);
+    Optional<LoadedReplica> loaded =
+        LoadedReplica.read(entries.iterator(), context.checksum(), reservation, 0);
+    reservation.release();
+    return loaded.isPresent() && loaded.get().replica().digest() == digest
+        ? DiskLayout.batches(entries.iterator())
         : List.of();
   }
 }

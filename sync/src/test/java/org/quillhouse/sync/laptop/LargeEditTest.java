@@ -8,56 +8,56 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quillhouse.sync.laptop.Stage.Call;
-import org.quillhouse.sync.wire.Reply;
-import org.quillhouse.sync.wire.Request;
-import org.quillhouse.text.Author;
-import org.quillhouse.text.AuthorTable;
-import org.quillhouse.text.Batch;
-import org.quillhouse.text.Edit;
+import org.quillhouse.sync.laptop.LaptopFixture.Call;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.Replica;
-import org.quillhouse.text.Version;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
 
 /// A transaction that takes many messages, on its way up from a laptop and down to one.
 class LargeEditTest {
   private static final Author BEN = new Author("ben", 1);
   private static final String PASTE = "x".repeat(1_000_000);
 
-  private final Stage stage = new Stage(1);
+  private final LaptopFixture fixture = new LaptopFixture(1);
 
   @Test
   void aLaptopStaysWithANodeThatGivesReceiptsThoughNothingIsSavedForLong() {
-    stage.open(stage.start(false), "budget").insert(0, PASTE);
-    Call node = stage.calls.getFirst();
-    stage.pass(1);
+    fixture.open(fixture.start(false), "budget").insert(0, PASTE);
+    Call node = fixture.calls.getFirst();
+    fixture.pass(1);
 
     for (int part = 0; part < node.offered.size(); part++) {
-      stage.pass(50);
+      fixture.pass(50);
       node.say(new Reply.Pong(0));
       node.giveReceipt(node.offered.get(part).end());
     }
-    assertThat(stage.nowMillis()).isGreaterThan(3_000);
-    assertThat(stage.calls).containsExactly(node);
+    assertThat(fixture.nowMillis()).isGreaterThan(3_000);
+    assertThat(fixture.calls).containsExactly(node);
 
     for (int beats = 0; beats < 10; beats++) {
-      stage.pass(100);
+      fixture.pass(100);
       node.say(new Reply.Pong(0));
     }
-    assertThat(stage.calls).as("the acknowledgement is overdue").hasSizeGreaterThan(1);
+    assertThat(fixture.calls).as("the acknowledgement is overdue").hasSizeGreaterThan(1);
   }
 
   @Test
   void afterABreakALaptopGoesBackToTheNodeThatHasItsPartsAndSendsOnlyTheRest() {
-    stage.open(stage.start(false), "budget").insert(0, PASTE);
-    Call first = stage.calls.getFirst();
-    stage.pass(1);
+    fixture.open(fixture.start(false), "budget").insert(0, PASTE);
+    Call first = fixture.calls.getFirst();
+    fixture.pass(1);
     first.giveReceipt(first.offered.getLast().end());
 
     first.laptop.onClosed();
-    stage.pass(10);
-    assertThat(stage.calls.getLast().node).isNotEqualTo(first.node);
-    stage.calls.getLast().welcome();
-    Call again = stage.calls.getLast();
+    fixture.pass(10);
+    assertThat(fixture.calls.getLast().node).isNotEqualTo(first.node);
+    fixture.calls.getLast().welcome();
+    Call again = fixture.calls.getLast();
     again.welcome();
     assertThat(again.node).isEqualTo(first.node);
     assertThat(again.offered).containsExactly(first.offered.getFirst());
@@ -65,18 +65,18 @@ class LargeEditTest {
 
     assertThat(again.offered.get(1).number()).isEqualTo(900_000);
     again.acknowledge();
-    assertThat(stage.events).endsWith("saved 1");
+    assertThat(fixture.events).endsWith("saved 1");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDownloadThatBreaksOffShowsNoneOfAPasteAndGoesOnAfterARestart(boolean watched) {
     Edit paste = new Replica().insert(BEN, 0, "Verdict: not guilty".repeat(100), 0);
-    LaptopMachine laptop = stage.start(true);
-    OpenStory story = stage.open(laptop, "budget");
+    LaptopMachine laptop = fixture.start(true);
+    OpenStory story = fixture.open(laptop, "budget");
     story.watch(watched ? (_, _, _) -> {} : null);
     laptop.online();
-    Call node = stage.calls.getLast();
+    Call node = fixture.calls.getLast();
     node.welcome();
 
     // Enough that the file is compacted with the parts in it.
@@ -84,17 +84,17 @@ class LargeEditTest {
       node.say(chunk(paste.slice(from, from + 100)));
     }
     story.insert(0, "!");
-    stage.pass(500);
-    assertThat(stage.renames).isPositive();
+    fixture.pass(500);
+    assertThat(fixture.renames).isPositive();
     assertThat(story.replica().text()).isEqualTo("!");
 
-    stage.cutPower();
-    laptop = stage.start(true);
-    story = stage.open(laptop, "budget");
+    fixture.cutPower();
+    laptop = fixture.start(true);
+    story = fixture.open(laptop, "budget");
     assertThat(story.replica().text()).isEqualTo("!");
 
     laptop.online();
-    node = stage.calls.getLast();
+    node = fixture.calls.getLast();
     node.welcome();
     assertThat(node.heard)
         .anyMatch(it -> it instanceof Request.Open open && open.version().count(BEN) == 1_800);
@@ -107,14 +107,14 @@ class LargeEditTest {
     var bens = new Replica();
     bens.insert(BEN, 0, "He is guilty, he says.", 0);
     bens.insert(BEN, 6, "not ", 0);
-    OpenStory story = stage.open(stage.start(false), "budget");
-    Call node = stage.calls.getFirst();
+    OpenStory story = fixture.open(fixture.start(false), "budget");
+    Call node = fixture.calls.getFirst();
     var table = new AuthorTable();
     Version before = bens.history().version();
     node.say(new Reply.Edits(1, Batch.encode(bens.history().lacking(Version.EMPTY, 999), table)));
     var heard = new ArrayList<String>();
     story.watch(
-        new Watcher() {
+        new StoryWatcher() {
           @Override
           public void changed(int at, int deleted, String inserted) {
             heard.add(at + " -" + deleted + " +" + inserted);
@@ -140,8 +140,8 @@ class LargeEditTest {
 
   @Test
   void aDeleteOfMoreThan300000PiecesIsRefusedAndChangesNothing() {
-    OpenStory story = stage.open(stage.start(false), "budget");
-    Call node = stage.calls.getFirst();
+    OpenStory story = fixture.open(fixture.start(false), "budget");
+    Call node = fixture.calls.getFirst();
     var bens = new Replica();
     // Each goes before the last, so no two are one piece.
     for (int pieces = 0; pieces < 300_001; pieces++) {
@@ -157,7 +157,7 @@ class LargeEditTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> story.delete(0, 300_001))
         .withMessageContaining("300,000");
-    stage.pass(1);
+    fixture.pass(1);
     assertThat(story.replica().length()).isEqualTo(300_001);
     assertThat(node.offered).isEmpty();
 

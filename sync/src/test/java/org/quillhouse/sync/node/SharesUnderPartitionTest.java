@@ -7,13 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.node.replica.StorySpaceLimits;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
-import org.quillhouse.text.Author;
 import org.quillhouse.text.Checksum;
-import org.quillhouse.text.Edit;
-import org.quillhouse.text.Side;
-import org.quillhouse.text.Stamp;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Side;
 
 /// R17 while homes do not hear each other: what they let in meanwhile must all be taken afterwards.
 class SharesUnderPartitionTest {
@@ -37,41 +39,42 @@ class SharesUnderPartitionTest {
 
   @Test
   void aKeyIsNotKeptWaitingByItsUsersUnsavedPaste() {
-    var copy = new Copy(new Checksum(1));
+    var replica = new StoryReplica(new Checksum(1));
     var ana = new Author("ana", 1);
-    var stamp = new Stamp(0, List.of(), 1_000_000);
+    var stamp = new CausalStamp(0, List.of(), 1_000_000);
     String half = "x".repeat(500_000);
-    copy.addUnsaved(
+    replica.addUnsaved(
         List.of(
             new Edit.Insert(ana, 0, stamp, null, Side.RIGHT, half),
             new Edit.Insert(ana, 500_000, null, null, Side.RIGHT, half)),
         0,
         true);
 
-    assertThat(fits(copy, new Edit.Insert(ana, 1_000_000, null, null, Side.RIGHT, "."))).isTrue();
+    assertThat(fits(replica, new Edit.Insert(ana, 1_000_000, null, null, Side.RIGHT, ".")))
+        .isTrue();
   }
 
   private void assertRoomIsLeft(IntFunction<Edit> next) {
     var takenByStaleHomes = new ArrayList<Edit>();
     for (int home = 0; home < 2; home++) {
-      var stale = new Copy(new Checksum(1));
+      var stale = new StoryReplica(new Checksum(1));
       for (Edit edit = next.apply(made++); fits(stale, edit); edit = next.apply(made++)) {
         stale.addUnsaved(edit, 0, true);
         takenByStaleHomes.add(edit);
       }
     }
-    var copy = new Copy(new Checksum(1));
-    for (Edit edit = next.apply(made++); fits(copy, edit); edit = next.apply(made++)) {
-      copy.addSaved(edit);
+    var replica = new StoryReplica(new Checksum(1));
+    for (Edit edit = next.apply(made++); fits(replica, edit); edit = next.apply(made++)) {
+      replica.addSaved(edit);
     }
 
-    takenByStaleHomes.forEach(copy::addSaved);
+    takenByStaleHomes.forEach(replica::addSaved);
 
-    assertThat(fits(copy, typed(new Author("ben", 1), "Still here."))).isTrue();
+    assertThat(fits(replica, typed(new Author("ben", 1), "Still here."))).isTrue();
   }
 
-  private static boolean fits(Copy copy, Edit edit) {
-    return new StoryShares(copy, QUOTAS).judge(List.of(edit), false) == null;
+  private static boolean fits(StoryReplica replica, Edit edit) {
+    return new StorySpaceLimits(replica, QUOTAS).judge(List.of(edit), false) == null;
   }
 
   private static Edit typed(Author author, String text) {

@@ -11,14 +11,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.quillhouse.sync.wire.Request;
-import org.quillhouse.sync.wire.Wire;
-import org.quillhouse.text.Author;
-import org.quillhouse.text.Edit;
-import org.quillhouse.text.Id;
-import org.quillhouse.text.IdRange;
-import org.quillhouse.text.Side;
-import org.quillhouse.text.Version;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.history.Version;
 
 /// The known ways to take more than one's share of a node. Each stays just within the rate at which
 /// a user may send, since an attacker who is cut off does no harm.
@@ -78,14 +78,14 @@ public enum Attack {
   private static void sendHalfFrames(Attacker attacker) {
     var half = new byte[95_000];
     for (int i = 0; i < CROWD && attacker.hasTime(); i++) {
-      attacker.connect().ifPresent(it -> it.sendFrame(Wire.MAX_REQUEST_BYTES, half));
-      attacker.signInDeaf().ifPresent(it -> it.sendFrame(Wire.MAX_REQUEST_BYTES, half));
+      attacker.connect().ifPresent(it -> it.sendFrame(Protocol.MAX_REQUEST_BYTES, half));
+      attacker.signInDeaf().ifPresent(it -> it.sendFrame(Protocol.MAX_REQUEST_BYTES, half));
     }
   }
 
   private static void crowdARoom(Attacker attacker) {
     List<AttackSocket> crowd = gather(attacker, () -> attacker.open(attacker.busyStory));
-    var whereabouts = new byte[Wire.MAX_WHEREABOUTS_BYTES];
+    var whereabouts = new byte[Protocol.MAX_WHEREABOUTS_BYTES];
     for (AttackSocket socket : crowd) {
       for (int link = LINK + 1; link <= 10; link++) {
         socket.send(new Request.Open(link, attacker.busyStory, Version.EMPTY));

@@ -10,11 +10,11 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import javax.net.SocketFactory;
-import org.quillhouse.sync.wire.Replies;
-import org.quillhouse.sync.wire.Reply;
-import org.quillhouse.sync.wire.Request;
-import org.quillhouse.sync.wire.Requests;
-import org.quillhouse.sync.wire.Wire;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.protocol.RequestCodec;
 
 /// A WebSocket that is cheap enough to have thousands of, and that may stop reading or stop in the
 /// middle of a frame. Any thread may send. A failure only makes it closed.
@@ -30,7 +30,7 @@ final class AttackSocket implements AutoCloseable {
       Sec-WebSocket-Key: a2V5\r
       \r
       """
-          .formatted(Wire.SOCKET_PATH);
+          .formatted(Protocol.SOCKET_PATH);
 
   private final Socket socket;
   private final DataInputStream in;
@@ -60,7 +60,7 @@ final class AttackSocket implements AutoCloseable {
   }
 
   void send(Request request) {
-    byte[] message = Requests.encode(request);
+    byte[] message = RequestCodec.encode(request);
     sendFrame(message.length, message);
   }
 
@@ -90,7 +90,7 @@ final class AttackSocket implements AutoCloseable {
     if (head != BINARY || payload.length < length) {
       throw new IOException("the node hung up");
     }
-    return Replies.decode(payload);
+    return ReplyCodec.decode(payload);
   }
 
   /// From now on hands every reply to `listener`, on a thread of its own.

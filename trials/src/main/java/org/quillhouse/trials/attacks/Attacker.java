@@ -16,13 +16,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import javax.net.SocketFactory;
-import org.quillhouse.sync.wire.Reply;
-import org.quillhouse.sync.wire.Request;
-import org.quillhouse.sync.wire.Wire;
-import org.quillhouse.text.Author;
-import org.quillhouse.text.Batch;
-import org.quillhouse.text.Edit;
-import org.quillhouse.text.Version;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 
@@ -108,7 +108,7 @@ public final class Attacker implements AutoCloseable {
     return connect()
         .filter(socket -> {
           try {
-            socket.send(new Request.Hello(Wire.PROTOCOL, token));
+            socket.send(new Request.Hello(Protocol.PROTOCOL, token));
             Reply reply = socket.read();
             hear(reply);
             if (reply instanceof Reply.Welcome) {

@@ -4,6 +4,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.quillhouse.trials.bench.harness.Barrier;
+import org.quillhouse.trials.bench.harness.ClusterBenchmark;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.LoadRun;
+import org.quillhouse.trials.bench.load.LoadShape;
+import org.quillhouse.trials.bench.load.RunLatencies;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -48,18 +55,18 @@ public final class CapacityBench extends ClusterBenchmark {
   int most = 4_200;
 
   @Override
-  List<Figures> runAll(Meeting meeting) throws IOException {
-    List<Figures> runs = Stream.generate(Figures::new).limit(options.runs).toList();
+  public List<Measurements> runAll(Barrier barrier) throws IOException {
+    List<Measurements> runs = Stream.generate(Measurements::new).limit(options.runs).toList();
     for (int size : options.dir == null ? sizes : List.of(0)) {
       onCluster(
-          meeting,
+          barrier,
           size,
-          rig -> {
-            runs.forEach(figures -> run(rig, figures));
+          testbed -> {
+            runs.forEach(measurements -> run(testbed, measurements));
             return true;
           });
     }
-    for (Figures run : runs) {
+    for (Measurements run : runs) {
       var held = run.all().stream().filter(figure -> figure.unit().equals("laptops")).toList();
       if (held.size() > 1 && held.getFirst().value() > 0) {
         boolean asTargeted = load == Load.DESK && sizes.getFirst() == 3 && sizes.getLast() == 30;
@@ -74,9 +81,9 @@ public final class CapacityBench extends ClusterBenchmark {
   }
 
   @Override
-  void run(Rig rig, Figures figures) {
+  public void run(Testbed testbed, Measurements measurements) {
     var attempts = new ArrayList<Attempt>();
-    int limit = most * rig.meeting().parts();
+    int limit = most * testbed.barrier().parts();
     var best = new Attempt(0, 0, 0, 0, true);
     int missed = 0;
     for (int halvings = 0; halvings < HALVINGS && best.laptops() < limit; ) {
@@ -85,43 +92,45 @@ public final class CapacityBench extends ClusterBenchmark {
         laptops = (best.laptops() + missed) / 2;
         halvings++;
       }
-      attempts.add(attempt(rig, laptops));
+      attempts.add(attempt(testbed, laptops));
       if (attempts.getLast().held()) {
         best = attempts.getLast();
       } else {
         missed = laptops;
       }
     }
-    String label = rig.cluster().nodes().size() + " nodes: ";
-    figures.atLeast(label + "held", "laptops", best.laptops(), null);
-    figures.add(
+    String label = testbed.cluster().nodes().size() + " nodes: ";
+    measurements.atLeast(label + "held", "laptops", best.laptops(), null);
+    measurements.add(
         label + "the search ended at --most, not at a miss", "1 = yes", missed == 0 ? 1 : 0);
-    figures.add(label + "seen p99 there", "ms", best.seenP99());
-    figures.add(
+    measurements.add(label + "seen p99 there", "ms", best.seenP99());
+    measurements.add(
         label + "generator's lateness p99 at the last try", "ms", attempts.getLast().lateP99());
-    figures.atLeast(
+    measurements.atLeast(
         label + "laptops for each busy server core",
         "",
         best.serverCores() == 0 ? 0 : best.laptops() / best.serverCores(),
         load == Load.YARDSTICK ? Double.valueOf(LAPTOPS_A_CORE) : null);
-    figures.attach(label + "attempts", attempts);
+    measurements.attach(label + "attempts", attempts);
   }
 
-  private Attempt attempt(Rig rig, int laptops) {
-    Shape shape =
+  private Attempt attempt(Testbed testbed, int laptops) {
+    LoadShape shape =
         switch (load) {
-          case DESK -> Shape.desks((double) laptops / Shape.desk().laptops());
+          case DESK -> LoadShape.desks((double) laptops / LoadShape.desk().laptops());
           case YARDSTICK ->
-              new Shape(
-                  new Shape.Hot(0, 0, 0, 0, false),
-                  new Shape.Ordinary((int) Math.ceil(laptops / 2.1), laptops, 3, 0, false));
+              new LoadShape(
+                  new LoadShape.Hot(0, 0, 0, 0, false),
+                  new LoadShape.Ordinary((int) Math.ceil(laptops / 2.1), laptops, 3, 0, false));
         };
-    Outcome outcome = Shift.run(rig, shape);
+    RunLatencies latencies = LoadRun.run(testbed, shape);
     double p99 =
-        Math.max(outcome.of(Outcome.Key::hot).seen().p99(), outcome.of(k -> !k.hot()).seen().p99());
-    boolean held = rig.meeting().agree(p99 <= SEEN_P99_MILLIS ? 1 : 0) == 1;
-    rig.say("%,d laptops: %s".formatted(laptops, held ? "held" : "not held"));
+        Math.max(
+            latencies.of(RunLatencies.Key::hot).seen().p99(),
+            latencies.of(k -> !k.hot()).seen().p99());
+    boolean held = testbed.barrier().agree(p99 <= SEEN_P99_MILLIS ? 1 : 0) == 1;
+    testbed.say("%,d laptops: %s".formatted(laptops, held ? "held" : "not held"));
     return new Attempt(
-        laptops, p99, outcome.of(_ -> true).late().p99(), outcome.serverCores(), held);
+        laptops, p99, latencies.of(_ -> true).late().p99(), latencies.serverCores(), held);
   }
 }

@@ -1,5 +1,11 @@
 package org.quillhouse.trials.bench;
 
+import org.quillhouse.trials.bench.harness.ClusterBenchmark;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.LoadRun;
+import org.quillhouse.trials.bench.load.LoadShape;
+import org.quillhouse.trials.bench.load.RunLatencies;
 import picocli.CommandLine.Command;
 
 /// `quillhouse bench desk`, the main job.
@@ -11,11 +17,11 @@ import picocli.CommandLine.Command;
     })
 public final class DeskBench extends ClusterBenchmark {
   @Override
-  void run(Rig rig, Figures figures) {
-    Outcome outcome = Shift.run(rig, Shape.desk().scaled(options.scale));
-    outcome.addWaits(figures, "hot story: ", true, 20.0);
-    outcome.addWaits(figures, "other stories: ", false, 20.0);
-    figures.atMost("refusals", "", outcome.refusals(), 0.0);
-    outcome.addCosts(figures, "", 512.0);
+  public void run(Testbed testbed, Measurements measurements) {
+    RunLatencies latencies = LoadRun.run(testbed, LoadShape.desk().scaled(options.scale));
+    latencies.addWaits(measurements, "hot story: ", true, 20.0);
+    latencies.addWaits(measurements, "other stories: ", false, 20.0);
+    measurements.atMost("refusals", "", latencies.refusals(), 0.0);
+    latencies.addCosts(measurements, "", 512.0);
   }
 }

@@ -2,7 +2,13 @@ package org.quillhouse.trials.bench;
 
 import java.io.IOException;
 import java.util.List;
-import org.quillhouse.trials.bench.Outages.Fault;
+import org.quillhouse.trials.bench.harness.Barrier;
+import org.quillhouse.trials.bench.harness.BenchFailure;
+import org.quillhouse.trials.bench.harness.ClusterBenchmark;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.OutageRun;
+import org.quillhouse.trials.bench.load.OutageRun.Fault;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,15 +30,15 @@ public final class FailoverBench extends ClusterBenchmark {
   List<Fault> faults = List.of(Fault.KILL, Fault.PAUSE);
 
   @Override
-  List<Figures> runAll(Meeting meeting) throws IOException {
+  public List<Measurements> runAll(Barrier barrier) throws IOException {
     if (options.dir == null ? !faults.stream().allMatch(Fault::isLocal) : faults.size() != 1) {
       throw new BenchFailure("--fault is kill or pause, or with --dir any one fault");
     }
-    return super.runAll(meeting);
+    return super.runAll(barrier);
   }
 
   @Override
-  void run(Rig rig, Figures figures) {
-    faults.forEach(fault -> new Outages(rig, fault).run(figures, null));
+  public void run(Testbed testbed, Measurements measurements) {
+    faults.forEach(fault -> new OutageRun(testbed, fault).run(measurements, null));
   }
 }

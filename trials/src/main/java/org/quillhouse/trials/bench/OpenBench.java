@@ -6,7 +6,15 @@ import java.util.stream.IntStream;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
-import org.quillhouse.trials.text.BigStory;
+import org.quillhouse.trials.bench.harness.AnswerCheck;
+import org.quillhouse.trials.bench.harness.Barrier;
+import org.quillhouse.trials.bench.harness.BoundedWaits;
+import org.quillhouse.trials.bench.harness.ClusterBenchmark;
+import org.quillhouse.trials.bench.harness.LatencyHistogram;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.HotStory;
+import org.quillhouse.trials.bench.text.BigStory;
 import picocli.CommandLine.Command;
 
 /// `quillhouse bench open`. An open is timed from the laptop's start, with no connection and an
@@ -25,56 +33,59 @@ public final class OpenBench extends ClusterBenchmark {
   private record Opened(Laptop laptop, Story story, double millis) {}
 
   @Override
-  void run(Rig rig, Figures figures) {
-    rig.beginRun();
-    String ordinary = rig.story("ordinary");
-    String big = rig.story("big");
-    if (rig.meeting().isLeader()) {
-      rig.say("typing the stories");
-      new HotStory(rig, ordinary, ORDINARY_CHARACTERS).typeTheRest();
-      new HotStory(rig, big, options.scaled(BigStory.CHARACTERS)).typeTheRest();
+  public void run(Testbed testbed, Measurements measurements) {
+    testbed.beginRun();
+    String ordinary = testbed.story("ordinary");
+    String big = testbed.story("big");
+    if (testbed.barrier().isLeader()) {
+      testbed.say("typing the stories");
+      new HotStory(testbed, ordinary, ORDINARY_CHARACTERS).typeTheRest();
+      new HotStory(testbed, big, options.scaled(BigStory.CHARACTERS)).typeTheRest();
     }
-    add(figures, "an ordinary story", open(rig, ordinary, ALONE, 1), 100);
-    add(figures, "the big story", open(rig, big, ALONE, 1), 500);
-    Spread crowd = open(rig, big, options.scaled(CROWD), CROWD);
-    figures.add("600 at once, the median", "ms", crowd.median());
-    figures.atMost("600 at once, the last", "ms", crowd.worst(), 3_000.0);
+    add(measurements, "an ordinary story", open(testbed, ordinary, ALONE, 1), 100);
+    add(measurements, "the big story", open(testbed, big, ALONE, 1), 500);
+    LatencyHistogram crowd = open(testbed, big, options.scaled(CROWD), CROWD);
+    measurements.add("600 at once, the median", "ms", crowd.median());
+    measurements.atMost("600 at once, the last", "ms", crowd.worst(), 3_000.0);
   }
 
-  private static void add(Figures figures, String what, Spread waits, double target) {
-    figures.atMost(what + ", median of 10", "ms", waits.median(), target);
-    figures.add(what + ", worst of them", "ms", waits.worst());
+  private static void add(
+      Measurements measurements, String what, LatencyHistogram waits, double target) {
+    measurements.atMost(what + ", median of 10", "ms", waits.median(), target);
+    measurements.add(what + ", worst of them", "ms", waits.worst());
   }
 
-  private static Spread open(Rig rig, String story, int count, int atOnce) {
-    Meeting meeting = rig.meeting();
+  private static LatencyHistogram open(Testbed testbed, String story, int count, int atOnce) {
+    Barrier barrier = testbed.barrier();
     List<Integer> mine =
         IntStream.range(0, count)
-            .filter(i -> atOnce == 1 ? meeting.isLeader() : meeting.owns(i))
+            .filter(i -> atOnce == 1 ? barrier.isLeader() : barrier.owns(i))
             .boxed()
             .toList();
-    rig.say("%d laptops open %s, %d at a time".formatted(count, story, atOnce));
-    meeting.awaitOthers();
+    testbed.say("%d laptops open %s, %d at a time".formatted(count, story, atOnce));
+    barrier.awaitOthers();
     long togetherNanos = System.nanoTime();
     List<Opened> opened =
-        Waits.forEach(
+        BoundedWaits.forEach(
             mine,
             atOnce,
-            i -> open(rig, story, i, atOnce == 1 ? System.nanoTime() : togetherNanos));
-    var waits = new Spread();
-    meeting
+            i -> open(testbed, story, i, atOnce == 1 ? System.nanoTime() : togetherNanos));
+    var waits = new LatencyHistogram();
+    barrier
         .gather(new Waited(opened.stream().map(Opened::millis).toList()), Waited.class)
         .forEach(part -> part.millis().forEach(millis -> waits.add((long) (1000 * millis))));
-    meeting.awaitOthers();
-    var audit = new Audit(rig);
-    opened.forEach(one -> audit.expectEqual(one.story()));
-    audit.checkAll();
-    Waits.forEach(opened, CROWD, one -> one.laptop().stop().thenApply(_ -> true));
+    barrier.awaitOthers();
+    var answerCheck = new AnswerCheck(testbed);
+    opened.forEach(one -> answerCheck.expectEqual(one.story()));
+    answerCheck.checkAll();
+    BoundedWaits.forEach(opened, CROWD, one -> one.laptop().stop().thenApply(_ -> true));
     return waits;
   }
 
-  private static CompletableFuture<Opened> open(Rig rig, String id, int number, long beganNanos) {
-    return rig.start(USER, number, new LaptopListener() {})
+  private static CompletableFuture<Opened> open(
+      Testbed testbed, String id, int number, long beganNanos) {
+    return testbed
+        .start(USER, number, new LaptopListener() {})
         .thenCompose(laptop ->
             laptop
                 .open(id)

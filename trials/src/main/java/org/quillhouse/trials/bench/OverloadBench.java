@@ -6,7 +6,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
-import org.quillhouse.trials.text.Prose;
+import org.quillhouse.trials.bench.harness.AnswerCheck;
+import org.quillhouse.trials.bench.harness.BoundedWaits;
+import org.quillhouse.trials.bench.harness.ClusterBenchmark;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.LoadRun;
+import org.quillhouse.trials.bench.load.LoadShape;
+import org.quillhouse.trials.bench.load.RunLatencies;
+import org.quillhouse.trials.bench.text.ProseGenerator;
 import picocli.CommandLine.Command;
 
 /// `quillhouse bench overload`. The feed runs in the leading part.
@@ -18,27 +26,31 @@ import picocli.CommandLine.Command;
     })
 public final class OverloadBench extends ClusterBenchmark {
   @Override
-  void run(Rig rig, Figures figures) {
-    var shape = new Shape(new Shape.Hot(1, 20_000_000, 1_500, 0, false), Shape.desk().ordinary());
-    try (var shift = new Shift(rig, shape.scaled(options.scale))) {
-      shift.arrive();
-      var feed = new Feed(rig);
-      shift.begin(options.seconds);
-      while (rig.meeting().isLeader() && shift.second() < options.seconds) {
+  public void run(Testbed testbed, Measurements measurements) {
+    var shape =
+        new LoadShape(
+            new LoadShape.Hot(1, 20_000_000, 1_500, 0, false), LoadShape.desk().ordinary());
+    try (var run = new LoadRun(testbed, shape.scaled(options.scale))) {
+      run.arrive();
+      var feed = new Feed(testbed);
+      run.begin(options.seconds);
+      while (testbed.barrier().isLeader() && run.second() < options.seconds) {
         feed.push();
       }
       long fed = feed.savedCharacters();
-      Outcome outcome = shift.end();
-      feed.finish(shift.audit());
-      shift.audit().checkAll();
-      Outcome.Waited others = outcome.of(key -> !key.hot());
-      figures.atMost("other stories: saved p99", "ms", others.saved().p99(), 100.0);
-      figures.atMost("other stories: seen p99", "ms", others.seen().p99(), 100.0);
-      outcome.addWaits(figures, "the overloaded story: ", true, null);
-      figures.add("the feed: saved", "chars/s", (double) fed / options.seconds);
-      figures.add("retryable refusals", "", outcome.retryableRefusals() + feed.retryable.get());
-      figures.atMost("other refusals", "", outcome.otherRefusals() + feed.permanent.get(), 0.0);
-      outcome.addCosts(figures, "", 512.0);
+      RunLatencies latencies = run.end();
+      feed.finish(run.answerCheck());
+      run.answerCheck().checkAll();
+      RunLatencies.Waited others = latencies.of(key -> !key.hot());
+      measurements.atMost("other stories: saved p99", "ms", others.saved().p99(), 100.0);
+      measurements.atMost("other stories: seen p99", "ms", others.seen().p99(), 100.0);
+      latencies.addWaits(measurements, "the overloaded story: ", true, null);
+      measurements.add("the feed: saved", "chars/s", (double) fed / options.seconds);
+      measurements.add(
+          "retryable refusals", "", latencies.retryableRefusals() + feed.retryable.get());
+      measurements.atMost(
+          "other refusals", "", latencies.otherRefusals() + feed.permanent.get(), 0.0);
+      latencies.addCosts(measurements, "", 512.0);
     }
   }
 
@@ -50,7 +62,7 @@ public final class OverloadBench extends ClusterBenchmark {
     private static final int PASTES_A_STORY = 200;
     private static final int STORIES_AHEAD = 4;
 
-    private final Rig rig;
+    private final Testbed testbed;
     private final Laptop laptop;
     private final String text;
     private final List<String> stories = new ArrayList<>();
@@ -58,18 +70,18 @@ public final class OverloadBench extends ClusterBenchmark {
     private final AtomicInteger retryable = new AtomicInteger();
     private final AtomicInteger permanent = new AtomicInteger();
 
-    Feed(Rig rig) {
-      this.rig = rig;
-      laptop = rig.start(USER, 0, this).join();
-      text = new Prose(rig.random(USER)).next(PASTES_A_STORY * PASTE_CHARACTERS);
+    Feed(Testbed testbed) {
+      this.testbed = testbed;
+      laptop = testbed.start(USER, 0, this).join();
+      text = new ProseGenerator(testbed.random(USER)).next(PASTES_A_STORY * PASTE_CHARACTERS);
     }
 
     void push() {
       if (stories.size() - savedStories.get() >= STORIES_AHEAD) {
-        Waits.sleepMillis(1);
+        BoundedWaits.sleepMillis(1);
         return;
       }
-      stories.add(rig.story("feed-" + stories.size()));
+      stories.add(testbed.story("feed-" + stories.size()));
       try (Story story = laptop.open(stories.getLast()).join()) {
         for (int at = 0; at < text.length(); at += PASTE_CHARACTERS) {
           story.insert(at, text.substring(at, at + PASTE_CHARACTERS));
@@ -81,10 +93,10 @@ public final class OverloadBench extends ClusterBenchmark {
       return (long) savedStories.get() * text.length();
     }
 
-    void finish(Audit audit) {
-      Waits.until(() -> savedStories.get() == stories.size(), 300, "the feed is not saved");
+    void finish(AnswerCheck answerCheck) {
+      BoundedWaits.until(() -> savedStories.get() == stories.size(), 300, "the feed is not saved");
       laptop.stop().join();
-      stories.forEach(story -> audit.expectSaved(story, USER, text.length()));
+      stories.forEach(story -> answerCheck.expectSaved(story, USER, text.length()));
     }
 
     @Override

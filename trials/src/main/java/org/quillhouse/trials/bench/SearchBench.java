@@ -16,10 +16,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
-import org.quillhouse.node.desk.Listing;
+import org.quillhouse.node.search.SearchResult;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.trials.bench.fixture.OldStories;
+import org.quillhouse.trials.bench.harness.Barrier;
+import org.quillhouse.trials.bench.harness.BenchFailure;
+import org.quillhouse.trials.bench.harness.BoundedWaits;
+import org.quillhouse.trials.bench.harness.ClusterBenchmark;
+import org.quillhouse.trials.bench.harness.LatencyHistogram;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.ResourceUsage;
+import org.quillhouse.trials.bench.harness.Testbed;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import picocli.CommandLine.Command;
@@ -60,7 +69,7 @@ public final class SearchBench extends ClusterBenchmark {
   int stories = 1_000_000;
 
   @SuppressWarnings("NullAway.Init")
-  private Archive archive;
+  private OldStories oldStories;
 
   private final Map<Integer, String> latest = new HashMap<>();
   private String token = "";
@@ -68,99 +77,104 @@ public final class SearchBench extends ClusterBenchmark {
   private int asked;
 
   @Override
-  List<Figures> runAll(Meeting meeting) throws IOException {
+  public List<Measurements> runAll(Barrier barrier) throws IOException {
     if (options.dir != null) {
       throw new BenchFailure(
           "this benchmark fills the disks of its own cluster, and takes no --dir");
     }
-    archive = new Archive(options.scaled(stories), options.seed);
-    for (int story = Math.max(0, archive.size() - SCANNED); story < archive.size(); story++) {
+    oldStories = new OldStories(options.scaled(stories), options.seed);
+    for (int story = Math.max(0, oldStories.size() - SCANNED); story < oldStories.size(); story++) {
       latest.put(story, wordsOf(story));
     }
     return onCluster(
-        meeting,
+        barrier,
         options.nodes,
-        rig -> {
-          var cluster = (LocalCluster) rig.cluster();
-          token = cluster.token(archive.writer(0), "reader");
-          rig.say("filling the disks");
+        testbed -> {
+          var cluster = (LocalCluster) testbed.cluster();
+          token = cluster.token(oldStories.writer(0), "reader");
+          testbed.say("filling the disks");
           cluster.kill(cluster.nodes());
-          Waits.inParallel(
+          BoundedWaits.inParallel(
               cluster.nodes(),
               DISKS_AT_ONCE,
               node -> {
-                archive.putOn(node);
+                oldStories.putOn(node);
                 return true;
               });
           cluster.nodes().forEach(cluster::start);
           cluster.awaitReady();
           long began = System.nanoTime();
-          awaitIndexed(rig);
+          awaitIndexed(testbed);
           indexingSeconds = (System.nanoTime() - began) / 1e9;
-          return repeat(rig);
+          return repeat(testbed);
         });
   }
 
   @Override
-  String checked() {
+  public String checked() {
     return "Every answer was in order, had only stories that fit, and lacked none looked for.";
   }
 
   @Override
-  void run(Rig rig, Figures figures) {
-    awaitIndexed(rig);
-    rig.beginRun();
-    figures.add("stories", "", archive.size());
-    figures.add("indexing them from nothing", "s", indexingSeconds);
-    List<Node> nodes = rig.cluster().nodes();
-    ask(rig, nodes, options.warmUpSeconds, new Figures(), "");
-    Usage before = Usage.read(rig.cluster());
+  public void run(Testbed testbed, Measurements measurements) {
+    awaitIndexed(testbed);
+    testbed.beginRun();
+    measurements.add("stories", "", oldStories.size());
+    measurements.add("indexing them from nothing", "s", indexingSeconds);
+    List<Node> nodes = testbed.cluster().nodes();
+    ask(testbed, nodes, options.warmUpSeconds, new Measurements(), "");
+    ResourceUsage before = ResourceUsage.read(testbed.cluster());
     int askedBefore = asked;
-    ask(rig, nodes, options.seconds, figures, "");
+    ask(testbed, nodes, options.seconds, measurements, "");
     double cores =
-        Usage.read(rig.cluster()).since(before).stream().mapToDouble(Usage.Load::cores).sum();
+        ResourceUsage.read(testbed.cluster()).since(before).stream()
+            .mapToDouble(ResourceUsage.Load::cores)
+            .sum();
     int questions = (asked - askedBefore) * Kind.values().length;
-    figures.add("all nodes' CPU for a question", "ms", cores * options.seconds * 1000 / questions);
-    figures.add("a change tops the list, worst of ten", "ms", worstFreshnessMillis(rig));
+    measurements.add(
+        "all nodes' CPU for a question", "ms", cores * options.seconds * 1000 / questions);
+    measurements.add("a change tops the list, worst of ten", "ms", worstFreshnessMillis(testbed));
     double largest =
         nodes.stream()
-            .mapToDouble(node -> rig.cluster().metric(node, "process_resident_memory_bytes"))
+            .mapToDouble(node -> testbed.cluster().metric(node, "process_resident_memory_bytes"))
             .max()
             .orElseThrow();
-    figures.add("largest node", "MB", largest / (1 << 20));
+    measurements.add("largest node", "MB", largest / (1 << 20));
 
-    var cluster = (LocalCluster) rig.cluster();
+    var cluster = (LocalCluster) testbed.cluster();
     String rack = nodes.getFirst().rack();
     List<Node> lost = nodes.stream().filter(node -> node.rack().equals(rack)).toList();
     cluster.kill(lost);
     List<Node> left = nodes.stream().filter(node -> !lost.contains(node)).toList();
-    ask(rig, left, options.seconds, figures, "rack down: ");
+    ask(testbed, left, options.seconds, measurements, "rack down: ");
     lost.forEach(cluster::start);
     cluster.awaitReady();
   }
 
-  private void awaitIndexed(Rig rig) {
+  private void awaitIndexed(Testbed testbed) {
     long deadline = System.nanoTime() + INDEXING_SECONDS * 1_000_000_000L;
-    for (int copies, tries = 0; (copies = coveredCopies(rig)) < Placement.HOMES * Shards.COUNT; ) {
+    for (int copies, tries = 0;
+        (copies = coveredCopies(testbed)) < Placement.HOMES * Shards.COUNT; ) {
       if (System.nanoTime() - deadline > 0) {
         throw new BenchFailure("the indexes did not catch up");
       }
       if (tries++ % 20 == 0) {
-        rig.say(copies + " copies of shards are indexed");
+        testbed.say(copies + " copies of shards are indexed");
       }
-      Waits.sleepMillis(1_000);
+      BoundedWaits.sleepMillis(1_000);
     }
   }
 
-  private int coveredCopies(Rig rig) {
+  private int coveredCopies(Testbed testbed) {
     Map<String, Object> everything =
         Map.of(
             "question", Map.of("words", "", "writer", "", "limit", 1),
             "shards", IntStream.range(0, Shards.COUNT).toArray());
-    String admin = rig.cluster().adminToken();
-    return rig.cluster().nodes().stream()
+    String admin = testbed.cluster().adminToken();
+    return testbed.cluster().nodes().stream()
         .map(node ->
-            rig.post(node, "/api/desk/part", everything, admin)
+            testbed
+                .post(node, "/api/desk/part", everything, admin)
                 .thenApply(answer -> answer.path("covered").size())
                 .exceptionally(_ -> 0))
         .toList()
@@ -169,31 +183,33 @@ public final class SearchBench extends ClusterBenchmark {
         .sum();
   }
 
-  private void ask(Rig rig, List<Node> nodes, int seconds, Figures figures, String when) {
-    RandomGenerator random = rig.random("questions " + asked);
-    List<Spread> spreads = Arrays.stream(Kind.values()).map(_ -> new Spread()).toList();
+  private void ask(
+      Testbed testbed, List<Node> nodes, int seconds, Measurements measurements, String when) {
+    RandomGenerator random = testbed.random("questions " + asked);
+    List<LatencyHistogram> histograms =
+        Arrays.stream(Kind.values()).map(_ -> new LatencyHistogram()).toList();
     int partial = 0;
     for (long end = System.nanoTime() + seconds * 1_000_000_000L; System.nanoTime() - end < 0; ) {
       for (Kind kind : Kind.values()) {
-        int source = random.nextInt(archive.size());
+        int source = random.nextInt(oldStories.size());
         int limit = 30 + asked % 41;
         Query query = draw(kind, source, random);
         Node node = nodes.get(random.nextInt(nodes.size()));
         long began = System.nanoTime();
-        Listing listing = get(rig, node, query.parameters() + "&limit=" + limit);
-        spreads.get(kind.ordinal()).add((System.nanoTime() - began) / 1000);
-        partial += listing.partial() ? 1 : 0;
-        check(query, limit, source, listing);
+        SearchResult result = get(testbed, node, query.parameters() + "&limit=" + limit);
+        histograms.get(kind.ordinal()).add((System.nanoTime() - began) / 1000);
+        partial += result.partial() ? 1 : 0;
+        check(query, limit, source, result);
       }
       asked++;
     }
     for (Kind kind : Kind.values()) {
-      Spread spread = spreads.get(kind.ordinal());
-      figures.add(when + kind.label + ": median", "ms", spread.median());
-      figures.atMost(when + kind.label + ": p99", "ms", spread.p99(), TARGET_MILLIS);
+      LatencyHistogram histogram = histograms.get(kind.ordinal());
+      measurements.add(when + kind.label + ": median", "ms", histogram.median());
+      measurements.atMost(when + kind.label + ": p99", "ms", histogram.p99(), TARGET_MILLIS);
     }
-    figures.add(when + "questions of each kind", "", (double) spreads.getFirst().count());
-    figures.atMost(when + "partial answers", "", partial, 0.0);
+    measurements.add(when + "questions of each kind", "", (double) histograms.getFirst().count());
+    measurements.atMost(when + "partial answers", "", partial, 0.0);
   }
 
   /// Words are drawn from a story, so the common ones come up as often as they occur.
@@ -205,8 +221,8 @@ public final class SearchBench extends ClusterBenchmark {
     String three = String.join(" ", words.subList(at, at + 3));
     return switch (kind) {
       case LIST -> new Query("mine=false", _ -> true);
-      case MINE -> new Query("mine=true", n -> archive.writer(n).equals(archive.writer(0)));
-      case RARE -> new Query(search(archive.ownWord(story)), n -> n == story);
+      case MINE -> new Query("mine=true", n -> oldStories.writer(n).equals(oldStories.writer(0)));
+      case RARE -> new Query(search(oldStories.ownWord(story)), n -> n == story);
       case WORDS -> new Query(search(one + " " + other), n -> has(n, one) && has(n, other));
       case PHRASE -> new Query(search('"' + three + '"'), n -> has(n, three));
     };
@@ -214,40 +230,40 @@ public final class SearchBench extends ClusterBenchmark {
 
   /// An answer has only stories that fit, latest first. Unless it says that it is partial, it
   /// leaves out none of the latest [#SCANNED], nor `source`, except to keep to its limit.
-  private void check(Query query, int limit, int source, Listing listing) {
+  private void check(Query query, int limit, int source, SearchResult result) {
     List<Integer> found =
-        listing.stories().stream()
-            .map(card -> archive.numberOf(card.id()))
+        result.stories().stream()
+            .map(summary -> oldStories.numberOf(summary.id()))
             .dropWhile(number -> number < 0)
             .toList();
-    int oldest = listing.stories().size() < limit || found.isEmpty() ? 0 : found.getLast();
+    int oldest = result.stories().size() < limit || found.isEmpty() ? 0 : found.getLast();
     boolean right =
-        listing.stories().size() <= limit
+        result.stories().size() <= limit
             && found.equals(found.stream().distinct().sorted(Comparator.reverseOrder()).toList())
             && found.stream().allMatch(number -> number >= 0 && query.fits().test(number))
-            && (listing.partial()
+            && (result.partial()
                 || Stream.concat(Stream.of(source), latest.keySet().stream())
                     .filter(number -> number >= oldest && query.fits().test(number))
                     .allMatch(found::contains));
     if (!right) {
-      throw new BenchFailure("the answer to " + query.parameters() + " is wrong: " + listing);
+      throw new BenchFailure("the answer to " + query.parameters() + " is wrong: " + result);
     }
   }
 
   /// From a key in a new story, and then in the same story again, until a node lists it first.
-  private double worstFreshnessMillis(Rig rig) {
-    List<Node> nodes = rig.cluster().nodes();
-    Laptop laptop = rig.start(archive.writer(0), 0, new LaptopListener() {}).join();
+  private double worstFreshnessMillis(Testbed testbed) {
+    List<Node> nodes = testbed.cluster().nodes();
+    Laptop laptop = testbed.start(oldStories.writer(0), 0, new LaptopListener() {}).join();
     long worstNanos = 0;
     for (int i = 0; i < FRESHNESS_TRIES; i++) {
       Node node = nodes.get(i % nodes.size());
-      try (Story story = laptop.open(rig.story("fresh-" + i % (FRESHNESS_TRIES / 2))).join()) {
+      try (Story story = laptop.open(testbed.story("fresh-" + i % (FRESHNESS_TRIES / 2))).join()) {
         long began = System.nanoTime();
         story.type("Z");
-        Waits.until(
+        BoundedWaits.until(
             () ->
-                get(rig, node, "limit=1").stories().stream()
-                    .anyMatch(card -> card.id().equals(story.id())),
+                get(testbed, node, "limit=1").stories().stream()
+                    .anyMatch(summary -> summary.id().equals(story.id())),
             60,
             "a change never reached the list");
         worstNanos = Math.max(worstNanos, System.nanoTime() - began);
@@ -264,15 +280,15 @@ public final class SearchBench extends ClusterBenchmark {
   /// With a space on each side of every word.
   private String wordsOf(int story) {
     String kept = latest.get(story);
-    return kept != null ? kept : " " + archive.text(story).replaceAll("\\s+", " ") + " ";
+    return kept != null ? kept : " " + oldStories.text(story).replaceAll("\\s+", " ") + " ";
   }
 
   private static String search(String words) {
     return "q=" + URLEncoder.encode(words, UTF_8);
   }
 
-  private Listing get(Rig rig, Node node, String parameters) {
-    JsonNode answer = rig.get(node, "/api/stories?" + parameters, token).join();
-    return JsonMapper.shared().treeToValue(answer, Listing.class);
+  private SearchResult get(Testbed testbed, Node node, String parameters) {
+    JsonNode answer = testbed.get(node, "/api/stories?" + parameters, token).join();
+    return JsonMapper.shared().treeToValue(answer, SearchResult.class);
   }
 }

@@ -1,7 +1,7 @@
-/// The benchmarks that run on a cluster. Each is a [ClusterBenchmark], and most are one [Shift] of
-/// some [Shape].
+/// The benchmarks that run on a cluster. Each is a `ClusterBenchmark`, and most are one `LoadRun`
+/// of some `LoadShape`.
 ///
 /// Typing is open-loop, and is timed from when a key was due: to its acknowledgement (*saved*), and
 /// to the moment that the last watcher has it in its text (*seen*). No time is printed until an
-/// [Audit] has found every copy equal and nothing saved missing.
+/// `AnswerCheck` has found every copy equal and nothing saved missing.
 package org.quillhouse.trials.bench;

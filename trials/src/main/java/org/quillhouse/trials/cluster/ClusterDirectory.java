@@ -23,8 +23,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.http.NodeClient;
-import org.quillhouse.node.signin.Tokens;
-import org.quillhouse.sync.Role;
+import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.UserRole;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -94,7 +94,7 @@ public class ClusterDirectory implements AutoCloseable {
 
   public final String token(String user, String role) {
     new ClusterFolder(dir).tokenHolders().add(List.of(user));
-    return issuer.issue(user, Role.valueOf(role.toUpperCase(Locale.ROOT)), TOKEN_LIFETIME);
+    return issuer.issue(user, UserRole.valueOf(role.toUpperCase(Locale.ROOT)), TOKEN_LIFETIME);
   }
 
   /// A request for `path` on a node, with no token yet.

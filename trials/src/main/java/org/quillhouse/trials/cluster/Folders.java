@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.quillhouse.node.disk.FolderTree;
+import org.quillhouse.node.disk.FileTrees;
 
 /// Whole folders, copied and deleted as an operator would, while nothing writes to them.
 public final class Folders {
@@ -14,7 +14,7 @@ public final class Folders {
   public static void delete(Path folder) {
     try {
       if (Files.exists(folder)) {
-        FolderTree.delete(folder);
+        FileTrees.delete(folder);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -25,7 +25,7 @@ public final class Folders {
   public static void replace(Path to, Path from) {
     try (var paths = Files.walk(from)) {
       // The folder itself stays, since a disk may be mounted on it.
-      FolderTree.empty(Files.createDirectories(to));
+      FileTrees.empty(Files.createDirectories(to));
       for (Path path : paths.skip(1).toList()) {
         Files.copy(path, to.resolve(from.relativize(path)));
       }

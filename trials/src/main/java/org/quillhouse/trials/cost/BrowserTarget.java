@@ -14,13 +14,13 @@ import java.util.Set;
 /// Measures the editor's replica, its review and its History, which `web/bench/cost.ts` runs in
 /// Node.js. That engine does not count what is allocated.
 final class BrowserTarget implements CostTarget, AutoCloseable {
-  private final Set<Measure> measures;
+  private final Set<CostMetric> metrics;
   private final Process process;
   private final BufferedWriter requests;
   private final BufferedReader replies;
 
-  BrowserTarget(Set<Measure> measures) throws IOException {
-    this.measures = measures;
+  BrowserTarget(Set<CostMetric> metrics) throws IOException {
+    this.metrics = metrics;
     Path run = Path.of(System.getProperty("quillhouse.root"), "web", "run");
     process =
         new ProcessBuilder(run.toString(), "cost")
@@ -36,7 +36,7 @@ final class BrowserTarget implements CostTarget, AutoCloseable {
   }
 
   @Override
-  public Map<Measure, Long> measure(List<Offer> offers) {
+  public Map<CostMetric, Long> measure(List<EncodedEdits> offers) {
     List<String> batches =
         offers.stream().map(offer -> Base64.getEncoder().encodeToString(offer.bytes())).toList();
     try {
@@ -47,10 +47,10 @@ final class BrowserTarget implements CostTarget, AutoCloseable {
         throw new IllegalStateException("the editor's replica has crashed");
       }
       int space = reply.indexOf(' ');
-      var cost = new EnumMap<Measure, Long>(Measure.class);
-      cost.put(Measure.CPU_NANOS, Long.valueOf(reply.substring(0, space)));
-      cost.put(Measure.KEPT_BYTES, Long.valueOf(reply.substring(space + 1)));
-      cost.keySet().retainAll(measures);
+      var cost = new EnumMap<CostMetric, Long>(CostMetric.class);
+      cost.put(CostMetric.CPU_NANOS, Long.valueOf(reply.substring(0, space)));
+      cost.put(CostMetric.KEPT_BYTES, Long.valueOf(reply.substring(space + 1)));
+      cost.keySet().retainAll(metrics);
       return cost;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

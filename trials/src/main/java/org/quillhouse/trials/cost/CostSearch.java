@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.quillhouse.text.Batch;
-import org.quillhouse.text.Edit;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
 
-/// Looks for the [Recipe]s that cost one target the most. It keeps the worst so far for each
+/// Looks for the [EditRecipe]s that cost one target the most. It keeps the worst so far for each
 /// [Ratio], and mostly tries small changes to those.
 final class CostSearch {
   /// Enough for deflate to do its best, and little enough that a node holds back all of one that
@@ -37,14 +37,14 @@ final class CostSearch {
     }
   }
 
-  record Ratio(Measure measure, Size size) {
+  record Ratio(CostMetric measure, Size size) {
     @Override
     public String toString() {
       return measure.unit + " for each " + size.unit;
     }
   }
 
-  record Worst(Ratio ratio, double value, Recipe recipe) {}
+  record Worst(Ratio ratio, double value, EditRecipe recipe) {}
 
   private final CostTarget target;
   private final int maxWeight;
@@ -53,16 +53,17 @@ final class CostSearch {
       new TreeMap<>(Comparator.comparing(Ratio::measure).thenComparing(Ratio::size));
 
   /// What a story of one character costs.
-  private final Map<Measure, Long> overhead = new EnumMap<>(Measure.class);
+  private final Map<CostMetric, Long> overhead = new EnumMap<>(CostMetric.class);
 
   /// @param maxWeight of one recipe's edits
   CostSearch(CostTarget target, int maxWeight, long seed) {
     this.target = target;
     this.maxWeight = maxWeight;
     random = new SplittableRandom(seed);
-    List<Offer> least = List.of(Offer.of(EditGenerator.run(Recipe.of(), maxWeight)));
+    List<EncodedEdits> least =
+        List.of(EncodedEdits.of(EditGenerator.run(EditRecipe.of(), maxWeight)));
     for (int run = 0; run < 3; run++) {
-      target.measure(least).forEach((measure, cost) -> overhead.merge(measure, cost, Math::min));
+      target.measure(least).forEach((metric, cost) -> overhead.merge(metric, cost, Math::min));
     }
   }
 
@@ -72,10 +73,10 @@ final class CostSearch {
 
   void tryAnother() {
     if (worst.isEmpty() || random.nextInt(4) == 0) {
-      tryRecipe(Recipe.random(random));
+      tryRecipe(EditRecipe.random(random));
       return;
     }
-    Recipe recipe = pick();
+    EditRecipe recipe = pick();
     do {
       recipe = recipe.mutated(pick(), random);
     } while (random.nextBoolean());
@@ -84,15 +85,15 @@ final class CostSearch {
 
   /// A recipe that seems the worst so far is run again and gets the lower figure, since compiling
   /// and collecting only ever add to one.
-  void tryRecipe(Recipe recipe) {
+  void tryRecipe(EditRecipe recipe) {
     List<Edit> edits = EditGenerator.run(recipe, maxWeight);
-    List<Offer> offers = Offer.cut(edits, OFFER_WEIGHT);
+    List<EncodedEdits> offers = EncodedEdits.cut(edits, OFFER_WEIGHT);
     long sentBytes = offers.stream().mapToLong(offer -> offer.bytes().length).sum();
     long plainBytes = Batch.encode(edits).length;
     try {
       var cost = new EnumMap<>(target.measure(offers));
       if (!records(recipe, cost, sentBytes, plainBytes).isEmpty()) {
-        target.measure(offers).forEach((measure, again) -> cost.merge(measure, again, Math::min));
+        target.measure(offers).forEach((metric, again) -> cost.merge(metric, again, Math::min));
         records(recipe, cost, sentBytes, plainBytes).forEach(it -> worst.put(it.ratio(), it));
       }
     } catch (RuntimeException | OutOfMemoryError e) {
@@ -101,13 +102,13 @@ final class CostSearch {
   }
 
   private List<Worst> records(
-      Recipe recipe, Map<Measure, Long> costs, long sentBytes, long plainBytes) {
+      EditRecipe recipe, Map<CostMetric, Long> costs, long sentBytes, long plainBytes) {
     var records = new ArrayList<Worst>();
-    costs.forEach((measure, cost) -> {
+    costs.forEach((metric, cost) -> {
       for (Size size : Size.values()) {
-        var ratio = new Ratio(measure, size);
+        var ratio = new Ratio(metric, size);
         double bytes = Math.max(size.leastBytes, size == Size.SENT ? sentBytes : plainBytes);
-        double value = (cost - overhead.getOrDefault(measure, 0L)) / bytes;
+        double value = (cost - overhead.getOrDefault(metric, 0L)) / bytes;
         Worst before = worst.get(ratio);
         if (before == null || value > before.value()) {
           records.add(new Worst(ratio, value, recipe));
@@ -117,7 +118,7 @@ final class CostSearch {
     return records;
   }
 
-  private Recipe pick() {
+  private EditRecipe pick() {
     return List.copyOf(worst.values()).get(random.nextInt(worst.size())).recipe();
   }
 }

@@ -8,5 +8,5 @@ interface CostTarget {
   String name();
 
   /// Starts from an empty story each time.
-  Map<Measure, Long> measure(List<Offer> offers);
+  Map<CostMetric, Long> measure(List<EncodedEdits> offers);
 }

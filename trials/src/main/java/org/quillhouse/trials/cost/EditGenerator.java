@@ -6,18 +6,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.text.Author;
-import org.quillhouse.text.Edit;
-import org.quillhouse.text.Id;
-import org.quillhouse.text.IdRange;
-import org.quillhouse.text.Side;
-import org.quillhouse.text.Stamp;
-import org.quillhouse.trials.cost.Recipe.Act;
-import org.quillhouse.trials.cost.Recipe.Aim;
-import org.quillhouse.trials.cost.Recipe.Loop;
-import org.quillhouse.trials.cost.Recipe.Move;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.trials.cost.EditRecipe.Act;
+import org.quillhouse.trials.cost.EditRecipe.Aim;
+import org.quillhouse.trials.cost.EditRecipe.Loop;
+import org.quillhouse.trials.cost.EditRecipe.Move;
 
-/// Runs a [Recipe]. Its edits are all valid, all by one user, and in an order in which they apply.
+/// Runs a [EditRecipe]. Its edits are all valid, all by one user, and in an order in which they
+/// apply.
 final class EditGenerator {
   static final String USER = "mallory";
 
@@ -40,7 +41,7 @@ final class EditGenerator {
 
   /// Each loop stops early once it has used half of what is left of `maxWeight`, but for the last,
   /// which may use it all.
-  static List<Edit> run(Recipe recipe, int maxWeight) {
+  static List<Edit> run(EditRecipe recipe, int maxWeight) {
     var generator = new EditGenerator();
     generator.add(Move.plain(Act.INSERT_RIGHT, Aim.ROOT, 1));
     for (int i = 0; i < recipe.loops().size(); i++) {
@@ -59,7 +60,7 @@ final class EditGenerator {
     if (number > Id.MAX_STEPS / 2) {
       return;
     }
-    Stamp stamp = stamp(move, author);
+    CausalStamp stamp = stamp(move, author);
     int noteLength = Math.min(move.length() - 1, MAX_NOTE_LENGTH);
     Edit edit =
         switch (move.act()) {
@@ -85,7 +86,7 @@ final class EditGenerator {
     weight += edit.weight();
   }
 
-  private Edit insert(Move move, Author author, int number, @Nullable Stamp stamp) {
+  private Edit insert(Move move, Author author, int number, @Nullable CausalStamp stamp) {
     IdRange at = move.aim() == Aim.ROOT ? null : target(move.aim(), 1);
     Id parent = at == null ? null : new Id(at.author(), at.from());
     Side side = at != null && move.act() == Act.INSERT_LEFT ? Side.LEFT : Side.RIGHT;
@@ -127,17 +128,17 @@ final class EditGenerator {
     return new IdRange(run.author(), from, Math.min(run.to(), from + length));
   }
 
-  private @Nullable Stamp stamp(Move move, Author author) {
+  private @Nullable CausalStamp stamp(Move move, Author author) {
     List<Id> saw =
         switch (move.sight()) {
           case UNSTAMPED, NOTHING -> List.of();
           case LAST_WRITER -> List.of(new Id(edits.getLast().author(), edits.getLast().end() - 1));
           case OLD_STEPS ->
-              authors.stream().limit(Stamp.MAX_SAW).map(other -> new Id(other, 0)).toList();
+              authors.stream().limit(CausalStamp.MAX_SAW).map(other -> new Id(other, 0)).toList();
         };
-    return move.sight() == Recipe.Sight.UNSTAMPED
+    return move.sight() == EditRecipe.Sight.UNSTAMPED
         ? null
-        : new Stamp(0, saw.stream().filter(id -> !id.author().equals(author)).toList());
+        : new CausalStamp(0, saw.stream().filter(id -> !id.author().equals(author)).toList());
   }
 
   private String text(Move move, int length) {

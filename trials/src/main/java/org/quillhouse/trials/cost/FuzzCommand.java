@@ -38,7 +38,7 @@ public final class FuzzCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ((Logger) LoggerFactory.getLogger("org.quillhouse.sync")).setLevel(Level.OFF);
-    Set<Measure> all = EnumSet.allOf(Measure.class);
+    Set<CostMetric> all = EnumSet.allOf(CostMetric.class);
     for (Part part : parts) {
       switch (part) {
         case NODES -> search(JavaTarget.threeNodes(all));

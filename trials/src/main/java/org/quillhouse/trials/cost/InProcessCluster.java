@@ -21,24 +21,24 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Receiver;
-import org.quillhouse.sync.Role;
-import org.quillhouse.sync.node.Charter;
-import org.quillhouse.sync.node.Disk;
-import org.quillhouse.sync.node.Doorman;
-import org.quillhouse.sync.node.Layout;
+import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.Reading;
-import org.quillhouse.sync.node.Supervisor;
-import org.quillhouse.sync.node.Surroundings;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.NodeListener;
+import org.quillhouse.sync.node.env.NodePorts;
+import org.quillhouse.sync.node.env.NodeSettings;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.quota.Limit;
-import org.quillhouse.text.Manuscript;
+import org.quillhouse.text.TextSnapshot;
 
 /// Real [Node]s on the caller's thread, with disks in memory and a network that takes no time.
 ///
 /// Unlike the simulator it breaks nothing and checks nothing, so nearly all the time and memory
 /// that the thread uses are the nodes' own. A token is its user's name, and one that starts with
 /// `editor` has that role.
-final class InProcessCluster implements Clock, Supervisor {
+final class InProcessCluster implements Clock, NodeListener {
   private static final long HEAP_BYTES = 512L << 20;
   private static final int PATIENCE_MILLIS = 20_000;
 
@@ -64,11 +64,11 @@ final class InProcessCluster implements Clock, Supervisor {
             .toList();
     for (Member member : members) {
       var disk = new MemoryDisk();
-      disk.apply(Layout.firstMarks(member.name(), members));
+      disk.apply(DiskLayout.firstMarks(member.name(), members));
       var node =
           new Node(
-              new Charter(member, members, members, 1, heapBytes, limits),
-              new Surroundings(
+              new NodeSettings(member, members, members, 1, heapBytes, limits),
+              new NodePorts(
                   this,
                   new SplittableRandom(names.size()),
                   disk,
@@ -96,12 +96,12 @@ final class InProcessCluster implements Clock, Supervisor {
   }
 
   /// What `node` answers to a read of the story, which must exist.
-  Manuscript read(Node node, String story) {
-    var answers = new ArrayList<Reading<Manuscript>>();
+  TextSnapshot read(Node node, String story) {
+    var answers = new ArrayList<ReadResult<TextSnapshot>>();
     node.readText(story, answers::add);
     runUntil(() -> !answers.isEmpty());
-    if (answers.getFirst() instanceof Reading.Found(Manuscript manuscript)) {
-      return manuscript;
+    if (answers.getFirst() instanceof ReadResult.Found(TextSnapshot snapshot)) {
+      return snapshot;
     }
     throw new IllegalStateException("a read of " + story + " gives " + answers);
   }
@@ -166,9 +166,9 @@ final class InProcessCluster implements Clock, Supervisor {
     return Objects.requireNonNull(names.get(node));
   }
 
-  private static Doorman.Verdict checkToken(String token) {
-    Role role = token.startsWith("editor") ? Role.EDITOR : Role.REPORTER;
-    return new Doorman.Pass(token, role, Long.MAX_VALUE);
+  private static Authenticator.Verdict checkToken(String token) {
+    UserRole role = token.startsWith("editor") ? UserRole.EDITOR : UserRole.REPORTER;
+    return new Authenticator.Pass(token, role, Long.MAX_VALUE);
   }
 
   private Connection dialNode(String url, Receiver receiver) {

@@ -10,26 +10,26 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.quota.Limit;
-import org.quillhouse.sync.wire.Wire;
-import org.quillhouse.text.Author;
-import org.quillhouse.text.Batch;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
 
 /// Measures code that runs on this thread: a cluster's core, or the Java laptop's replica.
 ///
 /// @param prepare does what is not measured, and returns the work, which returns what it keeps
 record JavaTarget(
-    String name, Set<Measure> measures, Function<List<Offer>, Supplier<Object>> prepare)
+    String name, Set<CostMetric> measures, Function<List<EncodedEdits>, Supplier<Object>> prepare)
     implements CostTarget {
   private static final String STORY = "story";
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   /// Three homes save the edits. One is then asked for the text, and another opens the story.
-  static JavaTarget threeNodes(Set<Measure> measures) {
+  static JavaTarget threeNodes(Set<CostMetric> metrics) {
     return new JavaTarget(
         "three nodes",
-        measures,
+        metrics,
         offers -> {
           // A sender who is slowed down costs as much in the end, and idle time would blur that.
           var cluster = new InProcessCluster(3, Map.of(Limit.WEIGHT_PER_SECOND, 1L << 40));
@@ -47,18 +47,18 @@ record JavaTarget(
   }
 
   /// One replica follows the edits as they come. Another loads them, and is read and typed in.
-  static JavaTarget laptop(Set<Measure> measures) {
+  static JavaTarget laptop(Set<CostMetric> metrics) {
     return new JavaTarget(
         "Java laptop",
-        measures,
+        metrics,
         offers ->
             () -> {
               var watching = new Replica();
-              for (Offer offer : offers) {
-                Batch.decode(offer.bytes(), Wire.MAX_BATCH_WEIGHT)
+              for (EncodedEdits offer : offers) {
+                Batch.decode(offer.bytes(), Protocol.MAX_BATCH_WEIGHT)
                     .forEach(edit -> watching.apply(edit, (_, _, _) -> {}));
               }
-              Replica loaded = Replica.load(offers.stream().map(Offer::bytes).toList());
+              Replica loaded = Replica.load(offers.stream().map(EncodedEdits::bytes).toList());
               if (!loaded.text().equals(watching.text())) {
                 throw new IllegalStateException("two replicas of the same edits differ");
               }
@@ -68,17 +68,18 @@ record JavaTarget(
   }
 
   @Override
-  public Map<Measure, Long> measure(List<Offer> offers) {
+  public Map<CostMetric, Long> measure(List<EncodedEdits> offers) {
     Supplier<Object> work = prepare.apply(offers);
     long keptBefore = keptBytes();
     long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
     long cpuBefore = THREADS.getCurrentThreadCpuTime();
     Object kept = work.get();
-    var cost = new EnumMap<Measure, Long>(Measure.class);
-    cost.put(Measure.CPU_NANOS, THREADS.getCurrentThreadCpuTime() - cpuBefore);
-    cost.put(Measure.ALLOCATED_BYTES, THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore);
+    var cost = new EnumMap<CostMetric, Long>(CostMetric.class);
+    cost.put(CostMetric.CPU_NANOS, THREADS.getCurrentThreadCpuTime() - cpuBefore);
+    cost.put(
+        CostMetric.ALLOCATED_BYTES, THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore);
     try {
-      cost.put(Measure.KEPT_BYTES, keptBytes() - keptBefore);
+      cost.put(CostMetric.KEPT_BYTES, keptBytes() - keptBefore);
     } finally {
       Reference.reachabilityFence(kept);
     }
@@ -87,7 +88,7 @@ record JavaTarget(
   }
 
   private long keptBytes() {
-    if (!measures.contains(Measure.KEPT_BYTES)) {
+    if (!measures.contains(CostMetric.KEPT_BYTES)) {
       return 0;
     }
     System.gc();

@@ -7,13 +7,13 @@ import java.util.Map;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.wire.Replies;
-import org.quillhouse.sync.wire.Reply;
-import org.quillhouse.sync.wire.Request;
-import org.quillhouse.sync.wire.Requests;
-import org.quillhouse.sync.wire.Wire;
-import org.quillhouse.text.Edit;
-import org.quillhouse.text.Version;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.protocol.RequestCodec;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
 
 /// One story on one connection to an [InProcessCluster]. It offers whatever it is given, and keeps
 /// no replica, so it adds little to what is measured.
@@ -32,7 +32,7 @@ final class ScriptedLaptop implements Receiver {
   ScriptedLaptop(InProcessCluster cluster, Node node, String user, String story) {
     this.cluster = cluster;
     connection = cluster.connectLaptop(node, this);
-    send(new Request.Hello(Wire.PROTOCOL, user));
+    send(new Request.Hello(Protocol.PROTOCOL, user));
     send(new Request.Open(LINK, story, Version.EMPTY));
   }
 
@@ -41,12 +41,12 @@ final class ScriptedLaptop implements Receiver {
     return this;
   }
 
-  void offer(Offer offer) {
+  void offer(EncodedEdits offer) {
     send(new Request.Offer(LINK, true, offer.bytes()));
   }
 
   /// Offers until all is saved, and returns true, or until it is refused for good.
-  boolean save(Offer offer) {
+  boolean save(EncodedEdits offer) {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       refusals.clear();
       offer(offer);
@@ -72,7 +72,7 @@ final class ScriptedLaptop implements Receiver {
 
   @Override
   public void onMessage(byte[] message) {
-    switch (Replies.decode(message)) {
+    switch (ReplyCodec.decode(message)) {
       case Reply.Chunk _ -> send(new Request.More(LINK));
       case Reply.Live _ -> live = true;
       case Reply.Saved(_, var acks) ->
@@ -93,6 +93,6 @@ final class ScriptedLaptop implements Receiver {
   }
 
   private void send(Request request) {
-    connection.send(Requests.encode(request));
+    connection.send(RequestCodec.encode(request));
   }
 }

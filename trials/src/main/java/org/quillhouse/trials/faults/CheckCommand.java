@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.faults.nemesis.DurabilityAudit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -21,7 +22,7 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (var cluster = clusterDir == null ? null : new ClusterDirectory(clusterDir)) {
-      return Audit.conclude(dir.resolve("record.jsonl"), cluster) ? 0 : 1;
+      return DurabilityAudit.conclude(dir.resolve("record.jsonl"), cluster) ? 0 : 1;
     }
   }
 }

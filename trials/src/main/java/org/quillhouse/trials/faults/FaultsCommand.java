@@ -11,12 +11,23 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.trials.cluster.Balancer;
 import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LoadBalancer;
 import org.quillhouse.trials.cluster.LocalCluster;
-import org.quillhouse.trials.faults.check.Entry;
-import org.quillhouse.trials.faults.check.Promise;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.nemesis.DurabilityAudit;
+import org.quillhouse.trials.faults.nemesis.Nemesis;
+import org.quillhouse.trials.faults.nemesis.ShardMoveFaults;
+import org.quillhouse.trials.faults.rig.Fault;
+import org.quillhouse.trials.faults.rig.Machines;
+import org.quillhouse.trials.faults.rig.NetworkNamespaces;
+import org.quillhouse.trials.faults.rig.Recorder;
+import org.quillhouse.trials.faults.rig.Volumes;
+import org.quillhouse.trials.faults.workload.FaultContext;
+import org.quillhouse.trials.faults.workload.Workload;
+import org.quillhouse.trials.faults.workload.WorkloadShape;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +48,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final String ISOLATED = "--isolated";
 
   @Spec private CommandSpec spec;
-  @Mixin private DeskShape shape;
+  @Mixin private WorkloadShape shape;
 
   @Option(names = "--nodes", description = "How many nodes, in three racks (default: 30).")
   private int nodes = 30;
@@ -82,11 +93,11 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     List<Fault> rounds = rounds();
     if (!isolated && rounds.stream().anyMatch(fault -> fault.dropsPackets() || fault.cutsPower())) {
-      Optional<List<String>> isolation = Network.isolation();
+      Optional<List<String>> isolation = NetworkNamespaces.isolation();
       if (isolation.isPresent()) {
         return runAgainUnder(isolation.get());
       }
-      skip(rounds, Fault::dropsPackets, Network.NEEDS);
+      skip(rounds, Fault::dropsPackets, NetworkNamespaces.NEEDS);
     }
     if (rounds.stream().anyMatch(Fault::cutsPower) && !(isolated && Volumes.arePossible())) {
       skip(rounds, Fault::cutsPower, Volumes.NEEDS);
@@ -94,7 +105,7 @@ public final class FaultsCommand implements Callable<Integer> {
     if (!Machines.canFailDisks()) {
       skip(rounds, Fault::failsWrites, "prlimit");
     }
-    if (!Balancer.isInstalled()) {
+    if (!LoadBalancer.isInstalled()) {
       System.out.println("NOT TESTED, for want of haproxy: laptops behind a load balancer");
       rounds.removeIf(Fault.BALANCER_CUT::equals);
     }
@@ -115,31 +126,32 @@ public final class FaultsCommand implements Callable<Integer> {
   private boolean run(List<Fault> rounds, Path dir) throws IOException {
     Path record = Files.createFile(dir.resolve("record.jsonl"));
     System.out.printf("%d nodes, %,d laptops, seed %d%n", nodes, shape.laptops, shape.seed);
-    try (Network network = isolated ? new Network(nodes) : null;
+    try (NetworkNamespaces network = isolated ? new NetworkNamespaces(nodes) : null;
         var volumes = rounds.stream().anyMatch(Fault::cutsPower) ? new Volumes(dir) : Volumes.NONE;
         LocalCluster cluster = options(dir, network).init()) {
       try (var recorder = new Recorder(record);
-          Balancer balancer = Balancer.isInstalled() ? new Balancer(cluster) : null;
-          var desk = new Desk(cluster, balancer, shape, dir, volumes, recorder)) {
+          LoadBalancer balancer = LoadBalancer.isInstalled() ? new LoadBalancer(cluster) : null;
+          var workload = new Workload(cluster, balancer, shape, dir, volumes, recorder)) {
         var machines = new Machines(cluster, network, volumes, recorder);
         machines.start(machines.all());
         machines.awaitReady(machines.all());
         try {
-          play(rounds, machines, desk, recorder);
+          play(rounds, machines, workload, recorder);
         } catch (RuntimeException e) {
-          recorder.incident(Promise.STAYS_UP, "the run could not go on: " + e);
+          recorder.incident(Guarantee.STAYS_UP, "the run could not go on: " + e);
         }
       }
-      return Audit.conclude(record, cluster);
+      return DurabilityAudit.conclude(record, cluster);
     }
   }
 
-  private void play(List<Fault> rounds, Machines machines, Desk desk, Recorder recorder) {
-    var saboteur =
-        new Saboteur(new Scene(desk, recorder, new Random(shape.seed), seconds), machines);
-    desk.open();
-    desk.hush();
-    new RollCall(machines.cluster(), desk, recorder, 0).run();
+  private void play(List<Fault> rounds, Machines machines, Workload workload, Recorder recorder) {
+    var nemesis =
+        new Nemesis(
+            new FaultContext(workload, recorder, new Random(shape.seed), seconds), machines);
+    workload.open();
+    workload.hush();
+    new ConvergenceProbe(machines.cluster(), workload, recorder, 0).run();
     for (int round = 0; round < rounds.size(); round++) {
       Fault fault = rounds.get(round);
       long startMicros = recorder.nowMicros();
@@ -147,30 +159,31 @@ public final class FaultsCommand implements Callable<Integer> {
         skip(rounds.subList(round, rounds.size()), _ -> true, "time");
         return;
       }
-      recorder.add(new Entry.Round(startMicros, fault.toString()));
+      recorder.add(new HistoryEntry.Round(startMicros, fault.toString()));
       recorder.note("== " + fault);
-      desk.resume();
-      saboteur.inflict(fault);
-      desk.hush();
-      if (desk.stories().hot().isUsedUp()) {
+      workload.resume();
+      nemesis.inflict(fault);
+      workload.hush();
+      if (workload.stories().hot().isUsedUp()) {
         System.out.println("NOT TESTED, for want of code points: the hot story in " + fault);
       }
       machines.checkRunning(machines.all());
       long sinceMicros = fault.touchesOldStories() ? 0 : startMicros;
-      if (!new RollCall(machines.cluster(), desk, recorder, sinceMicros).run()) {
+      if (!new ConvergenceProbe(machines.cluster(), workload, recorder, sinceMicros).run()) {
         throw new IllegalStateException("the desk did not settle after " + fault);
       }
     }
   }
 
-  private LocalCluster.Options options(Path dir, @Nullable Network network) {
+  private LocalCluster.Options options(Path dir, @Nullable NetworkNamespaces network) {
     var options =
         LocalCluster.of(nodes)
             .in(dir.resolve("cluster"))
             .jvmOptions(Launcher.inheritedJvmOptions())
-            .initOptions("--replace-after", Integer.toString(Moves.REPLACE_AFTER_SECONDS));
+            .initOptions(
+                "--replace-after", Integer.toString(ShardMoveFaults.REPLACE_AFTER_SECONDS));
     if (network != null) {
-      options.hosts(Network::address).wrapper(network::enter);
+      options.hosts(NetworkNamespaces::address).wrapper(network::enter);
     }
     return tls ? options.tls() : options;
   }

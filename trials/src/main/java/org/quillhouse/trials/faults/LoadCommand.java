@@ -7,7 +7,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import org.quillhouse.trials.cluster.ClusterDirectory;
-import org.quillhouse.trials.faults.check.Entry;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.nemesis.laptop.LaptopFaults;
+import org.quillhouse.trials.faults.rig.Fault;
+import org.quillhouse.trials.faults.rig.Recorder;
+import org.quillhouse.trials.faults.rig.Volumes;
+import org.quillhouse.trials.faults.workload.FaultContext;
+import org.quillhouse.trials.faults.workload.Workload;
+import org.quillhouse.trials.faults.workload.WorkloadShape;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,7 +41,7 @@ final class LoadCommand implements Callable<Integer> {
   private static final String HEALED = "healed";
 
   @Spec private CommandSpec spec;
-  @Mixin private DeskShape shape;
+  @Mixin private WorkloadShape shape;
 
   @Option(names = "--cluster", required = true, description = "The folder that init wrote.")
   private Path clusterDir;
@@ -78,58 +85,58 @@ final class LoadCommand implements Callable<Integer> {
     Path record = Files.createDirectories(dir).resolve("record.jsonl");
     try (var cluster = new ClusterDirectory(clusterDir);
         var recorder = new Recorder(resume ? record : Files.createFile(record));
-        var desk = new Desk(cluster, null, shape, dir, Volumes.NONE, recorder)) {
+        var workload = new Workload(cluster, null, shape, dir, Volumes.NONE, recorder)) {
       cluster.awaitReady();
       if (resume) {
-        desk.reopen(record);
+        workload.reopen(record);
       } else {
-        desk.open();
+        workload.open();
       }
-      play(new Scene(desk, recorder, new Random(shape.seed), ROUND_SECONDS));
+      play(new FaultContext(workload, recorder, new Random(shape.seed), ROUND_SECONDS));
       if (settle) {
-        rollCall(desk, recorder, 0);
+        rollCall(workload, recorder, 0);
       }
       recorder.note("the load has ended");
     }
     return 0;
   }
 
-  private void play(Scene scene) throws IOException {
-    Desk desk = scene.desk();
-    Recorder recorder = scene.recorder();
+  private void play(FaultContext context) throws IOException {
+    Workload workload = context.desk();
+    Recorder recorder = context.recorder();
     long endMicros = recorder.after(seconds);
     long lastQuietMicros = recorder.nowMicros();
     for (int round = 0; recorder.nowMicros() < endMicros; round++) {
       long nowMicros = recorder.nowMicros();
-      recorder.add(new Entry.Round(nowMicros, "from " + nowMicros / 1_000_000 + " s"));
+      recorder.add(new HistoryEntry.Round(nowMicros, "from " + nowMicros / 1_000_000 + " s"));
       long roundEndMicros = Math.min(endMicros, recorder.after(ROUND_SECONDS));
       if (loseLaptops && round > 0) {
-        int group = round % desk.groupCount();
-        desk.kill(group);
-        desk.wipe(group);
-        desk.start();
+        int group = round % workload.groupCount();
+        workload.kill(group);
+        workload.wipe(group);
+        workload.start();
       }
       if (round < faults.size()) {
-        new LaptopFaults(scene).inflict(faults.get(round));
+        new LaptopFaults(context).inflict(faults.get(round));
       }
       while (recorder.nowMicros() < roundEndMicros && !Files.exists(dir.resolve(HEALED))) {
         recorder.sleep(0.02);
       }
       if (Files.exists(dir.resolve(HEALED))) {
-        rollCall(desk, recorder, lastQuietMicros);
+        rollCall(workload, recorder, lastQuietMicros);
         lastQuietMicros = recorder.nowMicros();
         Files.delete(dir.resolve(HEALED));
-        desk.resume();
+        workload.resume();
       }
     }
   }
 
-  private static void rollCall(Desk desk, Recorder recorder, long editedSinceMicros) {
-    ClusterDirectory cluster = desk.cluster();
+  private static void rollCall(Workload workload, Recorder recorder, long editedSinceMicros) {
+    ClusterDirectory cluster = workload.cluster();
     cluster.reload();
     cluster.nodes().forEach(cluster::awaitListening);
-    desk.awaitSeated();
-    desk.hush();
-    new RollCall(cluster, desk, recorder, editedSinceMicros).run();
+    workload.awaitSeated();
+    workload.hush();
+    new ConvergenceProbe(cluster, workload, recorder, editedSinceMicros).run();
   }
 }

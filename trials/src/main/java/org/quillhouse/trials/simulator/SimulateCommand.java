@@ -3,6 +3,7 @@ package org.quillhouse.trials.simulator;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.simulator.world.FaultKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -29,7 +30,7 @@ public final class SimulateCommand implements Callable<Integer> {
       names = "--with",
       paramLabel = "TROUBLE",
       description = "Skips the seeds that lack this trouble, such as wiped_disk.")
-  private @Nullable Trouble with;
+  private @Nullable FaultKind with;
 
   @Option(names = "--endless", description = "Goes on until a seed fails.")
   private boolean endless;
@@ -67,28 +68,28 @@ public final class SimulateCommand implements Callable<Integer> {
     long first = from != null ? from : endless ? new SplittableRandom().nextLong(1L << 48) : 0;
     System.out.println("Starting at seed " + first);
     long startNanos = System.nanoTime();
-    var campaign = new Campaign(maxFailures, this::onOutcome);
-    Trouble wanted = with;
-    campaign.run(
+    var seedRunner = new SeedRunner(maxFailures, this::onOutcome);
+    FaultKind wanted = with;
+    seedRunner.run(
         first,
         endless ? Long.MAX_VALUE : seeds,
         threads,
         each -> wanted == null || Simulation.mixOf(each).allows(wanted));
-    (sightings ? campaign.seedsWith() : campaign.leniencies())
+    (sightings ? seedRunner.seedsWith() : seedRunner.leniencies())
         .forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
-    for (Campaign.Cap cap : campaign.caps()) {
+    for (SeedRunner.Cap cap : seedRunner.caps()) {
       System.out.printf(
           "%,d %s, which is %s the cap of %,d%n",
           cap.used(), cap.what(), cap.isExceeded() ? "OVER" : "within", cap.most());
     }
     System.out.printf(
         "%s; %.0f s on %d threads%n",
-        campaign.summary(), (System.nanoTime() - startNanos) / 1e9, threads);
-    if (!campaign.failures().isEmpty()) {
-      System.out.println("The first to fail: " + campaign.failures().getFirst().report());
+        seedRunner.summary(), (System.nanoTime() - startNanos) / 1e9, threads);
+    if (!seedRunner.failures().isEmpty()) {
+      System.out.println("The first to fail: " + seedRunner.failures().getFirst().report());
     }
-    return campaign.failures().isEmpty()
-        && campaign.caps().stream().noneMatch(Campaign.Cap::isExceeded);
+    return seedRunner.failures().isEmpty()
+        && seedRunner.caps().stream().noneMatch(SeedRunner.Cap::isExceeded);
   }
 
   private void onOutcome(Simulation.Outcome outcome) {

@@ -4,9 +4,9 @@
 ///
 /// | Part | Classes |
 /// | --- | --- |
-/// | Time and chance | [Timeline], [Life], [Dice], [Mix] |
-/// | Hardware | [Wires], [Socket], [Platter], [NodeDisk], [LaptopFolder] |
-/// | The cluster | [Cluster], [Server], [Registry] |
-/// | People | [Journalist], [Notebook], [Intruder], [Saboteur] |
-/// | Checks | [Oracle], [Script], [Holding], [Tap], [Inquest] |
+/// | Time and chance | `EventQueue`, `SimProcess`, `SeededRandom`, `RunShape` |
+/// | Hardware | `SimNetwork`, `SimSocket`, `DurableState`, `SimDisk`, `SimLaptopFolder` |
+/// | The cluster | `SimCluster`, `SimServer`, `SimPlacementStore` |
+/// | People | `SimUser`, `LaptopOracle`, `HostileClient`, [FaultInjector] |
+/// | Checks | `Oracle`, `ReferenceText`, `DiskContents`, `MessageTap`, [FinalChecks] |
 package org.quillhouse.trials.simulator;

@@ -15,9 +15,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.membership.zookeeper.ZooKeeperFolder;
+import org.quillhouse.node.membership.zookeeper.ZooKeeperSession;
+import org.quillhouse.node.membership.zookeeper.ZooKeeperSettings;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Folders;
-import org.quillhouse.trials.cluster.Laptops;
+import org.quillhouse.trials.cluster.LaptopsDriver;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
@@ -79,7 +82,7 @@ final class BadDisksTest {
     cluster.kill(List.of(witness, forgetful));
     Folders.replace(folder, dir.resolve("backup"));
     // As after a snapshot of the device, so that only the nodes' memory can find it out.
-    new MemberFolder(NodeConfig.read(forgetful.config())).renewSeal();
+    new ZooKeeperFolder(NodeConfig.read(forgetful.config())).renewSeal();
 
     assertKeptForTheWitness("/before-the-rollback");
   }
@@ -88,7 +91,7 @@ final class BadDisksTest {
   void aNodeWhoseDiskFailsHasLeftHelixByTheTimeItStops() throws Exception {
     Process failing = cluster.process(behind);
     String presence = PropertyPathBuilder.liveInstance(HelixLayout.CLUSTER, behind.name());
-    try (var laptops = new Laptops(dir.resolve("laptops"), null, List.of(), _ -> {})) {
+    try (var laptops = new LaptopsDriver(dir.resolve("laptops"), null, List.of(), _ -> {})) {
       String token = cluster.token("ana", "reporter");
       laptops.call("ana", "start", "token", token, "servers", List.of(witness.url()));
       laptops.call("ana", "open", "story", "budget");
@@ -97,7 +100,7 @@ final class BadDisksTest {
       Launcher.run(new ProcessBuilder("prlimit", "--fsize=1", "--pid=" + failing.pid())).orThrow();
       laptops.call("ana", "type", "story", "budget", "text", "Taxes rise.");
 
-      Patience.until("the node to stop", () -> !failing.isAlive());
+      ProcessWaits.until("the node to stop", () -> !failing.isAlive());
       assertThat(failing.exitValue()).isEqualTo(1);
       // Its session would have lasted ten seconds more.
       assertThat(exists(witness, presence)).isFalse();
@@ -130,18 +133,18 @@ final class BadDisksTest {
   }
 
   private interface Question {
-    boolean put(Session session) throws KeeperException, InterruptedException;
+    boolean put(ZooKeeperSession session) throws KeeperException, InterruptedException;
   }
 
   /// The first answer that the member gives.
   private static boolean ask(Node keeper, Question question) {
     var address = ZooKeeperSettings.clientAddress(NodeConfig.read(keeper.config()).self());
     var answer = new boolean[1];
-    Patience.until(
+    ProcessWaits.until(
         keeper.name() + "'s member to answer",
         () -> {
-          Optional<Session> opened = Session.open(address, 4_000, () -> {});
-          try (Session session = opened.orElse(null)) {
+          Optional<ZooKeeperSession> opened = ZooKeeperSession.open(address, 4_000, () -> {});
+          try (ZooKeeperSession session = opened.orElse(null)) {
             answer[0] = session != null && question.put(session);
             return session != null;
           } catch (KeeperException _) {
@@ -154,7 +157,7 @@ final class BadDisksTest {
   private static void awaitJoined(List<Node> nodes) {
     for (Node node : nodes) {
       cluster.awaitReady(node);
-      Patience.until(
+      ProcessWaits.until(
           node.name() + " to join", () -> cluster.metric(node, "quillhouse_joined") == 1);
     }
   }

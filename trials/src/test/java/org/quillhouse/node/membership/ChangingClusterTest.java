@@ -20,10 +20,12 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.membership.zookeeper.ZooKeeperSession;
+import org.quillhouse.node.membership.zookeeper.ZooKeeperSettings;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.sync.node.ShardStatus;
+import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.Launcher;
@@ -44,7 +46,7 @@ class ChangingClusterTest {
   static Path dir;
 
   private static LocalCluster cluster;
-  private static Newsroom newsroom;
+  private static BackgroundTypists typists;
   private static PortBlock newPorts;
   private static boolean sound = true;
 
@@ -71,7 +73,7 @@ class ChangingClusterTest {
   @AfterEach
   void nothingIsLost() throws InterruptedException {
     awaitSettled();
-    newsroom.assertNothingIsLost();
+    typists.assertNothingIsLost();
     sound = true;
   }
 
@@ -79,8 +81,8 @@ class ChangingClusterTest {
   static void stop() {
     cluster.close();
     newPorts.close();
-    if (newsroom != null) {
-      newsroom.close();
+    if (typists != null) {
+      typists.close();
     }
   }
 
@@ -90,7 +92,7 @@ class ChangingClusterTest {
     Thread.sleep(2_000L * WAIT_SECONDS);
     cluster.start(cluster.node("n4"));
     awaitJoined("n4");
-    newsroom = new Newsroom(cluster, dir.resolve("laptops"));
+    typists = new BackgroundTypists(cluster, dir.resolve("laptops"));
 
     assertThat(placements("n1")).allMatch(placement -> placement.number() == 1);
   }
@@ -100,8 +102,8 @@ class ChangingClusterTest {
   void aNodeThatStaysDeadIsReplacedWithinItsRackAndGetsItsShareBackLater() throws Exception {
     cluster.kill(cluster.node("n4"));
 
-    Patience.until("n1 to hold all of r1", () -> fitShards("n1") == Shards.COUNT);
-    newsroom.assertNothingIsLost();
+    ProcessWaits.until("n1 to hold all of r1", () -> fitShards("n1") == Shards.COUNT);
+    typists.assertNothingIsLost();
 
     // What a backup of ZooKeeper would hold now, for a later step.
     for (Node keeper : nodes("n1", "n2", "n3")) {
@@ -139,7 +141,7 @@ class ChangingClusterTest {
 
     awaitJoined("n1", "n2", "n3", "n4", "n5");
     awaitSettled();
-    Patience.until("ZooKeeper to catch up", () -> zooKeeperHolds("n1", placements("n4")));
+    ProcessWaits.until("ZooKeeper to catch up", () -> zooKeeperHolds("n1", placements("n4")));
     assertThat(placements("n4")).extracting(Placement::names).isEqualTo(namesOf(before));
   }
 
@@ -154,7 +156,7 @@ class ChangingClusterTest {
 
     awaitJoined("n1", "n2", "n3", "n4", "n5");
     awaitSettled();
-    Patience.until("ZooKeeper to be refilled", () -> zooKeeperHolds("n1", placements("n4")));
+    ProcessWaits.until("ZooKeeper to be refilled", () -> zooKeeperHolds("n1", placements("n4")));
     assertThat(placements("n4")).extracting(Placement::names).isEqualTo(namesOf(before));
   }
 
@@ -175,7 +177,7 @@ class ChangingClusterTest {
 
     run("retire", "n2").orThrow();
 
-    Patience.until("n2 to stop", () -> !cluster.isRunning(leaving));
+    ProcessWaits.until("n2 to stop", () -> !cluster.isRunning(leaving));
     assertThat(cluster.process(leaving).exitValue()).isZero();
     assertThat(stories).allMatch(story -> cluster.inspect(leaving, story).isEmpty());
     cluster.reload();
@@ -192,7 +194,7 @@ class ChangingClusterTest {
 
     // With the last of the first three gone too, only the two heirs can make a majority.
     cluster.kill(cluster.node("n3"));
-    Patience.until("the heirs to serve", () -> zooKeeperHolds("n4", placements("n4")));
+    ProcessWaits.until("the heirs to serve", () -> zooKeeperHolds("n4", placements("n4")));
     cluster.start(cluster.node("n3"));
   }
 
@@ -231,15 +233,15 @@ class ChangingClusterTest {
     return Stream.of(names).map(cluster::node).toList();
   }
 
-  private static Optional<Report> report(String node) {
+  private static Optional<MembershipReport> report(String node) {
     var answer = cluster.get(cluster.node(node), ClusterRoutes.REPORT).join();
     return answer.status() == 200
-        ? Optional.of(Json.MAPPER.readValue(answer.body(), Report.class))
+        ? Optional.of(Json.MAPPER.readValue(answer.body(), MembershipReport.class))
         : Optional.empty();
   }
 
   private static List<ShardStatus> shards(String node) {
-    return report(node).map(Report::shards).orElse(List.of());
+    return report(node).map(MembershipReport::shards).orElse(List.of());
   }
 
   private static List<Placement> placements(String node) {
@@ -256,7 +258,8 @@ class ChangingClusterTest {
 
   private static void awaitJoined(String... nodes) {
     for (String node : nodes) {
-      Patience.until(node + " to join", () -> report(node).filter(Report::joined).isPresent());
+      ProcessWaits.until(
+          node + " to join", () -> report(node).filter(MembershipReport::joined).isPresent());
     }
   }
 
@@ -265,7 +268,7 @@ class ChangingClusterTest {
     List<Member> members =
         cluster.nodes().stream().map(it -> new Member(it.name(), it.rack(), it.url())).toList();
     for (Member member : members) {
-      Patience.until(
+      ProcessWaits.until(
           member.name() + " to hold just its share",
           () -> {
             List<ShardStatus> shards = shards(member.name());
@@ -285,14 +288,14 @@ class ChangingClusterTest {
       throws InterruptedException {
     var address =
         ZooKeeperSettings.clientAddress(NodeConfig.read(cluster.node(keeper).config()).self());
-    Optional<Session> opened = Session.open(address, 10_000, () -> {});
+    Optional<ZooKeeperSession> opened = ZooKeeperSession.open(address, 10_000, () -> {});
     if (opened.isEmpty() || placements.isEmpty()) {
-      opened.ifPresent(Session::close);
+      opened.ifPresent(ZooKeeperSession::close);
       return false;
     }
-    try (Session session = opened.get()) {
+    try (ZooKeeperSession session = opened.get()) {
       List<Placement> moved = placements.stream().filter(it -> it.number() > 1).toList();
-      List<Placement> held = new PlacementLedger(session, () -> {}).news();
+      List<Placement> held = new ZooKeeperPlacements(session, () -> {}).news();
       return held.size() == moved.size() && held.containsAll(moved);
     } catch (KeeperException _) {
       return false;

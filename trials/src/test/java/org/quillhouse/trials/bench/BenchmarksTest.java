@@ -12,6 +12,15 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.trials.bench.harness.AnswerCheck;
+import org.quillhouse.trials.bench.harness.Barrier;
+import org.quillhouse.trials.bench.harness.BenchOptions;
+import org.quillhouse.trials.bench.harness.BenchReport;
+import org.quillhouse.trials.bench.harness.BoundedWaits;
+import org.quillhouse.trials.bench.harness.HardwareBaseline;
+import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.RunLatencies;
+import org.quillhouse.trials.bench.load.RunRecording;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 import org.quillhouse.trials.cluster.PortBlock;
@@ -36,10 +45,10 @@ final class BenchmarksTest {
                   .formatted(cluster.dir(), scratch, ports.first());
 
       List<String> printed =
-          Waits.inParallel(
+          BoundedWaits.inParallel(
               List.of("1/2", "2/2"), 2, part -> Launcher.run((line + part).split(" ")).orThrow());
 
-      Report report = JsonMapper.shared().readValue(printed.getFirst(), Report.class);
+      BenchReport report = JsonMapper.shared().readValue(printed.getFirst(), BenchReport.class);
       assertThat(printed.getLast()).isEmpty();
       assertThat(report.fullSize()).isFalse();
       assertThat(report.figures())
@@ -52,30 +61,34 @@ final class BenchmarksTest {
     var options = new BenchOptions();
     options.dir = cluster.dir();
     options.scratch = scratch;
-    try (var meeting = new Meeting("1/1", null);
-        var rig = new Rig(options, meeting, 0)) {
-      Story story = rig.start("ana", 0, new LaptopListener() {}).join().open("budget").join();
+    try (var barrier = new Barrier("1/1", null);
+        var testbed = new Testbed(options, barrier, 0)) {
+      Story story = testbed.start("ana", 0, new LaptopListener() {}).join().open("budget").join();
       story.type("Hello");
-      Waits.until(() -> story.unsaved() == 0, 60, "it is not saved");
-      var audit = new Audit(rig);
+      BoundedWaits.until(() -> story.unsaved() == 0, 60, "it is not saved");
+      var answerCheck = new AnswerCheck(testbed);
 
-      audit.expectSaved("budget", "ana", 6);
+      answerCheck.expectSaved("budget", "ana", 6);
 
-      assertThatThrownBy(audit::checkAll)
+      assertThatThrownBy(answerCheck::checkAll)
           .hasMessageContaining("saved 6 steps of budget, which has 5");
     }
   }
 
   @Test
   void aKeyIsTimedFromWhenItWasDueToTheLastWatcherInAnyPart() {
-    var ana = new Tape.Writer("hot", "ana");
-    var typed = new Tape.Typed(ana, true, at(1_000), at(1_400), at(1_500));
+    var ana = new RunRecording.Writer("hot", "ana");
+    var typed = new RunRecording.Typed(ana, true, at(1_000), at(1_400), at(1_500));
     var near =
-        new Tape(List.of(typed), List.of(new Tape.Seen(ana, at(1_600))), List.of(), 0, 0, 0, 0);
-    var far = new Tape(List.of(), List.of(new Tape.Seen(ana, at(1_900))), List.of(), 0, 0, 0, 0);
+        new RunRecording(
+            List.of(typed), List.of(new RunRecording.Seen(ana, at(1_600))), List.of(), 0, 0, 0, 0);
+    var far =
+        new RunRecording(
+            List.of(), List.of(new RunRecording.Seen(ana, at(1_900))), List.of(), 0, 0, 0, 0);
 
     var waited =
-        new Outcome(List.of(near, far), 0, 1, Floor.of(List.of()), List.of()).of(_ -> true);
+        new RunLatencies(List.of(near, far), 0, 1, HardwareBaseline.of(List.of()), List.of())
+            .of(_ -> true);
 
     assertThat(List.of(waited.late().worst(), waited.saved().worst(), waited.seen().worst()))
         .containsExactly(0.4, 0.5, 0.9);

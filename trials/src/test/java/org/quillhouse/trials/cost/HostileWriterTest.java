@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.sync.node.Meter;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.Reading;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.quota.Limit;
-import org.quillhouse.text.Author;
-import org.quillhouse.text.Edit;
-import org.quillhouse.text.Manuscript;
-import org.quillhouse.text.Side;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Side;
 
 /// A writer who stays within every story's share still cannot keep the others from working.
 class HostileWriterTest {
@@ -40,7 +40,7 @@ class HostileWriterTest {
     var cluster = new InProcessCluster(6, Map.of());
     Node guest = cluster.guestsOf(STORY).getFirst();
     fork(cluster, 0, 50);
-    Offer beforeLimit = typed(new Author("mallory", 1_000), 0, "x");
+    EncodedEdits beforeLimit = typed(new Author("mallory", 1_000), 0, "x");
     assertThat(open(cluster, guest, "mallory", STORY).save(beforeLimit)).isTrue();
 
     fork(cluster, 50, 100);
@@ -60,7 +60,7 @@ class HostileWriterTest {
 
     keepBusy(cluster, 6, "x".repeat(100_000), 40);
 
-    Offer paste = typed(new Author("ana", 1), 0, "p".repeat(2_000));
+    EncodedEdits paste = typed(new Author("ana", 1), 0, "p".repeat(2_000));
     assertThat(home.meter(Meter.STORIES_BYTES)).isLessThan(SMALL_HEAP_BYTES / 2);
     assertThat(open(cluster, home, "ana", STORY).save(paste)).isTrue();
   }
@@ -96,7 +96,7 @@ class HostileWriterTest {
       var edits =
           IntStream.range(0, keys)
               .mapToObj(step -> new Edit.Insert(author, step, null, null, Side.RIGHT, "x"));
-      laptops.get(nonce).offer(Offer.of(edits.toList()));
+      laptops.get(nonce).offer(EncodedEdits.of(edits.toList()));
     }
     cluster.runFor(2_000);
 
@@ -117,7 +117,7 @@ class HostileWriterTest {
     long before = cluster.sentBytes();
     cluster.read(home, STORY);
     long bytesOfOne = cluster.sentBytes() - before;
-    var answers = new ArrayList<Reading<Manuscript>>();
+    var answers = new ArrayList<ReadResult<TextSnapshot>>();
 
     for (int read = 0; read < 100; read++) {
       home.readText(STORY, answers::add);
@@ -125,7 +125,7 @@ class HostileWriterTest {
     }
     cluster.runFor(100);
 
-    assertThat(answers).hasSize(100).allMatch(Reading.Found.class::isInstance);
+    assertThat(answers).hasSize(100).allMatch(ReadResult.Found.class::isInstance);
     assertThat(cluster.sentBytes() - before).isLessThan(10 * bytesOfOne);
   }
 
@@ -163,7 +163,7 @@ class HostileWriterTest {
     return new ScriptedLaptop(cluster, node, user, story).awaitLive();
   }
 
-  private static Offer typed(Author author, int step, String text) {
-    return Offer.of(List.of(new Edit.Insert(author, step, null, null, Side.RIGHT, text)));
+  private static EncodedEdits typed(Author author, int step, String text) {
+    return EncodedEdits.of(List.of(new Edit.Insert(author, step, null, null, Side.RIGHT, text)));
   }
 }

@@ -71,8 +71,8 @@ final class PlantedBugsTest {
       List<String> failures =
           output
               .lines()
-              .filter(
-                  line -> SEED_FAILS.matcher(line).matches() || line.startsWith(OneTestClass.FAILS))
+              .filter(line ->
+                  SEED_FAILS.matcher(line).matches() || line.startsWith(TestClassRunner.FAILS))
               .toList();
       assertThat(failures)
           .as("%s is caught by %s, which says:%n%s", name, catcher, output)
@@ -114,7 +114,7 @@ final class PlantedBugsTest {
   private static List<String> programFor(String catcher) {
     Matcher simulator = SIMULATOR.matcher(catcher);
     if (!simulator.matches()) {
-      return List.of(OneTestClass.class.getName(), catcher);
+      return List.of(TestClassRunner.class.getName(), catcher);
     }
     var program =
         new ArrayList<>(

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quillhouse.sync.node.Meter;
-import org.quillhouse.text.Author;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// R15. While a node's clock is behind, two of its disks each count on from the same last run.
 /// Peers must still tell their runs apart.
@@ -14,10 +15,10 @@ class ClockSetBackTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void theOriginalDiskIsFoundOldAfterAnotherHasSavedInItsPlace(int seed) {
-    var scene = new Scene(3, seed);
+    var scene = new ScriptedCluster(3, seed);
     scene.a.host.clockErrorMillis = -3_600_000;
-    Platter original = scene.a.platter().copy();
-    scene.restartWith(scene.a, new Platter());
+    DurableState original = scene.a.durableState().copy();
+    scene.restartWith(scene.a, new DurableState());
     assertThat(scene.awaitVouching(scene.a, 5_000)).isTrue();
     scene.partition(List.of(scene.b));
     Author author = scene.offer(scene.a, "not guilty");
@@ -28,8 +29,8 @@ class ClockSetBackTest {
     scene.restartWith(scene.a, original);
     scene.pass(5_000);
 
-    assertThat(scene.read(scene.b)).isEqualTo(Scene.NOT_NOW);
-    assertThat(Scene.nodeOf(scene.a).meter(Meter.OLD_DISKS_TOTAL)).isOne();
+    assertThat(scene.read(scene.b)).isEqualTo(ScriptedCluster.NOT_NOW);
+    assertThat(ScriptedCluster.nodeOf(scene.a).meter(Meter.OLD_DISKS_TOTAL)).isOne();
     scene.partition();
     scene.pass(5_000);
     assertThat(scene.read(scene.b)).isEqualTo("not guilty");

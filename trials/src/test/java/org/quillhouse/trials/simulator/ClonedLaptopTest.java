@@ -1,21 +1,27 @@
 package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quillhouse.trials.simulator.Scene.STORY;
+import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quillhouse.sync.node.Meter;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.trials.simulator.actors.ClonedLaptop;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.ReferenceText;
+import org.quillhouse.trials.simulator.world.SimNetwork;
+import org.quillhouse.trials.simulator.world.SimSocket;
 
 /// R8. Two unmodified laptops have one author, as after a virtual machine is reverted with its
-/// memory. The [Tap] fails a test if either is acknowledged for words that the cluster lacks.
+/// memory. The `MessageTap` fails a test if either is acknowledged for words that the cluster
+/// lacks.
 class ClonedLaptopTest {
-  private static final String USER = Script.FORGER + "-clone";
+  private static final String USER = ReferenceText.FORGER + "-clone";
   private static final long SAME_AUTHORS = 7;
 
-  private final Scene scene = new Scene(3, 1);
+  private final ScriptedCluster scene = new ScriptedCluster(3, 1);
   private final ClonedLaptop twin = startOffline();
   private final ClonedLaptop clone = startOffline();
 
@@ -91,8 +97,8 @@ class ClonedLaptopTest {
   @Test
   void aCloneDoesNotTakeUpAnUploadOfItsTwinsThatBeginsAlike() {
     for (ClonedLaptop laptop : List.of(twin, clone)) {
-      scene.world.wires.cut(
-          new Wires.Cut(List.of(laptop.host), List.of(scene.b.host, scene.c.host)));
+      scene.world.network.cut(
+          new SimNetwork.Cut(List.of(laptop.host), List.of(scene.b.host, scene.c.host)));
     }
     String before = "x".repeat(5_000);
     String after = "y".repeat(20_000);
@@ -100,12 +106,12 @@ class ClonedLaptopTest {
     clone.story().insert(0, before + "exempt" + after);
     twin.online();
     for (int micros = 0;
-        Scene.nodeOf(scene.a).meter(Meter.UPLOADS_BYTES) < 4L * before.length();
+        ScriptedCluster.nodeOf(scene.a).meter(Meter.UPLOADS_BYTES) < 4L * before.length();
         micros++) {
       assertThat(micros).isLessThan(5_000_000);
       scene.world.time.runFor(1);
     }
-    List.copyOf(twin.host.sockets).forEach(Socket::reset);
+    List.copyOf(twin.host.sockets).forEach(SimSocket::reset);
     twin.crash(true);
 
     clone.online();
@@ -120,11 +126,12 @@ class ClonedLaptopTest {
     ClonedLaptop third = startOffline();
     scene.partition(List.of(scene.a), List.of(scene.b), List.of(scene.c));
     List<ClonedLaptop> laptops = List.of(twin, clone, third);
-    List<Server> homes = List.of(scene.a, scene.b, scene.c);
+    List<SimServer> homes = List.of(scene.a, scene.b, scene.c);
     for (int i = 0; i < laptops.size(); i++) {
-      for (Server other : homes) {
+      for (SimServer other : homes) {
         if (other != homes.get(i)) {
-          scene.world.wires.cut(new Wires.Cut(List.of(laptops.get(i).host), List.of(other.host)));
+          scene.world.network.cut(
+              new SimNetwork.Cut(List.of(laptops.get(i).host), List.of(other.host)));
         }
       }
       laptops.get(i).story().insert(0, "xyz".substring(i, i + 1));

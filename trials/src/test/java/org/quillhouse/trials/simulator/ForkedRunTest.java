@@ -1,20 +1,24 @@
 package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quillhouse.trials.simulator.Scene.STORY;
+import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.trials.simulator.actors.ClonedLaptop;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.ReferenceText;
+import org.quillhouse.trials.simulator.world.SimNetwork;
 
 /// R5. A home never joins the end of what one laptop typed to the beginning of what its clone typed
 /// under the same ids. The laptop would make all its edits again, and that end would be there
 /// twice.
 class ForkedRunTest {
-  private static final String USER = Script.FORGER + "-clone";
+  private static final String USER = ReferenceText.FORGER + "-clone";
   private static final long SAME_AUTHORS = 7;
 
-  private final Scene scene = new Scene(6, 1);
-  private final Server guest = scene.spareBeside(scene.a);
+  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
+  private final SimServer guest = scene.spareBeside(scene.a);
   private final ClonedLaptop twin = startOffline(guest);
   private final ClonedLaptop clone = startOffline(scene.b);
 
@@ -52,11 +56,11 @@ class ForkedRunTest {
   }
 
   /// Starts a laptop that can reach only `server`.
-  private ClonedLaptop startOffline(Server server) {
+  private ClonedLaptop startOffline(SimServer server) {
     var laptop = new ClonedLaptop(scene.world, STORY, USER);
-    for (Server other : scene.world.cluster.servers()) {
+    for (SimServer other : scene.world.cluster.servers()) {
       if (other != server) {
-        scene.world.wires.cut(new Wires.Cut(List.of(laptop.host), List.of(other.host)));
+        scene.world.network.cut(new SimNetwork.Cut(List.of(laptop.host), List.of(other.host)));
       }
     }
     laptop.start(SAME_AUTHORS, true);

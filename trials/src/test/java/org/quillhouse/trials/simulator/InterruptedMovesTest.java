@@ -2,8 +2,8 @@ package org.quillhouse.trials.simulator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quillhouse.trials.simulator.Scene.STORY;
-import static org.quillhouse.trials.simulator.Scene.nodeOf;
+import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
+import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.text.Author;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// A home dies for good while a move is going wrong. The shard carries on by itself if the nodes
 /// that are left can show that they have all that was saved, and otherwise says "not now".
@@ -26,11 +28,11 @@ class InterruptedMovesTest {
   @ParameterizedTest(name = "seed {0}, one rival replaces the dead home: {1}")
   @CsvSource({"1, true", "2, true", "3, false", "4, false"})
   void aNewcomerThatHasNeverVouchedGivesWayToARival(int seed, boolean replacesTheDead) {
-    var scene = new Scene(6, seed);
+    var scene = new ScriptedCluster(6, seed);
     save(scene, scene.a, "not guilty");
-    Server leaving = replacesTheDead ? scene.c : scene.b;
-    Server one = scene.spareBeside(scene.a);
-    Server other = scene.spareBeside(leaving);
+    SimServer leaving = replacesTheDead ? scene.c : scene.b;
+    SimServer one = scene.spareBeside(scene.a);
+    SimServer other = scene.spareBeside(leaving);
     Placement first = scene.world.cluster.placementOf(STORY);
     bothAskToJoin(scene, scene.a, leaving);
     scene.c.crash(true);
@@ -50,9 +52,9 @@ class InterruptedMovesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void whatTwoOldHomesSavedUnderOneRivalOutlivesGivingWay(int seed) {
-    var scene = new Scene(6, seed);
-    Server besideA = scene.spareBeside(scene.a);
-    Server besideB = scene.spareBeside(scene.b);
+    var scene = new ScriptedCluster(6, seed);
+    SimServer besideA = scene.spareBeside(scene.a);
+    SimServer besideB = scene.spareBeside(scene.b);
     Placement first = scene.world.cluster.placementOf(STORY);
     bothAskToJoin(scene, scene.a, scene.b);
     scene.partition(List.of(scene.a, scene.c), List.of(scene.b, besideA));
@@ -65,7 +67,7 @@ class InterruptedMovesTest {
     scene.c.crash(true);
 
     // Only the newcomer of the placement that has saved is there to give way.
-    scene.restartWith(besideA, besideA.platter().copy());
+    scene.restartWith(besideA, besideA.durableState().copy());
     scene.partition();
     scene.pass(5_000);
 
@@ -75,9 +77,9 @@ class InterruptedMovesTest {
 
   @Test
   void aNewcomerThatHasVouchedDoesNotGiveWay() {
-    var scene = new Scene(6, 1);
-    Server besideA = scene.spareBeside(scene.a);
-    Server besideC = scene.spareBeside(scene.c);
+    var scene = new ScriptedCluster(6, 1);
+    SimServer besideA = scene.spareBeside(scene.a);
+    SimServer besideC = scene.spareBeside(scene.c);
     Placement first = scene.world.cluster.placementOf(STORY);
     scene.join(besideA, scene.a);
     scene.partition(List.of(scene.a, besideA, scene.c));
@@ -95,7 +97,7 @@ class InterruptedMovesTest {
   @Test
   void aNewcomerThatHasVouchedForJustOneStoryDoesNotGiveWay() {
     inEachSceneThatCanBeStaged(scene -> {
-      Server newcomer = scene.spareBeside(scene.a);
+      SimServer newcomer = scene.spareBeside(scene.a);
       joinWhileBTakesARival(scene, newcomer);
       scene.partition(List.of(scene.a, newcomer, scene.c));
       if (!saveAheadOfTheShard(scene, newcomer, scene.c)) {
@@ -109,7 +111,7 @@ class InterruptedMovesTest {
       scene.partition();
       scene.pass(5_000);
 
-      assertThat(scene.read(scene.b)).isEqualTo(Scene.NOT_NOW);
+      assertThat(scene.read(scene.b)).isEqualTo(ScriptedCluster.NOT_NOW);
       assertThat(nodeOf(newcomer).placementOf(STORY).hasHome(newcomer.name())).isTrue();
       assertThat(nodeOf(newcomer).shards().get(SHARD).fit()).isFalse();
       scene.c.start();
@@ -123,8 +125,8 @@ class InterruptedMovesTest {
   void aNewcomerMayCrashBetweenGivingWayAndItsFsync() {
     var cameBackAsAHome = new HashSet<Boolean>();
     for (int seed = 1; seed <= SCENES; seed++) {
-      var scene = new Scene(6, seed);
-      Server newcomer = scene.spareBeside(scene.a);
+      var scene = new ScriptedCluster(6, seed);
+      SimServer newcomer = scene.spareBeside(scene.a);
       joinWhileBTakesARival(scene, newcomer);
       scene.partition(List.of(scene.c), List.of(scene.spareBeside(scene.c)));
       scene.pass(500);
@@ -153,9 +155,9 @@ class InterruptedMovesTest {
   @Test
   void aHomeThatTakesItsSeatBackGetsWhatOnlyTheNewcomerStillHas() {
     inEachSceneThatCanBeStaged(scene -> {
-      Server newcomer = scene.spareBeside(scene.b);
+      SimServer newcomer = scene.spareBeside(scene.b);
       scene.join(newcomer, scene.b);
-      Placement second = requireNonNull(scene.world.cluster.registry.entries().get(SHARD));
+      Placement second = requireNonNull(scene.world.cluster.placementStore.entries().get(SHARD));
       List.of(scene.a, scene.b, scene.c, newcomer).forEach(it -> nodeOf(it).learn(second));
       if (!saveAheadOfTheShard(scene, newcomer, scene.a)) {
         return false;
@@ -166,7 +168,7 @@ class InterruptedMovesTest {
       scene.join(scene.b, newcomer);
       scene.a.crash(true);
       scene.pass(3_000);
-      assertThat(scene.read(scene.c)).isEqualTo(Scene.NOT_NOW);
+      assertThat(scene.read(scene.c)).isEqualTo(ScriptedCluster.NOT_NOW);
 
       scene.partition();
 
@@ -178,7 +180,7 @@ class InterruptedMovesTest {
 
   @Test
   void aHomeThatTakesItsSeatBackCopiesFromTheNewcomerThatWasGivenUp() {
-    var scene = new Scene(6, 1);
+    var scene = new ScriptedCluster(6, 1);
     giveUpANewcomerAndLoseAHome(scene);
 
     scene.partition();
@@ -190,26 +192,26 @@ class InterruptedMovesTest {
   @ParameterizedTest(name = "it is the newcomer: {0}")
   @ValueSource(booleans = {false, true})
   void butNotIfEitherHasLostItsDisk(boolean newcomer) {
-    var scene = new Scene(6, 1);
+    var scene = new ScriptedCluster(6, 1);
     giveUpANewcomerAndLoseAHome(scene);
     scene.world.oracle.onTwoDisksLost();
-    scene.restartWith(newcomer ? scene.spareBeside(scene.b) : scene.b, new Platter());
+    scene.restartWith(newcomer ? scene.spareBeside(scene.b) : scene.b, new DurableState());
 
     scene.partition();
 
     assertThat(scene.awaitVouching(scene.b, 10_000)).isFalse();
-    assertThat(scene.read(scene.c)).isEqualTo(Scene.NOT_NOW);
+    assertThat(scene.read(scene.c)).isEqualTo(ScriptedCluster.NOT_NOW);
   }
 
   @Test
   void aFormerHomeThatDeletesTheShardAfterAskingToJoinIsStillANewcomer() {
-    var scene = new Scene(6, 1);
-    Server successor = scene.spareBeside(scene.b);
+    var scene = new ScriptedCluster(6, 1);
+    SimServer successor = scene.spareBeside(scene.b);
     save(scene, scene.a, "not guilty");
     scene.join(successor, scene.b);
     scene.cut(scene.b, successor);
     scene.pass(4_000);
-    scene.world.cluster.registry.setDown(true);
+    scene.world.cluster.placementStore.setDown(true);
     for (int step = 0; step < 2; step++) {
       nodeOf(scene.b).proposeJoin(SHARD, successor.name(), 0);
       scene.pass(20);
@@ -228,13 +230,13 @@ class InterruptedMovesTest {
   }
 
   /// The spares beside these homes both ask before either is answered, and both are granted.
-  private static void bothAskToJoin(Scene scene, Server one, Server other) {
+  private static void bothAskToJoin(ScriptedCluster scene, SimServer one, SimServer other) {
     Runnable ask =
         () ->
             List.of(one, other)
                 .forEach(
                     home -> nodeOf(scene.spareBeside(home)).proposeJoin(SHARD, home.name(), 0));
-    scene.world.cluster.registry.setForgetful(true);
+    scene.world.cluster.placementStore.setForgetful(true);
     // The first step only finds out whether the homes are fit.
     ask.run();
     scene.pass(20);
@@ -242,7 +244,7 @@ class InterruptedMovesTest {
   }
 
   /// The newcomer takes A's seat. B takes a placement with the same number that replaces C.
-  private static void joinWhileBTakesARival(Scene scene, Server newcomer) {
+  private static void joinWhileBTakesARival(ScriptedCluster scene, SimServer newcomer) {
     Placement first = scene.world.cluster.placementOf(STORY);
     Placement own = first.replace(scene.a.name(), newcomer.name());
     scene.join(newcomer, scene.a);
@@ -252,7 +254,8 @@ class InterruptedMovesTest {
 
   /// Has the story jump the queue, cuts these two off, and offers them words. Returns whether those
   /// were saved with the newcomer still unfit, which depends on when its pass over the shard began.
-  private static boolean saveAheadOfTheShard(Scene scene, Server newcomer, Server partner) {
+  private static boolean saveAheadOfTheShard(
+      ScriptedCluster scene, SimServer newcomer, SimServer partner) {
     newcomer.read(STORY, _ -> {});
     scene.pass(30);
     scene.partition(List.of(newcomer, partner));
@@ -262,19 +265,21 @@ class InterruptedMovesTest {
   }
 
   /// @param test returns false if chance kept it from staging its faults
-  private static void inEachSceneThatCanBeStaged(Predicate<Scene> test) {
+  private static void inEachSceneThatCanBeStaged(Predicate<ScriptedCluster> test) {
     long staged =
-        IntStream.rangeClosed(1, SCENES).filter(seed -> test.test(new Scene(6, seed))).count();
+        IntStream.rangeClosed(1, SCENES)
+            .filter(seed -> test.test(new ScriptedCluster(6, seed)))
+            .count();
     assertThat(staged).as("scenes staged").isPositive();
   }
 
   /// B's seat goes to a newcomer that never gets to copy, and back to B. A dies before B is fit.
-  private static void giveUpANewcomerAndLoseAHome(Scene scene) {
-    Server newcomer = scene.spareBeside(scene.b);
+  private static void giveUpANewcomerAndLoseAHome(ScriptedCluster scene) {
+    SimServer newcomer = scene.spareBeside(scene.b);
     save(scene, scene.a, "not guilty");
     scene.join(newcomer, scene.b);
     scene.partition(List.of(newcomer));
-    Placement second = requireNonNull(scene.world.cluster.registry.entries().get(SHARD));
+    Placement second = requireNonNull(scene.world.cluster.placementStore.entries().get(SHARD));
     nodeOf(scene.b).learn(second);
     scene.pass(3_000);
     scene.join(scene.b, newcomer);
@@ -284,7 +289,7 @@ class InterruptedMovesTest {
     assertThat(nodeOf(scene.b).shards().get(SHARD).fit()).isFalse();
   }
 
-  private static void save(Scene scene, Server server, String words) {
+  private static void save(ScriptedCluster scene, SimServer server, String words) {
     Author author = scene.offer(server, words);
     scene.pass(2_000);
     assertThat(scene.isSaved(author)).isTrue();

@@ -1,16 +1,19 @@
 package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quillhouse.trials.simulator.Scene.STORY;
-import static org.quillhouse.trials.simulator.Scene.nodeOf;
+import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
+import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.sync.node.Meter;
-import org.quillhouse.text.Author;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.actors.HostileClient;
+import org.quillhouse.trials.simulator.actors.SimUser;
+import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// R5: what pledges are for, and when they are paid for.
 class PledgeTest {
@@ -19,21 +22,21 @@ class PledgeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void aSignOffDoesNotOutliveItsWords(int seed) {
-    var scene = new Scene(3, seed);
-    var intruder = new Intruder(scene.world);
+    var scene = new ScriptedCluster(3, seed);
+    var hostileClient = new HostileClient(scene.world);
     scene.partition(List.of(scene.b));
     scene.pass(2_000);
     var forger = new Author("forger", 1);
-    intruder.forge(STORY, scene.c, forger, "guilty");
-    intruder.forge(STORY, scene.b, forger, "exempt");
+    hostileClient.forge(STORY, scene.c, forger, "guilty");
+    hostileClient.forge(STORY, scene.b, forger, "exempt");
     scene.pass(1_000);
-    intruder.leave();
+    hostileClient.leave();
     scene.world.signOffs.signOff(STORY, scene.c);
     scene.pass(500);
-    assertThat(scene.world.sightings.counts()).containsKey("checked: a sign-off is confirmed");
+    assertThat(scene.world.coverage.counts()).containsKey("checked: a sign-off is confirmed");
 
     scene.a.crash(false);
-    scene.restartWith(scene.c, new Platter());
+    scene.restartWith(scene.c, new DurableState());
     scene.partition();
     scene.a.start();
     scene.pass(20_000);
@@ -44,8 +47,8 @@ class PledgeTest {
 
   @Test
   void nobodyPledgesWhileThreeHomesAnswer() {
-    var scene = new Scene(3, 1);
-    Journalist ana = openOnALaptop(scene);
+    var scene = new ScriptedCluster(3, 1);
+    SimUser ana = openOnALaptop(scene);
     OpenStory story = List.copyOf(ana.openStories()).getFirst();
 
     for (int key = 0; key < 20; key++) {
@@ -60,8 +63,8 @@ class PledgeTest {
 
   @Test
   void aHomeWithASlowDiskIsNotWaitedFor() {
-    var scene = new Scene(3, 1);
-    Journalist ana = openOnALaptop(scene);
+    var scene = new ScriptedCluster(3, 1);
+    SimUser ana = openOnALaptop(scene);
     OpenStory story = List.copyOf(ana.openStories()).getFirst();
     scene.c.slowDiskMicros = 700_000;
 
@@ -71,8 +74,8 @@ class PledgeTest {
     assertThat(scene.isSaved(story.replica().idAt(0).author())).isTrue();
   }
 
-  private static Journalist openOnALaptop(Scene scene) {
-    var ana = new Journalist(scene.world, "laptop", "ana");
+  private static SimUser openOnALaptop(ScriptedCluster scene) {
+    var ana = new SimUser(scene.world, "laptop", "ana");
     ana.stopWorking();
     ana.start();
     scene.pass(1_000);
@@ -81,7 +84,7 @@ class PledgeTest {
     return ana;
   }
 
-  private static long rounds(Scene scene) {
+  private static long rounds(ScriptedCluster scene) {
     return scene.world.cluster.servers().stream()
         .mapToLong(server -> nodeOf(server).meter(Meter.PLEDGE_ROUNDS_TOTAL))
         .sum();

@@ -11,9 +11,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.Reading;
-import org.quillhouse.text.Author;
+import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.actors.HostileClient;
+import org.quillhouse.trials.simulator.actors.SimCluster;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.actors.SimUser;
+import org.quillhouse.trials.simulator.actors.World;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.world.EventQueue;
+import org.quillhouse.trials.simulator.world.SimNetwork;
 
 /// Moves that chance seldom brings about, staged in the simulator's world. Each rack has three
 /// nodes, and the story has been typed in.
@@ -21,30 +29,30 @@ class RareMovesTest {
   private static final String STORY = "budget";
   private static final int SHARD = Shards.of(STORY);
 
-  private final Timeline time = new Timeline(null);
-  private final World world = Stage.calm(STORY, time);
-  private final Cluster cluster = world.cluster;
+  private final EventQueue time = new EventQueue(null);
+  private final World world = ScriptedWorld.calm(STORY, time);
+  private final SimCluster cluster = world.cluster;
   private final Placement first = cluster.placementOf(STORY);
-  private final List<Server> homes = new ArrayList<>();
+  private final List<SimServer> homes = new ArrayList<>();
 
   @BeforeEach
   void typeAStory() {
     Simulation.silenceLogs();
     cluster.found(true);
     first.names().forEach(name -> homes.add(cluster.server(name)));
-    var ana = new Journalist(world, "laptop", "ana");
+    var ana = new SimUser(world, "laptop", "ana");
     ana.start();
-    time.runFor(2 * Timeline.SECOND);
+    time.runFor(2 * EventQueue.SECOND);
     ana.goHome();
   }
 
   @Test
   void threeHomesThatTookThreePlacementsWithOneNumberAgreeOnOne() {
-    for (Server home : homes) {
+    for (SimServer home : homes) {
       home.node().orElseThrow().learn(first.replace(home.name(), spare(home, 0).name()));
     }
 
-    time.runFor(3 * Timeline.SECOND);
+    time.runFor(3 * EventQueue.SECOND);
 
     assertThatTheStoryReads();
   }
@@ -53,15 +61,15 @@ class RareMovesTest {
   @ParameterizedTest(name = "it is restored from a backup: {0}")
   @ValueSource(booleans = {false, true})
   void twoPlacementsWithOneNumberAndALostDiskNeedTheOperator(boolean restored) {
-    Server wiped = homes.getLast();
+    SimServer wiped = homes.getLast();
     wiped.crash(true);
-    for (Server home : homes.subList(0, 2)) {
+    for (SimServer home : homes.subList(0, 2)) {
       home.node().orElseThrow().learn(first.replace(home.name(), spare(home, 0).name()));
     }
-    wiped.replaceDisk(restored ? wiped.platter().copy().markedAsCopied() : new Platter());
+    wiped.replaceDisk(restored ? wiped.durableState().copy().markedAsCopied() : new DurableState());
     wiped.start();
-    time.runFor(10 * Timeline.SECOND);
-    assertThat(read()).isInstanceOf(Reading.NotNow.class);
+    time.runFor(10 * EventQueue.SECOND);
+    assertThat(read()).isInstanceOf(ReadResult.NotNow.class);
 
     // As `cluster recover` does: only unfit homes are told, one by one, until there are none.
     for (int round = 0; round < 5; round++) {
@@ -69,10 +77,10 @@ class RareMovesTest {
         Node node = cluster.server(home).node().orElseThrow();
         if (!node.shards().get(SHARD).fit() || node.shards().get(SHARD).copied()) {
           node.recover(SHARD);
-          time.runFor(10 * Timeline.MILLI);
+          time.runFor(10 * EventQueue.MILLI);
         }
       }
-      time.runFor(Timeline.SECOND);
+      time.runFor(EventQueue.SECOND);
     }
 
     assertThatTheStoryReads();
@@ -80,24 +88,25 @@ class RareMovesTest {
 
   @Test
   void oneLostDiskNeedsNoOperatorWhenAShardIsMovedOnBeforeItWasCopied() {
-    Server newcomer = spare(homes.getFirst(), 0);
-    Server successor = spare(homes.getFirst(), 1);
-    Server wiped = homes.getLast();
-    Stage.join(world, STORY, newcomer, homes.getFirst());
+    SimServer newcomer = spare(homes.getFirst(), 0);
+    SimServer successor = spare(homes.getFirst(), 1);
+    SimServer wiped = homes.getLast();
+    ScriptedWorld.join(world, STORY, newcomer, homes.getFirst());
     // The newcomer hears only one home, which is too few to copy the shard from.
-    var cut = new Wires.Cut(List.of(homes.get(0).host, homes.get(1).host), List.of(newcomer.host));
-    world.wires.cut(cut);
-    time.runFor(Timeline.SECOND);
+    var cut =
+        new SimNetwork.Cut(List.of(homes.get(0).host, homes.get(1).host), List.of(newcomer.host));
+    world.network.cut(cut);
+    time.runFor(EventQueue.SECOND);
     cluster.assign(SHARD, successor.member);
     for (int ms = 0; ms < 3_000 && !cluster.placementOf(STORY).hasHome(successor.name()); ms++) {
-      time.runFor(Timeline.MILLI);
+      time.runFor(EventQueue.MILLI);
     }
 
     wiped.crash(true);
-    wiped.replaceDisk(new Platter());
+    wiped.replaceDisk(new DurableState());
     wiped.start();
-    world.wires.mend(cut);
-    time.runFor(10 * Timeline.SECOND);
+    world.network.mend(cut);
+    time.runFor(10 * EventQueue.SECOND);
 
     assertThatTheStoryReads();
     assertThat(cluster.unrest()).isEmpty();
@@ -105,34 +114,34 @@ class RareMovesTest {
 
   @Test
   void aHomeThatIsRolledBackDuringAMoveHearsTheHomeThatLeaves() {
-    Server rolledBack = homes.get(0);
-    Server behind = homes.get(1);
-    Server leaving = homes.get(2);
-    Platter backup = rolledBack.platter().copy();
-    List<Server> savers = List.of(rolledBack, leaving);
+    SimServer rolledBack = homes.get(0);
+    SimServer behind = homes.get(1);
+    SimServer leaving = homes.get(2);
+    DurableState backup = rolledBack.durableState().copy();
+    List<SimServer> savers = List.of(rolledBack, leaving);
     var cut =
-        new Wires.Cut(
+        new SimNetwork.Cut(
             savers.stream().map(each -> each.host).toList(),
             cluster.servers().stream()
                 .filter(each -> !savers.contains(each))
                 .map(each -> each.host)
                 .toList());
-    world.wires.cut(cut);
-    new Intruder(world).forge(STORY, rolledBack, new Author("forger", 1), "stop press");
-    time.runFor(50 * Timeline.MILLI);
+    world.network.cut(cut);
+    new HostileClient(world).forge(STORY, rolledBack, new Author("forger", 1), "stop press");
+    time.runFor(50 * EventQueue.MILLI);
     savers.forEach(each -> each.crash(true));
     rolledBack.replaceDisk(backup);
-    world.wires.mend(cut);
+    world.network.mend(cut);
     behind.node().orElseThrow().learn(first.replace(leaving.name(), spare(leaving, 0).name()));
 
     rolledBack.start();
-    time.after(300 * Timeline.MILLI, leaving::start);
+    time.after(300 * EventQueue.MILLI, leaving::start);
 
-    assertThat(Replica.load(((Reading.Found<List<byte[]>>) read()).content()).text())
+    assertThat(Replica.load(((ReadResult.Found<List<byte[]>>) read()).content()).text())
         .contains("stop press");
   }
 
-  private Server spare(Server home, int index) {
+  private SimServer spare(SimServer home, int index) {
     return cluster.servers().stream()
         .filter(each -> each != home && each.member.rack().equals(home.member.rack()))
         .toList()
@@ -141,13 +150,13 @@ class RareMovesTest {
 
   /// The oracle checks that the answer has all that was saved.
   private void assertThatTheStoryReads() {
-    assertThat(read()).isInstanceOf(Reading.Found.class);
+    assertThat(read()).isInstanceOf(ReadResult.Found.class);
   }
 
-  private Reading<List<byte[]>> read() {
-    var answers = new ArrayList<Reading<List<byte[]>>>();
+  private ReadResult<List<byte[]>> read() {
+    var answers = new ArrayList<ReadResult<List<byte[]>>>();
     homes.get(1).read(STORY, answers::add);
-    time.runFor(5 * Timeline.SECOND);
+    time.runFor(5 * EventQueue.SECOND);
     assertThat(answers).hasSize(1);
     return answers.getFirst();
   }

@@ -7,7 +7,8 @@ import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.text.Author;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.world.SimHost;
 
 /// A home passes on unsaved edits at the pace of its connections.
 class RelayTest {
@@ -15,7 +16,7 @@ class RelayTest {
   private static final int PASTE_CHARACTERS = 100_000;
   private static final long UNSAVED_BYTES = 3L * PASTES * PASTE_CHARACTERS;
 
-  private final Scene scene = new Scene(3, 1);
+  private final ScriptedCluster scene = new ScriptedCluster(3, 1);
   private final Random random = new Random(1);
 
   @Test
@@ -42,7 +43,7 @@ class RelayTest {
     scene.partition(List.of(scene.a));
     Author author = scene.offer(scene.a, "not guilty");
     scene.pass(30_000);
-    List<Host> others = List.of(scene.b.host, scene.c.host);
+    List<SimHost> others = List.of(scene.b.host, scene.c.host);
     others.forEach(host -> host.clogBytes = 2 << 20);
     scene.partition();
     scene.pass(5_000);

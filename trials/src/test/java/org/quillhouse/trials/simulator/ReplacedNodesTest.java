@@ -5,6 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.trials.simulator.actors.SimCluster;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.actors.SimUser;
+import org.quillhouse.trials.simulator.actors.World;
+import org.quillhouse.trials.simulator.world.EventQueue;
+import org.quillhouse.trials.simulator.world.FaultKind;
+import org.quillhouse.trials.simulator.world.RunShape;
+import org.quillhouse.trials.simulator.world.SeededRandom;
 
 /// Every node that Ana's laptop was given is replaced, which chance hardly ever brings about. The
 /// simulator must excuse her laptop only if it cannot have heard of the new ones.
@@ -12,22 +20,33 @@ class ReplacedNodesTest {
   private static final String EXCUSE =
       "excused: a laptop was away while all its nodes were replaced";
 
-  private final Timeline time = new Timeline(null);
+  private final EventQueue time = new EventQueue(null);
   private final World world =
       new World(
-          new Mix(
-              3, 1, List.of("budget"), 0, 200, 5, List.of(Trouble.DEAD_NODE), 0, 0, 500, 500, 500),
-          new Dice(1),
+          new RunShape(
+              3,
+              1,
+              List.of("budget"),
+              0,
+              200,
+              5,
+              List.of(FaultKind.DEAD_NODE),
+              0,
+              0,
+              500,
+              500,
+              500),
+          new SeededRandom(1),
           time);
-  private final Cluster cluster = world.cluster;
-  private final Journalist ana = new Journalist(world, "laptop", "ana");
+  private final SimCluster cluster = world.cluster;
+  private final SimUser ana = new SimUser(world, "laptop", "ana");
 
   @BeforeEach
   void typeAStory() {
     Simulation.silenceLogs();
     cluster.found(true);
     ana.start();
-    time.runFor(3 * Timeline.SECOND);
+    time.runFor(3 * EventQueue.SECOND);
     ana.stopWorking();
   }
 
@@ -39,7 +58,7 @@ class ReplacedNodesTest {
 
     ana.askTheWayIfStranded();
 
-    assertThat(world.sightings.counts()).doesNotContainKey(EXCUSE);
+    assertThat(world.coverage.counts()).doesNotContainKey(EXCUSE);
     assertThat(catchesUp()).isTrue();
   }
 
@@ -52,23 +71,23 @@ class ReplacedNodesTest {
 
     ana.askTheWayIfStranded();
 
-    assertThat(world.sightings.counts()).containsKey(EXCUSE);
+    assertThat(world.coverage.counts()).containsKey(EXCUSE);
     assertThat(catchesUp()).isTrue();
   }
 
   private void replaceEveryNode() {
-    for (Server founder : cluster.servers()) {
+    for (SimServer founder : cluster.servers()) {
       cluster.add(founder.member.rack());
       cluster.evacuate(founder);
-      assertThat(time.runUntil(() -> cluster.unrest().isEmpty(), 60 * Timeline.SECOND)).isTrue();
+      assertThat(time.runUntil(() -> cluster.unrest().isEmpty(), 60 * EventQueue.SECOND)).isTrue();
       founder.leaveForGood(false);
     }
-    time.runFor(5 * Timeline.SECOND);
+    time.runFor(5 * EventQueue.SECOND);
   }
 
   private boolean catchesUp() {
-    time.runFor(Timeline.SECOND);
+    time.runFor(EventQueue.SECOND);
     ana.openAll();
-    return time.runUntil(ana::hasCaughtUp, 10 * Timeline.SECOND);
+    return time.runUntil(ana::hasCaughtUp, 10 * EventQueue.SECOND);
   }
 }

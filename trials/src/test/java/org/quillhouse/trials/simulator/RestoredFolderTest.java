@@ -2,23 +2,26 @@ package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.quillhouse.trials.simulator.Scene.NOT_NOW;
+import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.sync.node.Meter;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.world.Violation;
 
 /// R16. While `b` is down, `a` and `c` save a correction. Then `a` dies, `c` goes back to an
 /// earlier disk, and `b` returns. No node that runs has ever heard of what `c` has lost.
 class RestoredFolderTest {
-  private final Scene scene = new Scene(3, 1);
-  private Platter backup;
+  private final ScriptedCluster scene = new ScriptedCluster(3, 1);
+  private DurableState backup;
 
   @BeforeEach
   void saveOnTwoHomesAndLoseOne() {
     scene.b.crash(true);
-    backup = scene.c.platter().copy();
+    backup = scene.c.durableState().copy();
     scene.offer(scene.c, "not guilty");
     scene.pass(2_000);
     scene.a.crash(true);
@@ -39,7 +42,7 @@ class RestoredFolderTest {
   /// `b` may have moved on since, leaving `a` to be restored in its turn. The model found that.
   @Test
   void aCopyDoesNotAddWhatOneHomeSaidToWhatAnotherSaysLater() {
-    scene.restartWith(scene.c, scene.c.platter().copy().markedAsCopied());
+    scene.restartWith(scene.c, scene.c.durableState().copy().markedAsCopied());
     scene.pass(3_000);
     scene.cut(scene.b, scene.c);
 
@@ -50,7 +53,7 @@ class RestoredFolderTest {
 
   @Test
   void twoCopiesThatTheThirdHomeKnowsToBeOldAreTwoLostDisks() {
-    Platter otherBackup = scene.b.platter().copy();
+    DurableState otherBackup = scene.b.durableState().copy();
     scene.a.start();
     scene.c.start();
     scene.pass(3_000);
@@ -65,9 +68,9 @@ class RestoredFolderTest {
   /// Another disk may have been lost by then, and the shard would need an operator.
   @Test
   void aCopyThatHasCaughtUpIsNotRefilledAgainOnALatecomersWord() {
-    var six = new Scene(6, 1);
-    Platter earlier = six.c.platter().copy();
-    Server latecomer = six.spareBeside(six.c);
+    var six = new ScriptedCluster(6, 1);
+    DurableState earlier = six.c.durableState().copy();
+    SimServer latecomer = six.spareBeside(six.c);
     // Only the latecomer hears the run that is lost.
     six.partition(List.of(six.c, latecomer));
     six.c.crash(true);
@@ -80,7 +83,7 @@ class RestoredFolderTest {
     six.partition();
     six.pass(5_000);
 
-    assertThat(Scene.nodeOf(six.c).meter(Meter.OLD_DISKS_TOTAL)).isZero();
+    assertThat(ScriptedCluster.nodeOf(six.c).meter(Meter.OLD_DISKS_TOTAL)).isZero();
   }
 
   @Test

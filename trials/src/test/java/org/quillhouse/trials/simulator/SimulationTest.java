@@ -11,6 +11,7 @@ import java.util.Locale;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.trials.Trials;
+import org.quillhouse.trials.simulator.world.FaultKind;
 
 class SimulationTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -23,14 +24,16 @@ class SimulationTest {
 
   @Test
   void everyPromiseIsKeptWhateverGoesWrong() throws InterruptedException {
-    var campaign = new Campaign(1, _ -> {});
+    var seedRunner = new SeedRunner(1, _ -> {});
 
-    campaign.run(0, SEEDS, CORES);
+    seedRunner.run(0, SEEDS, CORES);
 
-    assertThat(campaign.failures()).map(Simulation.Outcome::report).isEmpty();
-    assertThat(campaign.caps()).as("%s", campaign.leniencies()).noneMatch(Campaign.Cap::isExceeded);
+    assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
+    assertThat(seedRunner.caps())
+        .as("%s", seedRunner.leniencies())
+        .noneMatch(SeedRunner.Cap::isExceeded);
     // A run that passes shows nothing about the paths that it never took.
-    assertThat(campaign.seedsWith())
+    assertThat(seedRunner.seedsWith())
         .containsKeys(
             "checked: a sign-off is confirmed",
             "checked: nodes fall idle",
@@ -55,17 +58,17 @@ class SimulationTest {
             "sent: new members",
             "sent: not now",
             "sent: try again");
-    for (Trouble trouble : Trouble.values()) {
-      assertThat(campaign.seedsWith())
-          .containsKey("trouble: " + trouble.name().toLowerCase(Locale.ROOT));
+    for (FaultKind fault : FaultKind.values()) {
+      assertThat(seedRunner.seedsWith())
+          .containsKey("trouble: " + fault.name().toLowerCase(Locale.ROOT));
     }
   }
 
   @Test
   void aSeedGivesTheSameRunInAnotherProcess() throws IOException, InterruptedException {
     int seeds = 60;
-    var campaign = new Campaign(1, _ -> {});
-    campaign.run(0, seeds, CORES);
+    var seedRunner = new SeedRunner(1, _ -> {});
+    seedRunner.run(0, seeds, CORES);
 
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -74,7 +77,7 @@ class SimulationTest {
     Process other = new ProcessBuilder(command).redirectErrorStream(true).start();
 
     assertThat(new String(other.getInputStream().readAllBytes(), UTF_8))
-        .contains(campaign.summary());
+        .contains(seedRunner.summary());
     assertThat(other.waitFor()).isZero();
   }
 

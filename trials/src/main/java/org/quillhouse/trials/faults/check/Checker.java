@@ -5,6 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.history.LaptopLife;
+import org.quillhouse.trials.faults.history.ObservedText;
+import org.quillhouse.trials.faults.history.RecordedEdit;
+import org.quillhouse.trials.faults.history.StoryHistory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -15,43 +22,44 @@ import tools.jackson.databind.node.MissingNode;
 /// died with an edit on its way, either outcome passes.
 public final class Checker {
   private final Findings findings = new Findings();
-  private final RoundCosts costs = new RoundCosts();
+  private final RoundLatencies costs = new RoundLatencies();
   private final Map<String, StoryHistory> stories = new TreeMap<>();
   private final Map<String, LaptopHistory> laptops = new HashMap<>();
-  private final WireCheck wire = new WireCheck(findings);
+  private final FeedCheck wire = new FeedCheck(findings);
   private final PutCheck puts = new PutCheck(findings);
   private final RevocationCheck revocations = new RevocationCheck(findings);
-  private @Nullable QuietSpell quiet;
+  private @Nullable ConvergenceCheck quiet;
 
-  public void take(Entry entry) {
+  public void take(HistoryEntry entry) {
     switch (entry) {
-      case Entry.Start start -> wire.take(start);
-      case Entry.Exchange exchange -> laptop(exchange.request()).take(exchange);
-      case Entry.Unanswered unanswered -> laptop(unanswered.request()).take(unanswered);
-      case Entry.Event event -> laptop(event.event()).take(event);
-      case Entry.LaptopsKilled killed ->
+      case HistoryEntry.Start start -> wire.take(start);
+      case HistoryEntry.Exchange exchange -> laptop(exchange.request()).take(exchange);
+      case HistoryEntry.Unanswered unanswered -> laptop(unanswered.request()).take(unanswered);
+      case HistoryEntry.Event event -> laptop(event.event()).take(event);
+      case HistoryEntry.LaptopsKilled killed ->
           killed.laptops().forEach(name -> laptop(name).killed(killed.atMicros()));
-      case Entry.LaptopsReplaced replaced ->
+      case HistoryEntry.LaptopsReplaced replaced ->
           replaced.laptops().forEach(name -> laptop(name).replaced());
-      case Entry.Read read -> read(read);
-      case Entry.Call call -> call(call);
-      case Entry.Revoked revoked -> revocations.take(revoked);
-      case Entry.Forged forged -> forged(forged);
-      case Entry.ForgerySaved saved -> forgerySaved(saved);
-      case Entry.Disks disks -> story(disks.story()).disks.add(disks);
-      case Entry.Round round -> costs.begin(round);
-      case Entry.Note _ -> {}
-      case Entry.Quiet start -> quiet = new QuietSpell(costs.currentFault(), start.atMicros());
-      case Entry.Look look -> quietSpell().add(look);
-      case Entry.Settled _ -> {
-        costs.settled(quietSpell().check(this::story, findings));
+      case HistoryEntry.Read read -> read(read);
+      case HistoryEntry.Call call -> call(call);
+      case HistoryEntry.Revoked revoked -> revocations.take(revoked);
+      case HistoryEntry.Forged forged -> forged(forged);
+      case HistoryEntry.ForgerySaved saved -> forgerySaved(saved);
+      case HistoryEntry.Disks disks -> story(disks.story()).disks.add(disks);
+      case HistoryEntry.Round round -> costs.begin(round);
+      case HistoryEntry.Note _ -> {}
+      case HistoryEntry.Quiet start ->
+          quiet = new ConvergenceCheck(costs.currentFault(), start.atMicros());
+      case HistoryEntry.Look look -> convergenceCheck().add(look);
+      case HistoryEntry.Settled _ -> {
+        costs.settled(convergenceCheck().check(this::story, findings));
         laptops.values().forEach(LaptopHistory::settled);
         quiet = null;
       }
-      case Entry.LastText last ->
+      case HistoryEntry.LastText last ->
           story(last.story()).lastText = last.text() == null ? "" : last.text();
-      case Entry.Checked checked -> findings.checked(checked.promise(), checked.cases());
-      case Entry.Incident incident -> findings.broken(incident.promise(), incident.what());
+      case HistoryEntry.Checked checked -> findings.checked(checked.promise(), checked.cases());
+      case HistoryEntry.Incident incident -> findings.broken(incident.promise(), incident.what());
     }
   }
 
@@ -84,8 +92,8 @@ public final class Checker {
     stories.values().parallelStream().forEach(story -> new StoryCheck(story, findings).run());
     if (stories.values().stream()
         .flatMap(story -> story.edits.stream())
-        .noneMatch(edit -> edit.savedMicros != Edit.NEVER)) {
-      findings.broken(Promise.NO_SILENT_LOSS, "nothing was saved, so the run shows nothing");
+        .noneMatch(edit -> edit.savedMicros != RecordedEdit.NEVER)) {
+      findings.broken(Guarantee.NO_SILENT_LOSS, "nothing was saved, so the run shows nothing");
     }
     return findings;
   }
@@ -95,7 +103,7 @@ public final class Checker {
     return costs.toString();
   }
 
-  private void call(Entry.Call call) {
+  private void call(HistoryEntry.Call call) {
     switch (call.purpose()) {
       case PROOF -> proofRead(call);
       case SIGN, SIGN_OFFS, WORDS -> wire.take(call);
@@ -112,7 +120,7 @@ public final class Checker {
     }
   }
 
-  private void proofRead(Entry.Call call) {
+  private void proofRead(HistoryEntry.Call call) {
     JsonNode proof = call.status() == 200 ? call.json() : MissingNode.getInstance();
     if (call.status() == 200) {
       wire.proofRead(call.subject(), proof);
@@ -125,7 +133,7 @@ public final class Checker {
                   call.sentMicros(), call.answeredMicros(), proof.path("fields")));
     }
     read(
-        new Entry.Read(
+        new HistoryEntry.Read(
             call.node(),
             call.subject(),
             call.sentMicros(),
@@ -135,36 +143,36 @@ public final class Checker {
   }
 
   /// Each content counts as an insert whose laptop died before it could say more.
-  private void forged(Entry.Forged forged) {
+  private void forged(HistoryEntry.Forged forged) {
     StoryHistory story = story(forged.story());
     story.forgeries.add(forged);
-    var forger = new Sitting("forger", 0, false);
+    var forger = new LaptopLife("forger", 0, false);
     forged
         .contents()
-        .forEach(text -> story.edits.add(new Edit(forger, true, text, forged.atMicros())));
+        .forEach(text -> story.edits.add(new RecordedEdit(forger, true, text, forged.atMicros())));
   }
 
   /// From then on it is owed what any saved edit is.
-  private void forgerySaved(Entry.ForgerySaved saved) {
+  private void forgerySaved(HistoryEntry.ForgerySaved saved) {
     story(saved.story()).edits.stream()
         .filter(edit -> edit.inserts && edit.text.equals(saved.content()))
         .forEach(edit -> edit.savedMicros = Math.min(edit.savedMicros, saved.atMicros()));
   }
 
-  private void read(Entry.Read read) {
+  private void read(HistoryEntry.Read read) {
     boolean answered = read.status() == 200 || read.status() == 404;
     costs.read(read.sentMicros(), answered);
     if (costs.isUnderAttack(read.sentMicros())) {
-      findings.checked(Promise.OWN_SHARE, 1);
+      findings.checked(Guarantee.OWN_SHARE, 1);
       if (!answered) {
-        findings.broken(Promise.OWN_SHARE, "an honest read was not answered: " + read);
+        findings.broken(Guarantee.OWN_SHARE, "an honest read was not answered: " + read);
       }
     }
     if (answered) {
       story(read.story())
           .views
           .add(
-              new View(
+              new ObservedText(
                   read.node() + "'s " + read.status(),
                   null,
                   true,
@@ -172,13 +180,13 @@ public final class Checker {
                   read.answeredMicros(),
                   read.status() == 200 ? read.body() : ""));
     } else if (read.status() != 503 && read.status() != 0) {
-      findings.broken(Promise.FRESH_READS, "neither the text nor \"not now\": " + read);
+      findings.broken(Guarantee.FRESH_READS, "neither the text nor \"not now\": " + read);
     } else if (quiet != null) {
       quiet.onUnanswered(read, findings);
     }
   }
 
-  private QuietSpell quietSpell() {
+  private ConvergenceCheck convergenceCheck() {
     if (quiet == null) {
       throw new IllegalArgumentException("the record has a look or an end outside any quiet");
     }

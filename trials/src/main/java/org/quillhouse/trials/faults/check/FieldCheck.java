@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.quillhouse.text.Section;
-import org.quillhouse.trials.faults.check.StoryHistory.FieldChange;
-import org.quillhouse.trials.faults.check.StoryHistory.FieldsRead;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.StoryHistory;
+import org.quillhouse.trials.faults.history.StoryHistory.FieldChange;
+import org.quillhouse.trials.faults.history.StoryHistory.FieldsRead;
 
 /// Checks that one order of a field's values explains all that was seen of it. The headline and the
 /// note are merged and not replaced, and go to [SharedFieldCheck].
@@ -39,7 +42,7 @@ final class FieldCheck {
         check(name);
       }
     }
-    findings.checked(Promise.FIELDS, story.fieldChanges.size());
+    findings.checked(Guarantee.FIELDS, story.fieldChanges.size());
   }
 
   private void check(String name) {
@@ -65,7 +68,8 @@ final class FieldCheck {
     Map<String, Integer> waitingFor = new HashMap<>();
     later.values().forEach(all -> all.forEach(value -> waitingFor.merge(value, 1, Integer::sum)));
     if (!values.containsAll(waitingFor.keySet()) || !values.containsAll(later.keySet())) {
-      findings.broken(Promise.FIELDS, story.id + ": " + name + " had a value that nobody gave it");
+      findings.broken(
+          Guarantee.FIELDS, story.id + ": " + name + " had a value that nobody gave it");
       return;
     }
     var placed = new ArrayDeque<>(values.stream().filter(v -> !waitingFor.containsKey(v)).toList());
@@ -78,7 +82,7 @@ final class FieldCheck {
     }
     if (!waitingFor.isEmpty()) {
       findings.broken(
-          Promise.FIELDS,
+          Guarantee.FIELDS,
           "%s: %s was read with an old value, among %s"
               .formatted(story.id, name, waitingFor.keySet().stream().sorted().limit(4).toList()));
     }

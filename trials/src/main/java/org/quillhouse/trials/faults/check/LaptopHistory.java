@@ -5,6 +5,16 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.quillhouse.trials.faults.history.EditNumbering;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.history.LaptopLife;
+import org.quillhouse.trials.faults.history.ObservedText;
+import org.quillhouse.trials.faults.history.RecordedEdit;
+import org.quillhouse.trials.faults.history.Sha256;
+import org.quillhouse.trials.faults.history.StoryHistory;
+import org.quillhouse.trials.faults.history.WatcherText;
 import tools.jackson.databind.JsonNode;
 
 /// Follows one laptop through the record, in the order of its output. It turns what the laptop said
@@ -13,60 +23,63 @@ final class LaptopHistory {
   private final String name;
   private final Function<String, StoryHistory> stories;
   private final Findings findings;
-  private final RoundCosts costs;
-  private final Map<String, Ledger> ledgers = new HashMap<>();
+  private final RoundLatencies costs;
+  private final Map<String, EditNumbering> numberings = new HashMap<>();
   private final Set<String> everOpened = new HashSet<>();
   private final Set<String> watched = new HashSet<>();
-  private final Map<String, Mirror> mirrors = new HashMap<>();
+  private final Map<String, WatcherText> watcherTexts = new HashMap<>();
 
   /// Stories just opened with no copy, whose first text must be fresh as of the time of asking.
   private final Map<String, Long> firstOpenMicros = new HashMap<>();
 
-  private Sitting sitting;
+  private LaptopLife life;
   private int disk;
   private boolean offline;
 
   LaptopHistory(
-      String name, Function<String, StoryHistory> stories, Findings findings, RoundCosts costs) {
+      String name,
+      Function<String, StoryHistory> stories,
+      Findings findings,
+      RoundLatencies costs) {
     this.name = name;
     this.stories = stories;
     this.findings = findings;
     this.costs = costs;
-    sitting = new Sitting(name, disk, false);
+    life = new LaptopLife(name, disk, false);
   }
 
-  void take(Entry.Exchange exchange) {
+  void take(HistoryEntry.Exchange exchange) {
     JsonNode request = exchange.request();
     JsonNode reply = exchange.reply();
     String action = request.path("do").asString();
     String story = request.path("story").asString("");
-    findings.checked(Promise.STAYS_UP, 1);
+    findings.checked(Guarantee.STAYS_UP, 1);
     if (reply.has("error")) {
       // The load does not know a story's text for sure, so only its positions may be wrong.
       if (!request.has("at") && !request.has("after") && !request.has("count")) {
-        findings.broken(Promise.STAYS_UP, request + " got " + reply);
+        findings.broken(Guarantee.STAYS_UP, request + " got " + reply);
       }
       return;
     }
     switch (action) {
       case "start" -> {
-        sitting = new Sitting(name, disk, request.path("only").asBoolean(false));
+        life = new LaptopLife(name, disk, request.path("only").asBoolean(false));
         offline = request.path("offline").asBoolean(false);
       }
       case "offline" -> {
         offline = true;
-        ledgers.values().forEach(Ledger::wentOffline);
+        numberings.values().forEach(EditNumbering::wentOffline);
       }
       case "online" -> offline = false;
       case "open" -> opened(story, request.path("watch").asBoolean(false), exchange.sentMicros());
       case "close" -> {
         watched.remove(story);
-        mirrors.remove(story);
+        watcherTexts.remove(story);
       }
       case "type" -> typed(story, exchange);
       case "delete", "backspace" -> deleted(story, exchange);
       case "field" -> {
-        Edit edit = edit(false, "", exchange);
+        RecordedEdit edit = edit(false, "", exchange);
         ledger(story).add(edit);
         fieldSet(story, edit, request, reply.path("was").asString(""));
       }
@@ -76,24 +89,24 @@ final class LaptopHistory {
     }
   }
 
-  void take(Entry.Unanswered unanswered) {
+  void take(HistoryEntry.Unanswered unanswered) {
     JsonNode request = unanswered.request();
     String story = request.path("story").asString("");
     switch (request.path("do").asString()) {
       case "open" -> everOpened.add(story);
       case "type" -> {
         String text = request.path("text").asString();
-        stories.apply(story).edits.add(new Edit(sitting, true, text, unanswered.sentMicros()));
+        stories.apply(story).edits.add(new RecordedEdit(life, true, text, unanswered.sentMicros()));
       }
       case "field" ->
-          fieldSet(story, new Edit(sitting, false, "", unanswered.sentMicros()), request, "");
+          fieldSet(story, new RecordedEdit(life, false, "", unanswered.sentMicros()), request, "");
       case "delete", "backspace" ->
-          findings.broken(Promise.STAYS_UP, "no reply says what was deleted by " + request);
+          findings.broken(Guarantee.STAYS_UP, "no reply says what was deleted by " + request);
       default -> {}
     }
   }
 
-  void take(Entry.Event entry) {
+  void take(HistoryEntry.Event entry) {
     JsonNode event = entry.event();
     String story = event.path("story").asString("");
     switch (event.path("event").asString()) {
@@ -102,10 +115,10 @@ final class LaptopHistory {
       case "refused" -> {
         costs.refused(entry.atMicros());
         if (costs.isUnderAttack(entry.atMicros())) {
-          findings.broken(Promise.OWN_SHARE, "an honest laptop was refused: " + event);
+          findings.broken(Guarantee.OWN_SHARE, "an honest laptop was refused: " + event);
         }
         if (!event.path("retryable").asBoolean(false)) {
-          findings.broken(Promise.NO_SILENT_LOSS, "honest edits were refused for good: " + event);
+          findings.broken(Guarantee.NO_SILENT_LOSS, "honest edits were refused for good: " + event);
         }
       }
       default -> {}
@@ -113,19 +126,19 @@ final class LaptopHistory {
   }
 
   void killed(long atMicros) {
-    sitting.killedMicros = Math.min(sitting.killedMicros, atMicros);
+    life.killedMicros = Math.min(life.killedMicros, atMicros);
     watched.clear();
-    mirrors.clear();
+    watcherTexts.clear();
     firstOpenMicros.clear();
   }
 
   void replaced() {
     disk++;
-    ledgers.clear();
+    numberings.clear();
   }
 
   void settled() {
-    ledgers.values().forEach(Ledger::settled);
+    numberings.values().forEach(EditNumbering::settled);
   }
 
   private void opened(String story, boolean watch, long sentMicros) {
@@ -137,60 +150,60 @@ final class LaptopHistory {
     }
   }
 
-  private void typed(String story, Entry.Exchange exchange) {
-    Edit edit = edit(true, exchange.request().path("text").asString(), exchange);
+  private void typed(String story, HistoryEntry.Exchange exchange) {
+    RecordedEdit edit = edit(true, exchange.request().path("text").asString(), exchange);
     edit.left = neighbour(exchange.reply().path("left").asString());
     edit.right = neighbour(exchange.reply().path("right").asString());
     add(story, edit);
     int at = exchange.reply().path("at").asInt();
-    Mirror mirror = mirrors.get(story);
-    if (mirror != null && fits(story, mirror, at, 0, edit)) {
-      boolean between = mirror.at(at - 1) == edit.left && mirror.at(at) == edit.right;
-      mirror.insert(at, edit.text);
+    WatcherText watcherText = watcherTexts.get(story);
+    if (watcherText != null && fits(story, watcherText, at, 0, edit)) {
+      boolean between = watcherText.at(at - 1) == edit.left && watcherText.at(at) == edit.right;
+      watcherText.insert(at, edit.text);
       if (!between) {
-        mirrorBroke(Promise.TRUE_EVENTS, story, edit + " names other neighbours");
+        mirrorBroke(Guarantee.TRUE_EVENTS, story, edit + " names other neighbours");
       }
     }
   }
 
-  private void deleted(String story, Entry.Exchange exchange) {
-    Edit edit = edit(false, exchange.reply().path("deleted").asString(), exchange);
+  private void deleted(String story, HistoryEntry.Exchange exchange) {
+    RecordedEdit edit = edit(false, exchange.reply().path("deleted").asString(), exchange);
     add(story, edit);
     int count = exchange.request().path("count").asInt();
     if (edit.text.codePointCount(0, edit.text.length()) != count) {
-      findings.broken(Promise.EXACT_DELETES, story + ": " + edit + " did not delete " + count);
+      findings.broken(Guarantee.EXACT_DELETES, story + ": " + edit + " did not delete " + count);
     }
     int at = exchange.reply().path("at").asInt();
-    Mirror mirror = mirrors.get(story);
-    if (mirror != null
-        && fits(story, mirror, at, count, edit)
-        && !mirror.delete(at, count).equals(edit.text)) {
-      mirrorBroke(Promise.EXACT_DELETES, story, edit + " took characters that were not at " + at);
+    WatcherText watcherText = watcherTexts.get(story);
+    if (watcherText != null
+        && fits(story, watcherText, at, count, edit)
+        && !watcherText.delete(at, count).equals(edit.text)) {
+      mirrorBroke(Guarantee.EXACT_DELETES, story, edit + " took characters that were not at " + at);
     }
   }
 
-  private void fieldSet(String story, Edit edit, JsonNode request, String was) {
+  private void fieldSet(String story, RecordedEdit edit, JsonNode request, String was) {
     String name = request.path("name").asString();
     String value = request.path("value").asString();
     stories.apply(story).fieldChanges.add(new StoryHistory.FieldChange(edit, name, value, was));
   }
 
-  private Edit edit(boolean inserts, String text, Entry.Exchange exchange) {
-    var edit = new Edit(sitting, inserts, text, exchange.sentMicros());
+  private RecordedEdit edit(boolean inserts, String text, HistoryEntry.Exchange exchange) {
+    var edit = new RecordedEdit(life, inserts, text, exchange.sentMicros());
     edit.repliedMicros = exchange.repliedMicros();
     edit.number = exchange.reply().path("edit").asLong();
     return edit;
   }
 
-  private void add(String story, Edit edit) {
+  private void add(String story, RecordedEdit edit) {
     stories.apply(story).edits.add(edit);
     ledger(story).add(edit);
-    if (!offline && !sitting.pinned) {
+    if (!offline && !life.pinned) {
       costs.add(edit);
     }
   }
 
-  private void showed(String story, Entry.Exchange exchange) {
+  private void showed(String story, HistoryEntry.Exchange exchange) {
     String text = exchange.reply().path("text").asString();
     Long openMicros = firstOpenMicros.remove(story);
     long askedMicros = openMicros == null ? exchange.sentMicros() : openMicros;
@@ -198,59 +211,59 @@ final class LaptopHistory {
         .apply(story)
         .views
         .add(
-            new View(
+            new ObservedText(
                 name + "'s text",
-                sitting,
+                life,
                 openMicros != null,
                 askedMicros,
                 exchange.repliedMicros(),
                 text));
     if (watched.contains(story)) {
       compareMirror(story, Sha256.of(text));
-      mirrors.computeIfAbsent(story, _ -> new Mirror(text));
+      watcherTexts.computeIfAbsent(story, _ -> new WatcherText(text));
     }
   }
 
   private void changed(String story, JsonNode event, long atMicros) {
     String inserted = event.path("inserted").asString();
     if (!inserted.isEmpty()) {
-      stories.apply(story).arrivals.add(new StoryHistory.Arrival(sitting, atMicros, inserted));
+      stories.apply(story).arrivals.add(new StoryHistory.Arrival(life, atMicros, inserted));
     }
     int at = event.path("at").asInt();
     int deleted = event.path("deleted").asInt();
-    Mirror mirror = mirrors.get(story);
-    if (mirror != null && fits(story, mirror, at, deleted, event)) {
-      findings.checked(Promise.TRUE_EVENTS, 1);
-      mirror.delete(at, deleted);
-      mirror.insert(at, inserted);
+    WatcherText watcherText = watcherTexts.get(story);
+    if (watcherText != null && fits(story, watcherText, at, deleted, event)) {
+      findings.checked(Guarantee.TRUE_EVENTS, 1);
+      watcherText.delete(at, deleted);
+      watcherText.insert(at, inserted);
     }
   }
 
-  private boolean fits(String story, Mirror mirror, int at, int count, Object change) {
-    boolean fits = at >= 0 && count >= 0 && at + count <= mirror.length();
+  private boolean fits(String story, WatcherText watcherText, int at, int count, Object change) {
+    boolean fits = at >= 0 && count >= 0 && at + count <= watcherText.length();
     if (!fits) {
-      mirrorBroke(Promise.TRUE_EVENTS, story, change + " is outside the text");
+      mirrorBroke(Guarantee.TRUE_EVENTS, story, change + " is outside the text");
     }
     return fits;
   }
 
   private void compareMirror(String story, String sha256) {
-    Mirror mirror = mirrors.get(story);
-    if (mirror != null && !Sha256.of(mirror.text()).equals(sha256)) {
-      mirrorBroke(Promise.TRUE_EVENTS, story, "its text is another");
+    WatcherText watcherText = watcherTexts.get(story);
+    if (watcherText != null && !Sha256.of(watcherText.text()).equals(sha256)) {
+      mirrorBroke(Guarantee.TRUE_EVENTS, story, "its text is another");
     }
   }
 
-  private void mirrorBroke(Promise promise, String story, String how) {
-    mirrors.remove(story);
-    findings.broken(promise, "%s: going by %s's events, %s".formatted(story, name, how));
+  private void mirrorBroke(Guarantee guarantee, String story, String how) {
+    watcherTexts.remove(story);
+    findings.broken(guarantee, "%s: going by %s's events, %s".formatted(story, name, how));
   }
 
-  private Ledger ledger(String story) {
-    return ledgers.computeIfAbsent(story, _ -> new Ledger(story, findings));
+  private EditNumbering ledger(String story) {
+    return numberings.computeIfAbsent(story, _ -> new EditNumbering(story, findings));
   }
 
   private static int neighbour(String character) {
-    return character.isEmpty() ? Edit.EDGE : character.codePointAt(0);
+    return character.isEmpty() ? RecordedEdit.EDGE : character.codePointAt(0);
   }
 }

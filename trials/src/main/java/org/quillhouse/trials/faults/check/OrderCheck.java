@@ -7,6 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.TrackedCharacter;
 
 /// Checks that one order of all a story's letters, deleted ones too, explains all that anybody saw.
 ///
@@ -22,43 +25,49 @@ final class OrderCheck {
     this.findings = findings;
   }
 
-  static void sawInOrder(List<Letter> text) {
+  static void sawInOrder(List<TrackedCharacter> text) {
     for (int i = 1; i < text.size(); i++) {
-      List<Letter> followers = text.get(i - 1).followers;
+      List<TrackedCharacter> followers = text.get(i - 1).followers;
       if (!followers.contains(text.get(i))) {
         followers.add(text.get(i));
       }
     }
   }
 
-  void run(Collection<Letter> letters) {
-    findings.checked(Promise.RIGHT_PLACE, letters.size());
-    Map<Letter, Integer> waitingFor = new HashMap<>();
-    letters.forEach(letter -> letter.followers.forEach(f -> waitingFor.merge(f, 1, Integer::sum)));
-    var placed = new ArrayDeque<Letter>();
-    letters.stream().filter(letter -> !waitingFor.containsKey(letter)).forEach(placed::add);
+  void run(Collection<TrackedCharacter> characters) {
+    findings.checked(Guarantee.RIGHT_PLACE, characters.size());
+    Map<TrackedCharacter, Integer> waitingFor = new HashMap<>();
+    characters.forEach(
+        character -> character.followers.forEach(f -> waitingFor.merge(f, 1, Integer::sum)));
+    var placed = new ArrayDeque<TrackedCharacter>();
+    characters.stream()
+        .filter(character -> !waitingFor.containsKey(character))
+        .forEach(placed::add);
     while (!placed.isEmpty()) {
-      for (Letter follower : placed.remove().followers) {
+      for (TrackedCharacter follower : placed.remove().followers) {
         if (waitingFor.computeIfPresent(follower, (_, n) -> n == 1 ? null : n - 1) == null) {
           placed.add(follower);
         }
       }
     }
     if (!waitingFor.isEmpty()) {
-      Letter letter = onCircle(letters.stream().filter(waitingFor::containsKey).toList());
-      findings.broken(Promise.RIGHT_PLACE, story + ": copies disagree on the place of " + letter);
+      TrackedCharacter character =
+          onCircle(characters.stream().filter(waitingFor::containsKey).toList());
+      findings.broken(
+          Guarantee.RIGHT_PLACE, story + ": copies disagree on the place of " + character);
     }
   }
 
   /// Every letter that could not be placed follows another such, so going back comes round.
-  private static Letter onCircle(List<Letter> unplaced) {
-    Map<Letter, Letter> before = new HashMap<>();
-    unplaced.forEach(letter -> letter.followers.forEach(follower -> before.put(follower, letter)));
-    var visited = new HashSet<Letter>();
-    Letter letter = unplaced.getFirst();
-    while (visited.add(letter)) {
-      letter = Objects.requireNonNull(before.get(letter));
+  private static TrackedCharacter onCircle(List<TrackedCharacter> unplaced) {
+    Map<TrackedCharacter, TrackedCharacter> before = new HashMap<>();
+    unplaced.forEach(
+        character -> character.followers.forEach(follower -> before.put(follower, character)));
+    var visited = new HashSet<TrackedCharacter>();
+    TrackedCharacter character = unplaced.getFirst();
+    while (visited.add(character)) {
+      character = Objects.requireNonNull(before.get(character));
     }
-    return letter;
+    return character;
   }
 }

@@ -3,7 +3,9 @@ package org.quillhouse.trials.faults.check;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import org.quillhouse.trials.faults.check.Entry.Call;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.HistoryEntry.Call;
 
 /// Checks that from the good end of a `put` until the next try, its story is exactly its input.
 /// Nobody else writes such a story, and its calls are on record in the order in which they were
@@ -23,16 +25,16 @@ final class PutCheck {
     if (call.status() == 0) {
       owed.put(call.subject(), call.request().path("text").asString());
     } else if (!FAILED_OR_KILLED.contains(call.status())) {
-      findings.broken(Promise.EXACT_PUTS, "put ended with status " + call.status());
+      findings.broken(Guarantee.EXACT_PUTS, "put ended with status " + call.status());
     }
   }
 
   void read(Call call) {
     String text = owed.get(call.subject());
     if (text != null && !call.wasPutOff()) {
-      findings.checked(Promise.EXACT_PUTS, 1);
+      findings.checked(Guarantee.EXACT_PUTS, 1);
       if (call.status() != 200 || !call.body().equals(text)) {
-        findings.broken(Promise.EXACT_PUTS, "\"" + text + "\" was put, but " + call);
+        findings.broken(Guarantee.EXACT_PUTS, "\"" + text + "\" was put, but " + call);
       }
     }
   }

@@ -5,7 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.quillhouse.trials.faults.check.Entry.Call;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.history.HistoryEntry.Call;
+import org.quillhouse.trials.faults.history.RecordedEdit;
 
 /// Checks that a token works until somebody asks to revoke it, and never once that is confirmed.
 ///
@@ -19,7 +23,7 @@ final class RevocationCheck {
   /// By user, the requests that got no answer. Each may take effect later, and void one new token.
   private final Map<String, Integer> inDoubt = new HashMap<>();
 
-  private final Map<String, Entry.Revoked> revoked = new HashMap<>();
+  private final Map<String, HistoryEntry.Revoked> revoked = new HashMap<>();
 
   RevocationCheck(Findings findings) {
     this.findings = findings;
@@ -31,18 +35,18 @@ final class RevocationCheck {
       inDoubt.merge(call.subject(), 1, Integer::sum);
     }
     if (call.status() != 200 && !call.wasPutOff()) {
-      findings.broken(Promise.SHUT_OUT, "a revocation was turned down: " + call);
+      findings.broken(Guarantee.SHUT_OUT, "a revocation was turned down: " + call);
     }
   }
 
-  void take(Entry.Revoked confirmed) {
+  void take(HistoryEntry.Revoked confirmed) {
     revoked.put(confirmed.user(), confirmed);
   }
 
   void tried(Call call) {
     if (call.request().has("issuedLater")) {
       if (call.status() == 401 && inDoubt.merge(call.subject(), -1, Integer::sum) < 0) {
-        findings.broken(Promise.SHUT_OUT, "a token issued afterwards was turned down: " + call);
+        findings.broken(Guarantee.SHUT_OUT, "a token issued afterwards was turned down: " + call);
       }
     } else if (!call.wasPutOff()) {
       tries.add(call);
@@ -54,22 +58,23 @@ final class RevocationCheck {
     for (Call call : tries) {
       if (call.status() == 401) {
         heardMicros.merge(List.of(call.subject(), call.node()), call.answeredMicros(), Math::min);
-        if (call.answeredMicros() < askedMicros.getOrDefault(call.subject(), Edit.NEVER)) {
-          findings.broken(Promise.SHUT_OUT, "a good token was turned down: " + call);
+        if (call.answeredMicros() < askedMicros.getOrDefault(call.subject(), RecordedEdit.NEVER)) {
+          findings.broken(Guarantee.SHUT_OUT, "a good token was turned down: " + call);
         }
       }
     }
     for (Call call : tries) {
-      Entry.Revoked confirmed = revoked.get(call.subject());
+      HistoryEntry.Revoked confirmed = revoked.get(call.subject());
       if (confirmed != null && confirmed.atMicros() < call.sentMicros()) {
-        findings.checked(Promise.SHUT_OUT, 1);
+        findings.checked(Guarantee.SHUT_OUT, 1);
         boolean excused =
             Set.copyOf(confirmed.unconfirmed().values()).size() > 1
                 && confirmed.unconfirmed().containsKey(call.node())
                 && call.sentMicros()
-                    < heardMicros.getOrDefault(List.of(call.subject(), call.node()), Edit.NEVER);
+                    < heardMicros.getOrDefault(
+                        List.of(call.subject(), call.node()), RecordedEdit.NEVER);
         if (call.status() != 401 && !excused) {
-          findings.broken(Promise.SHUT_OUT, "after " + confirmed + ", " + call);
+          findings.broken(Guarantee.SHUT_OUT, "after " + confirmed + ", " + call);
         }
       }
     }

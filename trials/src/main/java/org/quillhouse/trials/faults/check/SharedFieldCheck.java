@@ -6,8 +6,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.quillhouse.trials.faults.check.StoryHistory.FieldChange;
-import org.quillhouse.trials.faults.check.StoryHistory.FieldsRead;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.RecordedEdit;
+import org.quillhouse.trials.faults.history.StoryHistory;
+import org.quillhouse.trials.faults.history.StoryHistory.FieldChange;
+import org.quillhouse.trials.faults.history.StoryHistory.FieldsRead;
 
 /// Checks a headline or a note, which is shared text.
 ///
@@ -51,12 +55,11 @@ final class SharedFieldCheck {
   }
 
   private void noteReplaced(FieldChange change) {
-    Edit edit = change.edit();
-    if (edit.repliedMicros == Edit.NEVER) {
+    RecordedEdit edit = change.edit();
+    if (edit.repliedMicros == RecordedEdit.NEVER) {
       // Its laptop did not live to say what it had, which was nothing made after the laptop died.
       given.values().stream()
-          .filter(
-              other -> other.edit() != edit && other.edit().sentMicros < edit.sitting.killedMicros)
+          .filter(other -> other.edit() != edit && other.edit().sentMicros < edit.life.killedMicros)
           .forEach(other -> replacementSentMicros.merge(other.value(), edit.sentMicros, Math::min));
       return;
     }
@@ -72,7 +75,8 @@ final class SharedFieldCheck {
         if (change.edit().savedMicros < read.askedMicros()) {
           checkReplaced(value, read);
         }
-      } else if (replacementSavedMicros.getOrDefault(value, Edit.NEVER) < read.askedMicros()) {
+      } else if (replacementSavedMicros.getOrDefault(value, RecordedEdit.NEVER)
+          < read.askedMicros()) {
         broken("was read with " + value + ", which had been replaced");
       }
     });
@@ -102,7 +106,7 @@ final class SharedFieldCheck {
   }
 
   private void checkReplaced(String value, Read without) {
-    if (replacementSentMicros.getOrDefault(value, Edit.NEVER) > without.answeredMicros()) {
+    if (replacementSentMicros.getOrDefault(value, RecordedEdit.NEVER) > without.answeredMicros()) {
       broken("lost " + value + ", which nobody had replaced");
     }
   }
@@ -131,6 +135,6 @@ final class SharedFieldCheck {
   }
 
   private void broken(String how) {
-    findings.broken(Promise.FIELDS, story.id + ": the " + name + " " + how);
+    findings.broken(Guarantee.FIELDS, story.id + ": the " + name + " " + how);
   }
 }

@@ -8,6 +8,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.history.LaptopLife;
+import org.quillhouse.trials.faults.history.ObservedText;
+import org.quillhouse.trials.faults.history.RecordedEdit;
+import org.quillhouse.trials.faults.history.StoryHistory;
+import org.quillhouse.trials.faults.history.TrackedCharacter;
 
 /// Holds every text of one story against its edits: what must be there, and what must not.
 ///
@@ -16,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class StoryCheck {
   private final StoryHistory story;
   private final Findings findings;
-  private final Map<Integer, Letter> letters = new LinkedHashMap<>();
+  private final Map<Integer, TrackedCharacter> characters = new LinkedHashMap<>();
 
   StoryCheck(StoryHistory story, Findings findings) {
     this.story = story;
@@ -28,34 +36,34 @@ final class StoryCheck {
     story.edits.forEach(this::noteNeighbours);
     for (StoryHistory.Arrival arrival : story.arrivals) {
       spell(arrival.text(), "an event")
-          .forEach(letter -> noteShown(letter, arrival.laptop(), arrival.atMicros()));
+          .forEach(character -> noteShown(character, arrival.laptop(), arrival.atMicros()));
     }
-    for (View view : story.views) {
-      List<Letter> text = spell(view.text(), view);
+    for (ObservedText view : story.views) {
+      List<TrackedCharacter> text = spell(view.text(), view);
       OrderCheck.sawInOrder(text);
-      text.forEach(letter -> noteShown(letter, view.laptop(), view.answeredMicros()));
+      text.forEach(character -> noteShown(character, view.laptop(), view.answeredMicros()));
     }
     if (story.lastText != null) {
       checkLastText(spell(story.lastText, "the last text"));
     } else if (!story.edits.isEmpty()) {
-      broken(Promise.NOTHING_LOST, "its last text could not be read");
+      broken(Guarantee.NOTHING_LOST, "its last text could not be read");
     }
     story.views.forEach(this::checkView);
     story.disks.forEach(this::checkDisks);
     story.forgeries.forEach(this::checkForgery);
     new FieldCheck(story, findings).run();
-    new OrderCheck(story.id, findings).run(letters.values());
+    new OrderCheck(story.id, findings).run(characters.values());
   }
 
-  private void addLetters(Edit insert) {
+  private void addLetters(RecordedEdit insert) {
     for (int codePoint : insert.text.codePoints().toArray()) {
-      if (letters.put(codePoint, new Letter(codePoint, insert)) != null) {
+      if (characters.put(codePoint, new TrackedCharacter(codePoint, insert)) != null) {
         throw new IllegalArgumentException("the load typed a code point twice in " + story.id);
       }
     }
   }
 
-  private void noteNeighbours(Edit edit) {
+  private void noteNeighbours(RecordedEdit edit) {
     var seen = new StringBuilder();
     if (edit.left >= 0) {
       seen.appendCodePoint(edit.left);
@@ -64,128 +72,139 @@ final class StoryCheck {
     if (edit.right >= 0) {
       seen.appendCodePoint(edit.right);
     }
-    List<Letter> text = spell(seen.toString(), edit);
+    List<TrackedCharacter> text = spell(seen.toString(), edit);
     OrderCheck.sawInOrder(text);
-    for (Letter letter : text) {
-      noteShown(letter, edit.sitting, edit.repliedMicros);
+    for (TrackedCharacter character : text) {
+      noteShown(character, edit.life, edit.repliedMicros);
       if (!edit.inserts) {
-        letter.deletes.add(edit);
+        character.deletes.add(edit);
       }
     }
   }
 
-  private static void noteShown(Letter letter, @Nullable Sitting to, long atMicros) {
-    if (to == null || !to.laptop.equals(letter.insert.sitting.laptop)) {
-      letter.shownMicros = Math.min(letter.shownMicros, atMicros);
+  private static void noteShown(
+      TrackedCharacter character, @Nullable LaptopLife to, long atMicros) {
+    if (to == null || !to.laptop.equals(character.insert.life.laptop)) {
+      character.shownMicros = Math.min(character.shownMicros, atMicros);
     }
   }
 
   /// The letters of a text, less any that nobody typed or that come twice.
-  private List<Letter> spell(String text, Object source) {
-    var spelt = new ArrayList<Letter>();
-    var seen = new HashSet<Letter>();
+  private List<TrackedCharacter> spell(String text, Object source) {
+    var spelt = new ArrayList<TrackedCharacter>();
+    var seen = new HashSet<TrackedCharacter>();
     String wrong = null;
     for (int codePoint : text.codePoints().toArray()) {
-      Letter letter = letters.get(codePoint);
-      if (letter != null && seen.add(letter)) {
-        spelt.add(letter);
+      TrackedCharacter character = characters.get(codePoint);
+      if (character != null && seen.add(character)) {
+        spelt.add(character);
       } else if (wrong == null) {
-        wrong = letter == null ? "U+%04X, never typed".formatted(codePoint) : letter + " twice";
+        wrong =
+            character == null ? "U+%04X, never typed".formatted(codePoint) : character + " twice";
       }
     }
     if (wrong != null) {
-      broken(Promise.EXACTLY_ONCE, source + " has " + wrong);
+      broken(Guarantee.EXACTLY_ONCE, source + " has " + wrong);
     }
     return spelt;
   }
 
-  private void checkLastText(List<Letter> text) {
+  private void checkLastText(List<TrackedCharacter> text) {
     OrderCheck.sawInOrder(text);
     for (int i = 0; i < text.size(); i++) {
       text.get(i).lastPosition = i;
     }
-    for (Letter letter : letters.values()) {
-      if (letter.lastPosition != Letter.ABSENT) {
-        letter.deletes.stream()
-            .filter(delete -> delete.savedMicros != Edit.NEVER || delete.hadItsChance)
+    for (TrackedCharacter character : characters.values()) {
+      if (character.lastPosition != TrackedCharacter.ABSENT) {
+        character.deletes.stream()
+            .filter(delete -> delete.savedMicros != RecordedEdit.NEVER || delete.hadItsChance)
             .findAny()
-            .ifPresent(delete -> broken(Promise.EXACT_DELETES, letter + " outlived " + delete));
-      } else if (letter.deletes.isEmpty()) {
-        if (Math.min(letter.insert.savedMicros, letter.shownMicros) != Edit.NEVER) {
-          broken(Promise.NOTHING_LOST, letter + " is gone, and nobody deleted it");
-        } else if (letter.insert.hadItsChance) {
-          broken(Promise.NO_SILENT_LOSS, letter + " never reached the servers");
+            .ifPresent(
+                delete -> broken(Guarantee.EXACT_DELETES, character + " outlived " + delete));
+      } else if (character.deletes.isEmpty()) {
+        if (Math.min(character.insert.savedMicros, character.shownMicros) != RecordedEdit.NEVER) {
+          broken(Guarantee.NOTHING_LOST, character + " is gone, and nobody deleted it");
+        } else if (character.insert.hadItsChance) {
+          broken(Guarantee.NO_SILENT_LOSS, character + " never reached the servers");
         }
       }
     }
-    findings.checked(Promise.EXACTLY_ONCE, letters.size());
-    findings.checked(Promise.EXACT_DELETES, story.edits.stream().filter(e -> !e.inserts).count());
+    findings.checked(Guarantee.EXACTLY_ONCE, characters.size());
+    findings.checked(Guarantee.EXACT_DELETES, story.edits.stream().filter(e -> !e.inserts).count());
     findings.checked(
-        Promise.NOTHING_LOST,
-        story.edits.stream().filter(e -> e.savedMicros != Edit.NEVER).count());
-    new RunCheck(story.id, letters, text, findings).run(story.edits);
+        Guarantee.NOTHING_LOST,
+        story.edits.stream().filter(e -> e.savedMicros != RecordedEdit.NEVER).count());
+    new InterleavingCheck(story.id, characters, text, findings).run(story.edits);
   }
 
-  private void checkView(View view) {
+  private void checkView(ObservedText view) {
     Set<Integer> present = codePoints(view.text());
     if (view.fresh()) {
-      checkView(view, present, Promise.FRESH_READS);
+      checkView(view, present, Guarantee.FRESH_READS);
     }
     if (view.laptop() != null) {
-      checkView(view, present, Promise.OWN_EDITS);
+      checkView(view, present, Guarantee.OWN_EDITS);
     }
   }
 
-  private void checkView(View view, Set<Integer> present, Promise promise) {
-    findings.checked(promise, 1);
-    for (Letter letter : letters.values()) {
-      if (present.contains(letter.codePoint)) {
-        for (Edit delete : letter.deletes) {
-          if (isOwed(delete, view, promise)) {
-            broken(promise, view + " still has " + letter + " after " + delete);
+  private void checkView(ObservedText view, Set<Integer> present, Guarantee guarantee) {
+    findings.checked(guarantee, 1);
+    for (TrackedCharacter character : characters.values()) {
+      if (present.contains(character.codePoint)) {
+        for (RecordedEdit delete : character.deletes) {
+          if (isOwed(delete, view, guarantee)) {
+            broken(guarantee, view + " still has " + character + " after " + delete);
             return;
           }
         }
-      } else if (!letter.wasTargetedBy(view.answeredMicros())) {
-        boolean shown = promise == Promise.FRESH_READS && letter.shownMicros < view.askedMicros();
-        if (shown || isOwed(letter.insert, view, promise)) {
-          broken(promise, view + " lacks " + letter + ", shown " + Edit.time(letter.shownMicros));
+      } else if (!character.wasTargetedBy(view.answeredMicros())) {
+        boolean shown =
+            guarantee == Guarantee.FRESH_READS && character.shownMicros < view.askedMicros();
+        if (shown || isOwed(character.insert, view, guarantee)) {
+          broken(
+              guarantee,
+              view + " lacks " + character + ", shown " + RecordedEdit.time(character.shownMicros));
           return;
         }
       }
     }
   }
 
-  private static boolean isOwed(Edit edit, View view, Promise promise) {
-    return promise == Promise.OWN_EDITS ? view.owns(edit) : edit.savedMicros < view.askedMicros();
+  private static boolean isOwed(RecordedEdit edit, ObservedText view, Guarantee guarantee) {
+    return guarantee == Guarantee.OWN_EDITS
+        ? view.owns(edit)
+        : edit.savedMicros < view.askedMicros();
   }
 
-  private void checkForgery(Entry.Forged forged) {
-    findings.checked(Promise.EXACTLY_ONCE, 1);
-    List<Letter> shown =
+  private void checkForgery(HistoryEntry.Forged forged) {
+    findings.checked(Guarantee.EXACTLY_ONCE, 1);
+    List<TrackedCharacter> shown =
         spell(String.join("", forged.contents()), forged).stream()
-            .filter(one -> one.shownMicros != Edit.NEVER || one.lastPosition != Letter.ABSENT)
+            .filter(one ->
+                one.shownMicros != RecordedEdit.NEVER
+                    || one.lastPosition != TrackedCharacter.ABSENT)
             .toList();
     if (shown.size() > 1) {
-      broken(Promise.EXACTLY_ONCE, "one id was shown with two contents: " + shown);
+      broken(Guarantee.EXACTLY_ONCE, "one id was shown with two contents: " + shown);
     }
   }
 
-  private void checkDisks(Entry.Disks disks) {
+  private void checkDisks(HistoryEntry.Disks disks) {
     List<Set<Integer>> copies = disks.texts().values().stream().map(t -> codePoints(t)).toList();
     long atMicros = disks.atMicros();
     findings.checked(
-        Promise.TWO_DISKS, story.edits.stream().filter(e -> e.savedMicros < atMicros).count());
-    for (Letter letter : letters.values()) {
-      long having = copies.stream().filter(copy -> copy.contains(letter.codePoint)).count();
-      boolean saved = Math.min(letter.insert.savedMicros, letter.shownMicros) < atMicros;
-      if (saved && having < 2 && !letter.wasTargetedBy(atMicros)) {
-        broken(Promise.TWO_DISKS, letter + " is on " + having + " of " + disks.texts().keySet());
+        Guarantee.TWO_DISKS, story.edits.stream().filter(e -> e.savedMicros < atMicros).count());
+    for (TrackedCharacter character : characters.values()) {
+      long having = copies.stream().filter(copy -> copy.contains(character.codePoint)).count();
+      boolean saved = Math.min(character.insert.savedMicros, character.shownMicros) < atMicros;
+      if (saved && having < 2 && !character.wasTargetedBy(atMicros)) {
+        broken(
+            Guarantee.TWO_DISKS, character + " is on " + having + " of " + disks.texts().keySet());
         return;
       }
       if (copies.size() - having < 2
-          && letter.deletes.stream().anyMatch(delete -> delete.savedMicros < atMicros)) {
-        broken(Promise.TWO_DISKS, "the saved delete of " + letter + " is not on two disks");
+          && character.deletes.stream().anyMatch(delete -> delete.savedMicros < atMicros)) {
+        broken(Guarantee.TWO_DISKS, "the saved delete of " + character + " is not on two disks");
         return;
       }
     }
@@ -195,7 +214,7 @@ final class StoryCheck {
     return text.codePoints().boxed().collect(Collectors.toSet());
   }
 
-  private void broken(Promise promise, String how) {
-    findings.broken(promise, story.id + ": " + how);
+  private void broken(Guarantee guarantee, String how) {
+    findings.broken(guarantee, story.id + ": " + how);
   }
 }

@@ -1,34 +1,39 @@
 package org.quillhouse.trials.faults.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quillhouse.trials.faults.check.Promise.EXACTLY_ONCE;
-import static org.quillhouse.trials.faults.check.Promise.EXACT_DELETES;
-import static org.quillhouse.trials.faults.check.Promise.FIVE_SECONDS;
-import static org.quillhouse.trials.faults.check.Promise.FRESH_READS;
-import static org.quillhouse.trials.faults.check.Promise.LAPTOP_DISK;
-import static org.quillhouse.trials.faults.check.Promise.NOTHING_LOST;
-import static org.quillhouse.trials.faults.check.Promise.NO_SILENT_LOSS;
-import static org.quillhouse.trials.faults.check.Promise.OWN_EDITS;
-import static org.quillhouse.trials.faults.check.Promise.RIGHT_PLACE;
-import static org.quillhouse.trials.faults.check.Promise.SAME_TEXT;
-import static org.quillhouse.trials.faults.check.Promise.TRUE_EVENTS;
-import static org.quillhouse.trials.faults.check.Promise.TWO_DISKS;
-import static org.quillhouse.trials.faults.check.Promise.WHOLE_RUNS;
+import static org.quillhouse.trials.faults.history.Guarantee.EXACTLY_ONCE;
+import static org.quillhouse.trials.faults.history.Guarantee.EXACT_DELETES;
+import static org.quillhouse.trials.faults.history.Guarantee.FIVE_SECONDS;
+import static org.quillhouse.trials.faults.history.Guarantee.FRESH_READS;
+import static org.quillhouse.trials.faults.history.Guarantee.LAPTOP_DISK;
+import static org.quillhouse.trials.faults.history.Guarantee.NOTHING_LOST;
+import static org.quillhouse.trials.faults.history.Guarantee.NO_SILENT_LOSS;
+import static org.quillhouse.trials.faults.history.Guarantee.OWN_EDITS;
+import static org.quillhouse.trials.faults.history.Guarantee.RIGHT_PLACE;
+import static org.quillhouse.trials.faults.history.Guarantee.SAME_TEXT;
+import static org.quillhouse.trials.faults.history.Guarantee.TRUE_EVENTS;
+import static org.quillhouse.trials.faults.history.Guarantee.TWO_DISKS;
+import static org.quillhouse.trials.faults.history.Guarantee.WHOLE_RUNS;
 
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.history.RecordedEdit;
+import org.quillhouse.trials.faults.history.WatcherText;
 
 /// Each doctored record breaks one promise, and stands beside the honest one that it is nearest to.
 class CheckerTest {
   /// Ana has typed `abc`, and it is saved.
-  private static HandRecord abc() {
-    return new HandRecord().start("ana").start("ben").types("ana", "[abc]").saved("ana");
+  private static HandWrittenHistory abc() {
+    return new HandWrittenHistory().start("ana").start("ben").types("ana", "[abc]").saved("ana");
   }
 
   @Test
   void aRunInWhichNothingWasSavedDoesNotPass() {
-    assertThat(new HandRecord().start("ana").types("ana", "[a]").endingAs("a")).isNotEmpty();
+    assertThat(new HandWrittenHistory().start("ana").types("ana", "[a]").endingAs("a"))
+        .isNotEmpty();
   }
 
   @Test
@@ -48,9 +53,9 @@ class CheckerTest {
   void honestUsersMayBeToldToWaitButNotBecauseOneUserAttacks() {
     assertThat(abc().round("flood").refusedForNow("ben").read(503, "").endingAs("abc")).isEmpty();
     assertThat(abc().round("attack").refusedForNow("ben").endingAs("abc"))
-        .containsExactly(Promise.OWN_SHARE);
+        .containsExactly(Guarantee.OWN_SHARE);
     assertThat(abc().round("attack").read(503, "").endingAs("abc"))
-        .containsExactly(Promise.OWN_SHARE);
+        .containsExactly(Guarantee.OWN_SHARE);
   }
 
   @Test
@@ -189,7 +194,7 @@ class CheckerTest {
     assertThat(
             abc()
                 .dies("ana", 0)
-                .add(new Entry.LaptopsReplaced(List.of("ana")))
+                .add(new HistoryEntry.LaptopsReplaced(List.of("ana")))
                 .start("ana")
                 .shows("ana", "")
                 .types("ana", "[x]")
@@ -299,16 +304,17 @@ class CheckerTest {
   void theMirrorAgreesWithAPlainString() {
     var random = new Random(1);
     var model = new StringBuilder("x".repeat(10_000));
-    var mirror = new Mirror(model.toString());
+    var watcherText = new WatcherText(model.toString());
     for (int step = 0; step < 2000; step++) {
       int at = random.nextInt(model.length() + 1);
       int count = Math.min(random.nextInt(3000), model.length() - at);
-      assertThat(mirror.delete(at, count)).isEqualTo(model.substring(at, at + count));
+      assertThat(watcherText.delete(at, count)).isEqualTo(model.substring(at, at + count));
       String text = Integer.toString(step).repeat(random.nextInt(800));
-      mirror.insert(at, text);
+      watcherText.insert(at, text);
       model.replace(at, at + count, text);
-      assertThat(mirror.at(at - 1)).isEqualTo(at == 0 ? Edit.EDGE : model.charAt(at - 1));
+      assertThat(watcherText.at(at - 1))
+          .isEqualTo(at == 0 ? RecordedEdit.EDGE : model.charAt(at - 1));
     }
-    assertThat(mirror.text()).isEqualTo(model.toString());
+    assertThat(watcherText.text()).isEqualTo(model.toString());
   }
 }

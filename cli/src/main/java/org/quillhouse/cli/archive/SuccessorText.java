@@ -1,0 +1,70 @@
+package org.quillhouse.cli.archive;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
+
+/// What an archived story hands to its successor: the words that show and the editor's fields, with
+/// none of the history.
+record SuccessorText(Map<Section, String> texts, Map<String, String> fields) {
+  /// Whose edits begin a successor.
+  static final String USER = "archive";
+
+  private static final Set<String> FIELDS =
+      Set.of("slug", "byline", "dateline", "urgency", "embargo");
+  private static final int EDIT_CHARACTERS = 500_000;
+
+  static SuccessorText of(TextSnapshot story, ToIntFunction<Author> keptSteps) {
+    var texts = new EnumMap<Section, String>(Section.class);
+    for (Section section : Section.values()) {
+      texts.put(section, story.textKeeping(section, keptSteps));
+    }
+    var fields = new TreeMap<String, String>();
+    for (Edit.Field change : story.fieldChanges()) {
+      if (FIELDS.contains(change.name()) && change.end() <= keptSteps.applyAsInt(change.author())) {
+        fields.put(change.name(), change.value());
+      }
+    }
+    return new SuccessorText(texts, fields);
+  }
+
+  /// The author follows from the content, so a second try sends the very same edits, and they land
+  /// once.
+  Author author(long epochSeconds) {
+    var spelled = new StringBuilder().append(epochSeconds);
+    texts.values().forEach(text -> spelled.append(' ').append(Shards.hash(text)));
+    fields.forEach((name, value) -> spelled.append(name).append(Shards.hash(value)));
+    return new Author(USER, Shards.hash(spelled.toString()));
+  }
+
+  /// The edits that write it into an empty story. There is always one, so that the story exists.
+  List<Edit> edits(long epochSeconds) {
+    Author author = author(epochSeconds);
+    var draft = new Replica();
+    var edits = new ArrayList<Edit>();
+    // The embargo comes before the words that it holds back.
+    fields.forEach((name, value) -> edits.add(draft.setField(author, name, value, epochSeconds)));
+    if (edits.isEmpty()) {
+      edits.add(draft.setField(author, "slug", "", epochSeconds));
+    }
+    texts.forEach((section, text) -> {
+      for (int from = 0, to; from < text.length(); from = to) {
+        to = Math.min(text.length(), from + EDIT_CHARACTERS);
+        to += Character.isHighSurrogate(text.charAt(to - 1)) ? 1 : 0;
+        String part = text.substring(from, to);
+        edits.add(draft.insert(author, section, draft.length(section), part, epochSeconds));
+      }
+    });
+    return edits;
+  }
+}

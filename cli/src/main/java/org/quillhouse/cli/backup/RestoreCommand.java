@@ -1,0 +1,105 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.disk.BulkLoader;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Backups;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.codec.MalformedException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/// Writes a backup's stories onto the disks of their homes, in a cluster that has never run.
+///
+/// A node that started on half a restore would vouch for it. So each `node.json` has another name
+/// until every disk is complete, and a restore that was cut off is simply run again.
+@Command(
+    name = "restore",
+    description = "Puts a backup into a new cluster, after init and before its nodes first start.")
+public final class RestoreCommand implements Runnable {
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "From init.")
+  Path dir;
+
+  @Parameters(paramLabel = "FILE", description = "From backup.")
+  Path path;
+
+  private final Map<String, BulkLoader> disks = new HashMap<>();
+
+  @Override
+  public void run() {
+    List<ClusterFile.Entry> nodes = new ClusterFolder(dir).clusterFile().nodes();
+    try {
+      // Read through once, so that a damaged file changes nothing.
+      var orders = new HashMap<String, GossipMap.Entry>();
+      BackupFile.read(path, archived -> archived.asOrder().forEach(orders::putIfAbsent), _ -> {});
+      nodes.forEach(this::claim);
+      for (ClusterFile.Entry node : nodes) {
+        if (Files.exists(Path.of(node.config()))) {
+          DurableFiles.move(Path.of(node.config()), hidden(node));
+        }
+      }
+      long stories = load(configOf(nodes.getFirst()));
+      for (ClusterFile.Entry node : nodes) {
+        GossipMap.write(configOf(node).data(), orders);
+        DurableFiles.move(hidden(node), Path.of(node.config()));
+      }
+      System.out.printf("Restored %s onto %d nodes.%n", Plurals.stories(stories), nodes.size());
+    } catch (IOException | MalformedException e) {
+      throw new SetupException("cannot restore " + path, e);
+    } finally {
+      disks.values().forEach(BulkLoader::close);
+    }
+  }
+
+  private void claim(ClusterFile.Entry node) {
+    var disk = new BulkLoader(configOf(node));
+    disks.put(node.name(), disk);
+    if (disk.hasAny(DiskLayout.signOfLife())) {
+      throw new SetupException(
+          node.name() + " has run before; restore into a folder fresh from init");
+    }
+  }
+
+  private long load(NodeConfig anyNode) throws IOException {
+    List<Placement> placements = Placement.first(anyNode.founders());
+    long checksumKey = anyNode.secret().checksumKey();
+    disks.values().forEach(disk -> disk.add(DiskLayout.noStories()));
+    long stories =
+        BackupFile.read(
+            path,
+            _ -> {},
+            entry -> {
+              List<Disk.Change> entries =
+                  Backups.entriesOf(entry.story(), entry.batches(), checksumKey);
+              for (String home : placements.get(Shards.of(entry.story())).names()) {
+                Objects.requireNonNull(disks.get(home), home).add(entries);
+              }
+            });
+    disks.values().forEach(BulkLoader::flush);
+    return stories;
+  }
+
+  private static NodeConfig configOf(ClusterFile.Entry node) {
+    return NodeConfig.read(Files.exists(hidden(node)) ? hidden(node) : Path.of(node.config()));
+  }
+
+  private static Path hidden(ClusterFile.Entry node) {
+    return Path.of(node.config() + ".until-restored");
+  }
+}

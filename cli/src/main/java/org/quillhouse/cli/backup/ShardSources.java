@@ -1,0 +1,126 @@
+package org.quillhouse.cli.backup;
+
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.node.api.NodeStatus;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.backup.BackupRoutes;
+import org.quillhouse.node.backup.BackupRoutes.Wanted;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.Backups.Inventory;
+import org.quillhouse.sync.protocol.Reply.StoryDigest;
+
+/// The homes of each shard, as a backup asks them. Where they are is only a hint: a node that is
+/// not a home gives no inventory. Those that have failed to answer are asked last. Any thread may
+/// call it.
+final class ShardSources {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /// A shard's stories, and a home to get them from.
+  record Contents(String url, List<Wanted> stories) {}
+
+  private final AdminClient admin;
+  private final Map<String, String> urls = new ConcurrentHashMap<>();
+  private final Map<Integer, NodeStatus.Shard> shards = new ConcurrentHashMap<>();
+  private final Map<String, Integer> failures = new ConcurrentHashMap<>();
+
+  ShardSources(AdminClient admin, ClusterFile cluster) {
+    this.admin = admin;
+    cluster.nodes().forEach(node -> urls.put(node.name(), node.url()));
+  }
+
+  /// Asks every node where the shards are now.
+  void locate() {
+    var answers = urls.values().stream().collect(Collectors.toMap(url -> url, admin::view));
+    answers.forEach((url, answer) -> answer.join().ifPresentOrElse(this::learn, () -> blame(url)));
+  }
+
+  /// Every story that was in the shard at this call, if two homes at one placement say.
+  Optional<Contents> contentsOf(int shard, String prefix) {
+    var heard = new ArrayList<Inventory>();
+    for (String url : bestFirst(shard)) {
+      var request = admin.request(url + BackupRoutes.SHARDS + shard + "?prefix=" + prefix);
+      Inventory inventory = admin.ask(request.build(), Inventory.class).join().orElse(null);
+      if (inventory == null) {
+        blame(url);
+        continue;
+      }
+      for (Inventory other : heard) {
+        if (other.placement() == inventory.placement()) {
+          return Optional.of(new Contents(url, union(inventory, other)));
+        }
+      }
+      heard.add(inventory);
+    }
+    return Optional.empty();
+  }
+
+  /// The first few of `wanted`, in order, or none if the node does not give them.
+  List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException {
+    var body = BodyPublishers.ofString(Json.MAPPER.writeValueAsString(wanted));
+    var request = admin.request(url + BackupRoutes.STORIES).timeout(TIMEOUT).POST(body).build();
+    var in =
+        new DataInputStream(
+            new ByteArrayInputStream(admin.bytes(request).join().orElse(new byte[0])));
+    var entries = new ArrayList<BackupEntry>();
+    while (in.available() > 0) {
+      entries.add(BackupEntry.read(in));
+    }
+    if (entries.isEmpty()) {
+      blame(url);
+    }
+    return entries;
+  }
+
+  List<String> bestFirst(int shard) {
+    NodeStatus.Shard known = shards.get(shard);
+    var homes = new ArrayList<>(known == null ? List.<String>of() : known.homes());
+    // Each rack gets its share of the work.
+    Collections.rotate(homes, shard);
+    Map<String, Integer> failed = Map.copyOf(failures);
+    return homes.stream()
+        .map(urls::get)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(url -> failed.getOrDefault(url, 0)))
+        .toList();
+  }
+
+  private void learn(NodeStatus view) {
+    for (Member member : view.members()) {
+      urls.putIfAbsent(member.name(), member.url());
+    }
+    view.shards()
+        .forEach(it -> shards.merge(it.shard(), it, (a, b) -> a.number() > b.number() ? a : b));
+  }
+
+  private void blame(String url) {
+    failures.merge(url, 1, Integer::sum);
+  }
+
+  private static List<Wanted> union(Inventory one, Inventory other) {
+    var both = new TreeMap<String, Wanted>();
+    one.stories().forEach(it -> both.put(it.story(), new Wanted(it.story(), null)));
+    var agreed = new HashSet<>(one.stories());
+    for (StoryDigest it : other.stories()) {
+      both.put(it.story(), new Wanted(it.story(), agreed.contains(it) ? it.digest() : null));
+    }
+    return List.copyOf(both.values());
+  }
+}

@@ -1,0 +1,148 @@
+package org.quillhouse.cli.cluster;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.cli.common.NodeSpec;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.ConfigFile;
+import org.quillhouse.node.config.NodeAddress;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.membership.Roster;
+import org.quillhouse.node.membership.Roster.Standing;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/// `quillhouse cluster add`. It only writes files: the cluster hears of the node from the node
+/// itself, so one that is never started is never given anything.
+@Command(
+    name = "add",
+    description = {
+      "Writes a new node's folder, and prints the path of its configuration.",
+      "Then follows the node, once you start it, until it has copied its share."
+    })
+final class AddCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Mixin FolderOption dir;
+
+  @Option(
+      names = "--node",
+      required = true,
+      paramLabel = NodeSpec.LABEL,
+      converter = NodeSpec.Converter.class,
+      description = "The new node.")
+  NodeSpec node;
+
+  @Option(names = "--no-wait", description = "Only writes the folder.")
+  boolean noWait;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    var folder = dir.folder();
+    Member member = node.member(folder.clusterFile().ca() != null);
+    var progress = new ProgressPrinter(spec.commandLine().getErr());
+    try (var nodes = new RunningNodes(folder)) {
+      String config = enrol(folder, member, nodes.snapshot().roster()).config();
+      spec.commandLine().getOut().println(config);
+      spec.commandLine().getOut().flush();
+      progress.say("Start it on its machine with: quillhouse node " + config);
+      if (!noWait) {
+        follow(member, nodes, progress);
+      }
+    }
+    return 0;
+  }
+
+  private ClusterFile.Entry enrol(ClusterFolder folder, Member member, Roster roster) {
+    String name = member.name();
+    if (roster.is(name, Standing.RETIRING) || roster.is(name, Standing.RETIRED)) {
+      throw new SetupException(name + " was retired, and a name is never used twice");
+    }
+    ClusterFile cluster = folder.clusterFile();
+    Optional<ClusterFile.Entry> earlier =
+        cluster.nodes().stream().filter(entry -> entry.member().equals(member)).findAny();
+    if (earlier.isPresent()) {
+      return earlier.get();
+    }
+    roster.members().forEach(this::requireApartFrom);
+    cluster.nodes().forEach(other -> requireApartFrom(other.member()));
+
+    ConfigFile model = anyConfig(cluster);
+    var members = new ArrayList<>(roster.members());
+    members.add(member);
+    var config =
+        new ConfigFile(
+            model.cluster(),
+            name,
+            model.data(),
+            model.secret(),
+            model.tls(),
+            model.replaceAfterSeconds(),
+            model.restoresSnapshots(),
+            model.limits(),
+            roster.keepers(),
+            members,
+            model.founders());
+    ClusterFile.Entry entry = folder.writeNode(member, config);
+    var entries = new ArrayList<>(cluster.nodes());
+    entries.add(entry);
+    folder.write(new ClusterFile(entries, cluster.ca()));
+    return entry;
+  }
+
+  private void requireApartFrom(Member other) {
+    // Each has a folder, and some file systems ignore case.
+    if (node.name().equalsIgnoreCase(other.name())) {
+      throw new SetupException("the cluster already has a node called " + other.name());
+    }
+    if (node.sharesPortsWith(NodeAddress.of(other.url()))) {
+      throw new SetupException(other.name() + " and " + node.name() + " must be ten ports apart");
+    }
+  }
+
+  private static ConfigFile anyConfig(ClusterFile cluster) {
+    return cluster.nodes().stream()
+        .map(entry -> Path.of(entry.config()))
+        .filter(Files::exists)
+        .findFirst()
+        .map(ConfigFile::read)
+        .orElseThrow(() -> new SetupException("no node's configuration is left to copy from"));
+  }
+
+  private static void follow(Member member, RunningNodes nodes, ProgressPrinter progress)
+      throws InterruptedException {
+    String name = member.name();
+    while (true) {
+      ClusterSnapshot snapshot = nodes.snapshot();
+      if (!snapshot.answers(name)) {
+        progress.sayAndPause("Waiting for " + name + " to start");
+        continue;
+      }
+      List<Member> staying = snapshot.roster().staying();
+      List<Placement> share =
+          snapshot.placements().stream()
+              .filter(it -> Placement.preferred(it.shard(), staying).contains(member))
+              .toList();
+      List<Placement> left = share.stream().filter(it -> !snapshot.isFit(name, it)).toList();
+      String line =
+          "%s has copied %d of its %d shards"
+              .formatted(name, share.size() - left.size(), share.size());
+      if (left.isEmpty()) {
+        progress.say(line);
+        return;
+      }
+      progress.sayAndPause(line + snapshot.obstacle(left, name));
+    }
+  }
+}

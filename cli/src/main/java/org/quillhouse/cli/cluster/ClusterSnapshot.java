@@ -1,0 +1,85 @@
+package org.quillhouse.cli.cluster;
+
+import static java.util.Comparator.comparingInt;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.quillhouse.node.membership.MembershipReport;
+import org.quillhouse.node.membership.Roster;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.cluster.ShardStatus;
+
+/// The cluster at one moment, put together from the nodes that answered, of which there is at least
+/// one.
+///
+/// @param reports by node name
+record ClusterSnapshot(Map<String, MembershipReport> reports) {
+  Roster roster() {
+    return reports.values().stream()
+        .map(MembershipReport::roster)
+        .reduce(Roster::merge)
+        .orElseThrow();
+  }
+
+  boolean answers(String node) {
+    return reports.containsKey(node);
+  }
+
+  /// The newest placement of each shard.
+  List<Placement> placements() {
+    return IntStream.range(0, Shards.COUNT)
+        .mapToObj(shard ->
+            reports.values().stream()
+                .map(report -> report.shards().get(shard).placement())
+                .max(comparingInt(Placement::number))
+                .orElseThrow())
+        .toList();
+  }
+
+  boolean isFit(String node, Placement placement) {
+    MembershipReport report = reports.get(node);
+    if (report == null) {
+      return false;
+    }
+    ShardStatus shard = report.shards().get(placement.shard());
+    return shard.fit() && !shard.copied() && shard.placement().since(node) == placement.since(node);
+  }
+
+  List<String> unfitHomes(Placement placement) {
+    return placement.names().stream().filter(home -> !isFit(home, placement)).toList();
+  }
+
+  long copiedShardsOf(String node) {
+    MembershipReport report = reports.get(node);
+    return report == null ? 0 : report.shards().stream().filter(ShardStatus::copied).count();
+  }
+
+  long shardsStoredBy(String node) {
+    MembershipReport report = reports.get(node);
+    return report == null ? 0 : report.shards().stream().filter(ShardStatus::stored).count();
+  }
+
+  /// The homes of these shards that do not answer.
+  List<String> silentHomes(List<Placement> placements) {
+    return placements.stream()
+        .flatMap(placement -> placement.names().stream())
+        .filter(home -> !answers(home))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /// Why these shards may not be moving, ready to be added to a line of progress.
+  String obstacle(List<Placement> placements, String except) {
+    List<String> silent =
+        silentHomes(placements).stream().filter(it -> !it.equals(except)).toList();
+    if (!silent.isEmpty()) {
+      return "; no answer from " + String.join(", ", silent);
+    }
+    return reports.values().stream().anyMatch(MembershipReport::joined)
+        ? ""
+        : "; waiting for ZooKeeper";
+  }
+}

@@ -1,0 +1,28 @@
+package org.quillhouse.cli.cluster;
+
+import java.io.PrintWriter;
+
+/// Paces a command that watches the cluster, and prints a line whenever there is news.
+final class ProgressPrinter {
+  private static final long POLL_MILLIS = 500;
+
+  private final PrintWriter err;
+  private String last = "";
+
+  ProgressPrinter(PrintWriter err) {
+    this.err = err;
+  }
+
+  void say(String line) {
+    if (!line.equals(last)) {
+      last = line;
+      err.println(line);
+      err.flush();
+    }
+  }
+
+  void sayAndPause(String line) throws InterruptedException {
+    say(line);
+    Thread.sleep(POLL_MILLIS);
+  }
+}

@@ -1,0 +1,121 @@
+package org.quillhouse.cli.cluster;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Placement;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/// `quillhouse cluster recover`: the operator's word that what two lost disks held is not coming
+/// back.
+@Command(
+    name = "recover",
+    description = {
+      "Rebuilds each shard that has lost two of its three disks, from what survives."
+          + " A copied data folder counts as lost until it has caught up.",
+      "An edit that only those two disks held is lost, unless its laptop sends it again."
+          + " All three homes must be running, so first start the lost ones with empty disks."
+    })
+final class RecoverCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Mixin FolderOption dir;
+
+  @Option(
+      names = "--trust-copy",
+      paramLabel = "NODE",
+      arity = "1..*",
+      description =
+          "Instead, gives your word that these nodes' copied data folders are up to date, so that"
+              + " they do not wait for a home that is down. If one is old, reads may be too.")
+  List<String> trusted = List.of();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (trusted.isEmpty()) {
+      rebuildLostShards();
+    } else {
+      trustCopies();
+    }
+    return 0;
+  }
+
+  private void trustCopies() {
+    try (var nodes = new RunningNodes(dir.folder())) {
+      ClusterSnapshot snapshot = nodes.snapshot();
+      for (String node : trusted) {
+        if (!snapshot.answers(node) || !nodes.trustCopy(node)) {
+          throw new SetupException(node + " does not answer");
+        }
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "%s trusts its copy of %s.%n", node, Plurals.shards(snapshot.copiedShardsOf(node)));
+      }
+    }
+  }
+
+  private void rebuildLostShards() throws InterruptedException {
+    var progress = new ProgressPrinter(spec.commandLine().getErr());
+    try (var nodes = new RunningNodes(dir.folder())) {
+      ClusterSnapshot first = nodes.snapshot();
+      List<Placement> stranded =
+          first.placements().stream().filter(it -> first.unfitHomes(it).size() > 1).toList();
+      // A home that is only switched off still has its disk, so nothing is decided without it.
+      List<Placement> lost =
+          stranded.stream().filter(it -> it.names().stream().allMatch(first::answers)).toList();
+      rebuild(lost, nodes, progress);
+      if (!lost.isEmpty()) {
+        spec.commandLine().getOut().println("Rebuilt " + Plurals.shards(lost.size()) + ".");
+      }
+      if (lost.size() < stranded.size()) {
+        throw new SetupException(
+            "%s cannot be rebuilt until you start %s, with an empty disk if need be"
+                .formatted(
+                    Plurals.shards(stranded.size() - lost.size()),
+                    String.join(", ", first.silentHomes(stranded))));
+      }
+      if (stranded.isEmpty()) {
+        spec.commandLine().getOut().println("No shard has lost two disks.");
+      }
+    }
+  }
+
+  private static void rebuild(List<Placement> lost, RunningNodes nodes, ProgressPrinter progress)
+      throws InterruptedException {
+    while (true) {
+      ClusterSnapshot snapshot = nodes.snapshot();
+      List<Placement> now = snapshot.placements();
+      List<Placement> left =
+          lost.stream()
+              .map(it -> now.get(it.shard()))
+              .filter(it -> !snapshot.unfitHomes(it).isEmpty())
+              .toList();
+      if (left.isEmpty()) {
+        return;
+      }
+      // Said again each time, since a node that restarts forgets it.
+      for (String node : snapshot.reports().keySet()) {
+        nodes.recover(
+            node,
+            left.stream()
+                .filter(it -> snapshot.unfitHomes(it).contains(node))
+                .map(Placement::shard)
+                .toList());
+      }
+      List<String> silent = snapshot.silentHomes(left);
+      progress.sayAndPause(
+          "%d of %d shards rebuilt%s"
+              .formatted(
+                  lost.size() - left.size(),
+                  lost.size(),
+                  silent.isEmpty() ? "" : "; no answer from " + String.join(", ", silent)));
+    }
+  }
+}

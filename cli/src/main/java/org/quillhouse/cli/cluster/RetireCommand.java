@@ -1,0 +1,116 @@
+package org.quillhouse.cli.cluster;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.membership.Roster;
+import org.quillhouse.node.membership.Roster.Standing;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/// `quillhouse cluster retire`, which is also how a dead member of ZooKeeper is replaced.
+@Command(
+    name = "retire",
+    description = {
+      "Takes a node, running or dead, out of the cluster for good.",
+      "Its shards, and its member of ZooKeeper if it has one, move to others in its rack."
+          + " When they have, the node stops by itself."
+    })
+final class RetireCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Mixin FolderOption dir;
+
+  @Parameters(paramLabel = "NAME", description = "The node.")
+  String name;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    var folder = dir.folder();
+    var progress = new ProgressPrinter(spec.commandLine().getErr());
+    try (var nodes = new RunningNodes(folder)) {
+      ClusterSnapshot snapshot = nodes.snapshot();
+      Member member = find(snapshot.roster(), folder.clusterFile());
+      Roster retiring = handOver(member, snapshot, progress).with(member, Standing.RETIRING);
+      awaitMoves(nodes, retiring, progress);
+      while (!nodes.tell(retiring.with(member, Standing.RETIRED), nodes.snapshot())) {
+        progress.sayAndPause("Telling the others that " + name + " has left");
+      }
+    }
+    ClusterFile cluster = folder.clusterFile();
+    var others = cluster.nodes().stream().filter(entry -> !entry.name().equals(name)).toList();
+    folder.write(new ClusterFile(others, cluster.ca()));
+    spec.commandLine().getOut().println(name + " is retired. Its folder may be deleted.");
+    return 0;
+  }
+
+  /// A node that was added and never started is in `cluster.json` alone.
+  private Member find(Roster roster, ClusterFile cluster) {
+    return roster
+        .find(name)
+        .map(Roster.Entry::member)
+        .or(() ->
+            cluster.nodes().stream()
+                .filter(entry -> entry.name().equals(name))
+                .map(ClusterFile.Entry::member)
+                .findAny())
+        .orElseThrow(() -> new SetupException("the cluster has no node called " + name));
+  }
+
+  /// Makes sure that somebody can take over, and names the next keeper if this is one.
+  private static Roster handOver(
+      Member member, ClusterSnapshot snapshot, ProgressPrinter progress) {
+    Roster roster = snapshot.roster();
+    if (!roster.staying().contains(member)) {
+      return roster;
+    }
+    Member heir =
+        roster.staying().stream()
+            .filter(other -> other.rack().equals(member.rack()) && !other.equals(member))
+            .filter(other -> snapshot.answers(other.name()))
+            .findFirst()
+            .orElseThrow(() ->
+                new SetupException(
+                    "%s is the last node of rack %s that could serve; add or start another first"
+                        .formatted(member.name(), member.rack())));
+    if (!roster.keepers().contains(member)) {
+      return roster;
+    }
+    progress.say(member.name() + "'s member of ZooKeeper moves to " + heir.name());
+    return roster.withKeeper(heir);
+  }
+
+  private void awaitMoves(RunningNodes nodes, Roster retiring, ProgressPrinter progress)
+      throws InterruptedException {
+    while (true) {
+      ClusterSnapshot snapshot = nodes.snapshot();
+      nodes.tell(retiring, snapshot);
+      List<Placement> moving =
+          snapshot.placements().stream()
+              .filter(it ->
+                  it.hasHome(name)
+                      || (name.equals(it.replaced()) && !snapshot.unfitHomes(it).isEmpty()))
+              .toList();
+      long stored = snapshot.shardsStoredBy(name);
+      if (!moving.isEmpty()) {
+        progress.sayAndPause(
+            "%s has %s to hand over%s"
+                .formatted(name, Plurals.shards(moving.size()), snapshot.obstacle(moving, name)));
+      } else if (stored > 0) {
+        progress.sayAndPause(
+            "%s keeps %s until the new homes confirm that they have everything"
+                .formatted(name, Plurals.shards(stored)));
+      } else {
+        return;
+      }
+    }
+  }
+}

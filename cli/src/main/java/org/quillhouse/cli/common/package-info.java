@@ -1,0 +1,2 @@
+/// Options and clients that several commands share.
+package org.quillhouse.cli.common;

@@ -1,0 +1,104 @@
+package org.quillhouse.cli.scripts;
+
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+
+/// What one run of `put` does next. It finishes the latest of its user's [PutLog], whoever began
+/// that, and only then compares the texts. It keeps nothing that a later run would need.
+final class PutAttempt {
+  sealed interface Step {}
+
+  record LookAgain() implements Step {}
+
+  /// Set the field [PutLog#FIELD] to each in turn.
+  record Write(List<String> values) implements Step {}
+
+  record Send(List<Edit> edits) implements Step {}
+
+  /// @param changed false if the text was already as wanted
+  record Done(boolean changed) implements Step {}
+
+  private final String user;
+  private final String wanted;
+  private final RandomGenerator random;
+  private final InstantSource clock;
+
+  private @Nullable Set<PutLog.Vote> seen;
+  private List<Edit> plan = List.of();
+  private boolean sent;
+
+  PutAttempt(String user, String wanted, RandomGenerator random, InstantSource clock) {
+    this.user = user;
+    this.wanted = wanted;
+    this.random = random;
+    this.clock = clock;
+  }
+
+  /// Each call needs a read (R10) that began after the last returned, and its step saved.
+  Step next(Replica story) {
+    History history = story.history();
+    if (!plan.isEmpty() && isIn(history, plan)) {
+      return new Done(true);
+    }
+    var putLog = new PutLog(history, user);
+    // A read takes time. Two that agree show the votes as they were in the moment between them.
+    if (!putLog.votes().equals(seen)) {
+      seen = putLog.votes();
+      return new LookAgain();
+    }
+    Optional<List<Edit>> chosen = putLog.chosen();
+    if (chosen.isEmpty()) {
+      seen = null;
+      return new Write(List.of(putLog.nextVote()));
+    }
+    if (!isIn(history, chosen.get())) {
+      sent = true;
+      return new Send(chosen.get());
+    }
+    plan = planFor(story);
+    seen = null;
+    return plan.isEmpty() ? new Done(sent) : new Write(putLog.proposalOf(plan));
+  }
+
+  private List<Edit> planFor(Replica story) {
+    List<Splice> splices = TextDiff.between(story.text(), wanted);
+    if (splices.isEmpty()) {
+      return List.of();
+    }
+    var draft = Replica.load(List.of(story.snapshot()));
+    var author = new Author(user, random.nextLong());
+    long now = clock.instant().getEpochSecond();
+    var edits = new ArrayList<Edit>();
+    draft.beginTransaction(
+        splices.stream()
+            .mapToInt(it -> it.deleted() + it.inserted().codePointCount(0, it.inserted().length()))
+            .sum());
+    for (Splice splice : splices) {
+      if (splice.deleted() > 0) {
+        edits.addAll(draft.delete(author, splice.at(), splice.at() + splice.deleted(), now));
+      }
+      if (!splice.inserted().isEmpty()) {
+        edits.add(draft.insert(author, splice.at(), splice.inserted(), now));
+      }
+    }
+    if (edits.size() > Protocol.MAX_TRANSACTION_RANGES) {
+      throw new SetupException("one put changes at most 300,000 separately typed pieces");
+    }
+    return edits;
+  }
+
+  private static boolean isIn(History history, List<Edit> plan) {
+    return plan.isEmpty() || history.count(plan.getLast().author()) >= plan.getLast().end();
+  }
+}

@@ -1,0 +1,79 @@
+package org.quillhouse.cli.scripts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.concurrent.Callable;
+import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.laptop.TokenUser;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.laptop.OpenStory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/// Makes a story's text equal to the input, and can be repeated however the last try ended.
+///
+/// Comparing is not enough for that. A try that was cut off may have left its edits on one home,
+/// where the next try does not see them, and both would be saved in the end. So this is a laptop
+/// that does as its [PutAttempt] says.
+@Command(name = "put", description = "Makes a story's text equal to stdin. Safe to repeat.")
+public final class PutCommand implements Callable<Integer> {
+  private static final int MAX_INPUT_BYTES = 4 * OpenStory.MAX_EDIT_CHARACTERS;
+
+  @Mixin TargetOptions options;
+
+  @Option(names = "--allow-empty", description = "Takes empty input, and empties the story.")
+  boolean allowEmpty;
+
+  @Override
+  public Integer call() throws InterruptedException, IOException {
+    StoryTarget target = options.target();
+    String user = TokenUser.of(target.options().token());
+    String input = readInput();
+    // A command that fails before a pipe gives no input, or just the end of a line.
+    if (input.isBlank() && !allowEmpty) {
+      throw new SetupException(
+          "the input is empty, so nothing was changed; --allow-empty empties the story");
+    }
+    var attempt = new PutAttempt(user, input, new SecureRandom(), InstantSource.system());
+    try (var script = new ScriptLaptop(target, options.timeout)) {
+      Laptop laptop = script.laptop();
+      Story story = script.story();
+      while (true) {
+        script.awaitSettled();
+        // Connecting again is how a laptop makes a fresh read.
+        laptop.offline();
+        switch (story.read(attempt::next)) {
+          case PutAttempt.LookAgain _ -> {}
+          case PutAttempt.Write write ->
+              write.values().forEach(it -> story.setField(PutLog.FIELD, it));
+          case PutAttempt.Send send -> story.take(send.edits());
+          case PutAttempt.Done done -> {
+            System.err.println(done.changed() ? "Saved." : "Unchanged.");
+            return 0;
+          }
+        }
+        laptop.online();
+      }
+    }
+  }
+
+  private static String readInput() throws IOException {
+    byte[] bytes = System.in.readNBytes(MAX_INPUT_BYTES + 1);
+    try {
+      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      if (text.codePointCount(0, text.length()) <= OpenStory.MAX_EDIT_CHARACTERS) {
+        return text;
+      }
+    } catch (CharacterCodingException _) {
+      // It may be only that reading stopped in the middle of a character.
+    }
+    throw new SetupException("the input must be UTF-8, of at most 4,000,000 characters");
+  }
+}

@@ -1,0 +1,116 @@
+package org.quillhouse.cli.scripts;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+
+/// One user's puts to one story, as the story's field [#FIELD] records them. They take turns, so
+/// that two never both make the same change.
+///
+/// A *plan* is the edits of one put, under an author of their own. It is written down here before
+/// any is sent, so whoever finds it chosen can send the very same edits. A turn chooses one plan by
+/// rounds of votes. Each voter takes the least plan of the last round into the next, and a plan is
+/// chosen once it stands alone in one round and the next has begun.
+///
+/// That is safe if each voter sees all the votes that were saved at some one moment. A vote for
+/// another plan in the later round needs a voter who saw that plan in the earlier round, and did
+/// not see the later one. So it would have been there already. Reading costs O(puts).
+final class PutLog {
+  static final String FIELD = "put";
+
+  private static final int PART_LENGTH = Edit.Field.MAX_VALUE_BYTES - 32;
+  private static final Pattern PART = Pattern.compile("part (\\p{XDigit}{1,16}) (\\S+)");
+  private static final Pattern VOTE =
+      Pattern.compile("vote (\\d{1,9}) (\\d{1,9}) (\\p{XDigit}{1,16})");
+
+  /// Turns and rounds count from 1. A plan goes by its author's nonce, in hex.
+  record Vote(int turn, int round, String plan) {
+    String spelled() {
+      return "vote " + turn + " " + round + " " + plan;
+    }
+  }
+
+  private final Map<String, List<String>> parts = new HashMap<>();
+  private final Set<Vote> votes = new HashSet<>();
+  private int turn;
+
+  PutLog(History history, String user) {
+    for (Edit.Field change : history.fieldChanges()) {
+      if (change.name().equals(FIELD) && change.author().user().equals(user)) {
+        note(change.value());
+      }
+    }
+  }
+
+  Set<Vote> votes() {
+    return votes;
+  }
+
+  /// The edits that the latest turn has chosen. There are none before the first.
+  Optional<List<Edit>> chosen() {
+    if (turn == 0) {
+      return Optional.of(List.of());
+    }
+    SortedSet<String> before = plansIn(lastRound() - 1);
+    if (before.size() != 1) {
+      return Optional.empty();
+    }
+    String packed = String.join("", parts.getOrDefault(before.first(), List.of()));
+    return Optional.of(Batch.decode(Base64.getDecoder().decode(packed), Integer.MAX_VALUE));
+  }
+
+  /// The value of the field that takes the latest turn nearer to a choice.
+  String nextVote() {
+    return new Vote(turn, lastRound() + 1, plansIn(lastRound()).first()).spelled();
+  }
+
+  /// The values of the field that put `plan` forward for the next turn. The vote comes last, so
+  /// whoever has it has the parts.
+  List<String> proposalOf(List<Edit> plan) {
+    String name = Long.toHexString(plan.getFirst().author().nonce());
+    String packed = Base64.getEncoder().encodeToString(Batch.pack(plan));
+    var values = new ArrayList<String>();
+    for (int at = 0; at < packed.length(); at += PART_LENGTH) {
+      int end = Math.min(packed.length(), at + PART_LENGTH);
+      values.add("part " + name + " " + packed.substring(at, end));
+    }
+    values.add(new Vote(turn + 1, 1, name).spelled());
+    return values;
+  }
+
+  private void note(String value) {
+    Matcher part = PART.matcher(value);
+    Matcher vote = VOTE.matcher(value);
+    if (part.matches()) {
+      parts.computeIfAbsent(part.group(1), _ -> new ArrayList<>()).add(part.group(2));
+    } else if (vote.matches()) {
+      int its = Integer.parseInt(vote.group(1));
+      votes.add(new Vote(its, Integer.parseInt(vote.group(2)), vote.group(3)));
+      turn = Math.max(turn, its);
+    }
+  }
+
+  private int lastRound() {
+    return votes.stream().filter(it -> it.turn() == turn).mapToInt(Vote::round).max().orElse(0);
+  }
+
+  private SortedSet<String> plansIn(int round) {
+    var plans = new TreeSet<String>();
+    votes.stream()
+        .filter(it -> it.turn() == turn && it.round() == round)
+        .forEach(it -> plans.add(it.plan()));
+    return plans;
+  }
+}

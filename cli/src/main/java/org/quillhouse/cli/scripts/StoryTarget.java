@@ -1,0 +1,148 @@
+package org.quillhouse.cli.scripts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
+import java.nio.channels.UnresolvedAddressException;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.laptop.LaptopOptions;
+import org.quillhouse.laptop.LaptopPool;
+import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.Pem;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.UserRole;
+
+/// A story, the cluster that has it, and who is asking.
+record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /// A story's text or other document, as a node gave it.
+  record Answer(int status, String body) {
+    SetupException asFailure() {
+      return new SetupException(Json.MAPPER.readTree(body).path("detail").asString(body));
+    }
+  }
+
+  static StoryTarget in(ClusterFolder folder, String story, String user, UserRole role) {
+    ClusterFile cluster = folder.clusterFile();
+    folder.tokenHolders().add(List.of(user));
+    String token =
+        new Tokens(folder.secret(), InstantSource.system()).issue(user, role, Duration.ofDays(30));
+    return new StoryTarget(
+        story,
+        LaptopOptions.of(token, cluster.nodes().stream().map(ClusterFile.Entry::url).toList()),
+        cluster.ca() == null ? null : Path.of(cluster.ca()));
+  }
+
+  static StoryTarget at(List<String> servers, @Nullable Path ca, String story, String token) {
+    if (ca != null) {
+      // Netty would say what is wrong with it in a stack trace.
+      Pem.certificates(ca);
+    }
+    return new StoryTarget(story, LaptopOptions.of(token, servers).onlyThose(), ca);
+  }
+
+  LaptopPool newFleet() {
+    return new LaptopPool(ca, 1);
+  }
+
+  /// Asks each server in turn for `/api/stories/STORY/what`, until one says more than "not now".
+  Optional<Answer> ask(String what) throws InterruptedException {
+    return ask(what, new ArrayList<>());
+  }
+
+  /// Adds to `troubles` what was wrong with each server that gave no answer.
+  private Optional<Answer> ask(String what, List<String> troubles) throws InterruptedException {
+    int misconfigured = 0;
+    try (var http = NodeClient.builder(ca).build()) {
+      for (String server : options.servers()) {
+        var request =
+            HttpRequest.newBuilder(URI.create(server + "/api/stories/" + story + "/" + what))
+                .timeout(TIMEOUT)
+                .header("Authorization", "Bearer " + options.token())
+                .build();
+        try {
+          var answer = http.send(request, HttpResponse.BodyHandlers.ofString(UTF_8));
+          if (answer.statusCode() < 500) {
+            return Optional.of(new Answer(answer.statusCode(), answer.body()));
+          }
+          troubles.add(server + " answered " + answer.statusCode());
+        } catch (IOException e) {
+          // Any other node will do, but waiting will not mend a certificate or a URL.
+          String mistake = mistakeIn(server, e);
+          if (mistake != null && ++misconfigured == options.servers().size()) {
+            throw new SetupException(mistake, e);
+          }
+          troubles.add(mistake != null ? mistake : server + " " + describe(e));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// A laptop waits for a new token when its own is turned down. A script has none to give it.
+  void failIfSignedOut() throws InterruptedException {
+    failIfSignedOut(ask("homes"));
+  }
+
+  /// Why no server answers, or nothing if one does.
+  ///
+  /// @throws SetupException if waiting cannot help
+  String trouble() throws InterruptedException {
+    var troubles = new ArrayList<String>();
+    Optional<Answer> answer = ask("homes", troubles);
+    failIfSignedOut(answer);
+    return answer.isPresent() ? "" : String.join("; ", troubles.stream().limit(3).toList());
+  }
+
+  private static void failIfSignedOut(Optional<Answer> answer) {
+    if (answer.isPresent() && answer.get().status() == 401) {
+      throw answer.get().asFailure();
+    }
+  }
+
+  private static @Nullable String mistakeIn(String server, IOException failure) {
+    if (anyCause(failure, CertificateException.class::isInstance)) {
+      return "cannot trust " + server + "; see --ca";
+    }
+    return anyCause(
+            failure,
+            it ->
+                it instanceof SSLException && String.valueOf(it.getMessage()).contains("plaintext"))
+        ? server + " does not speak TLS; try http://"
+        : null;
+  }
+
+  private static String describe(IOException failure) {
+    if (anyCause(failure, UnresolvedAddressException.class::isInstance)) {
+      return "is not a known host";
+    }
+    return switch (failure) {
+      case HttpTimeoutException _ -> "did not answer";
+      case ConnectException _ -> "refused the connection";
+      default -> "closed the connection; check that its http:// or https:// is right";
+    };
+  }
+
+  private static boolean anyCause(@Nullable Throwable failure, Predicate<Throwable> test) {
+    return failure != null && (test.test(failure) || anyCause(failure.getCause(), test));
+  }
+}

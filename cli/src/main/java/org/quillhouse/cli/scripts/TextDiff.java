@@ -1,0 +1,92 @@
+package org.quillhouse.cli.scripts;
+
+import com.github.difflib.algorithm.Change;
+import com.github.difflib.algorithm.myers.MyersDiffWithLinearSpace;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/// The few splices that turn one text into another, so that what stays keeps its author, and what
+/// others are typing there keeps its place.
+///
+/// It compares sentences, and then the words of those that differ. It never goes down to letters:
+/// two words that happen to share some are still two people's words. Comparing takes quadratic time
+/// at worst, so a stretch with too many pieces is replaced whole.
+final class TextDiff {
+  private record Grain(Pattern boundary, int maxPieces) {}
+
+  private static final List<Grain> GRAINS =
+      List.of(
+          new Grain(Pattern.compile("(?<=\\n|[.!?] |。)"), 100_000),
+          new Grain(Pattern.compile("(?<=[ \\n.,;:!?、。])|(?=[ \\n.,;:!?、。])"), 20_000));
+
+  private TextDiff() {}
+
+  /// From the end backwards, so that each position is still right when its turn comes.
+  static List<Splice> between(String from, String to) {
+    var splices = new ArrayList<Splice>();
+    compare(from, to, 0, GRAINS, splices);
+    return splices.reversed();
+  }
+
+  private static void compare(
+      String from, String to, int start, List<Grain> grains, List<Splice> splices) {
+    if (grains.isEmpty()) {
+      splices.add(new Splice(start, length(from), to));
+      return;
+    }
+    Grain grain = grains.getFirst();
+    List<String> old = Arrays.asList(grain.boundary().split(from));
+    List<String> next = Arrays.asList(grain.boundary().split(to));
+    int at = start;
+    int passed = 0;
+    for (Stretch stretch : differing(old, next, grain.maxPieces())) {
+      at += length(String.join("", old.subList(passed, stretch.oldFrom())));
+      passed = stretch.oldFrom();
+      compare(
+          String.join("", old.subList(stretch.oldFrom(), stretch.oldTo())),
+          String.join("", next.subList(stretch.nextFrom(), stretch.nextTo())),
+          at,
+          grains.subList(1, grains.size()),
+          splices);
+    }
+  }
+
+  private record Stretch(int oldFrom, int oldTo, int nextFrom, int nextTo) {}
+
+  private static List<Stretch> differing(List<String> old, List<String> next, int maxPieces) {
+    int head = 0;
+    int oldTo = old.size();
+    int nextTo = next.size();
+    while (head < Math.min(oldTo, nextTo) && old.get(head).equals(next.get(head))) {
+      head++;
+    }
+    while (head < Math.min(oldTo, nextTo) && old.get(oldTo - 1).equals(next.get(nextTo - 1))) {
+      oldTo--;
+      nextTo--;
+    }
+    if (oldTo + nextTo - 2 * head > maxPieces) {
+      return List.of(new Stretch(head, oldTo, head, nextTo));
+    }
+    var stretches = new ArrayList<Stretch>();
+    for (Change change :
+        new MyersDiffWithLinearSpace<String>()
+            .computeDiff(old.subList(head, oldTo), next.subList(head, nextTo), null)) {
+      int oldFrom = head + change.startOriginal;
+      int nextFrom = head + change.startRevised;
+      if (!stretches.isEmpty() && stretches.getLast().oldTo() == oldFrom) {
+        Stretch touching = stretches.removeLast();
+        oldFrom = touching.oldFrom();
+        nextFrom = touching.nextFrom();
+      }
+      stretches.add(
+          new Stretch(oldFrom, head + change.endOriginal, nextFrom, head + change.endRevised));
+    }
+    return stretches;
+  }
+
+  private static int length(String text) {
+    return text.codePointCount(0, text.length());
+  }
+}

@@ -1,0 +1,61 @@
+package org.quillhouse.cli.scripts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class TextDiffTest {
+  private static final List<String> PIECES =
+      List.of("guilty", "not", " ", " ", ". ", "\n", "😀", "😁", "判決", "。", ",");
+
+  @Test
+  void onlyTheWordsThatDifferAreTouched() {
+    assertThat(
+            TextDiff.between(
+                "😀 The jury is out. It sat for two days.\nMore soon.",
+                "😀 The jury is back. It sat for two long days.\nMore soon."))
+        .containsExactly(new Splice(33, 0, " long"), new Splice(14, 3, "back"));
+  }
+
+  @Test
+  void anEqualTextNeedsNoEdit() {
+    assertThat(TextDiff.between("Guilty. ", "Guilty. ")).isEmpty();
+    assertThat(TextDiff.between("", "")).isEmpty();
+  }
+
+  @Test
+  void anyTextBecomesAnyOther() {
+    for (int seed = 0; seed < 3000; seed++) {
+      var random = new Random(seed);
+      String from = prose(random, random.nextInt(30));
+      String to = prose(random, random.nextInt(30));
+      assertThat(spliced(from, to)).as("seed %d", seed).isEqualTo(to);
+    }
+  }
+
+  @Test
+  void soDoesOneTooLongToCompare() {
+    var random = new Random(1);
+    String to = prose(random, 400_000);
+    assertThat(spliced(prose(random, 400_000), to).equals(to)).isTrue();
+  }
+
+  private static String spliced(String from, String to) {
+    var text = new StringBuilder(from);
+    for (Splice splice : TextDiff.between(from, to)) {
+      int start = text.offsetByCodePoints(0, splice.at());
+      text.replace(start, text.offsetByCodePoints(start, splice.deleted()), splice.inserted());
+    }
+    return text.toString();
+  }
+
+  private static String prose(Random random, int pieces) {
+    return random
+        .ints(pieces, 0, PIECES.size())
+        .mapToObj(PIECES::get)
+        .collect(Collectors.joining());
+  }
+}

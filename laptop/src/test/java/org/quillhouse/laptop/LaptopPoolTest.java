@@ -1,0 +1,78 @@
+package org.quillhouse.laptop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.sync.laptop.LaptopException;
+import org.quillhouse.sync.laptop.LaptopListener;
+
+/// The library on a real disk, from a thread of the caller's.
+class LaptopPoolTest {
+  private static final LaptopOptions ANA =
+      LaptopOptions.of(
+              "x."
+                  + Base64.getUrlEncoder().encodeToString("{\"sub\":\"ana\"}".getBytes(UTF_8))
+                  + ".y",
+              List.of("http://127.0.0.1:1"))
+          .startingOffline();
+  private static final LaptopListener NOBODY = new LaptopListener() {};
+
+  @TempDir Path folder;
+
+  @Test
+  void aStoryBegunOfflineIsThereAfterARestart() {
+    try (var pool = new LaptopPool()) {
+      Story story = pool.start(folder, ANA, NOBODY).join().open("verdict").join();
+      story.type("Guilty");
+      story.setField("slug", "TRIAL");
+    }
+
+    try (var pool = new LaptopPool()) {
+      Story story = pool.start(folder, ANA, NOBODY).join().open("verdict").join();
+      assertThat(story.text()).isEqualTo("Guilty");
+      assertThat(story.fields()).containsEntry("slug", "TRIAL");
+      assertThat(story.unsaved()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aFolderServesOneLaptopAtATime() {
+    try (var pool = new LaptopPool()) {
+      Laptop first = pool.start(folder, ANA, NOBODY).join();
+
+      assertThatThrownBy(pool.start(folder, ANA, NOBODY)::join)
+          .hasCauseInstanceOf(LaptopException.class);
+      first.stop().join();
+      assertThat(pool.start(folder, ANA, NOBODY).join()).isNotNull();
+    }
+  }
+
+  @Test
+  void aLaptopThatCannotWriteSaysSoAndTakesNoMore() throws Exception {
+    var failure = new CompletableFuture<String>();
+    var listener =
+        new LaptopListener() {
+          @Override
+          public void onDiskFailure(String reason) {
+            failure.complete(reason);
+          }
+        };
+    try (var pool = new LaptopPool()) {
+      Story story = pool.start(folder.resolve("ana"), ANA, listener).join().open("verdict").join();
+      Files.move(folder.resolve("ana"), folder.resolve("gone"));
+
+      story.type("Guilty");
+
+      assertThat(failure.join()).contains("ana");
+      assertThatThrownBy(() -> story.type("!")).isInstanceOf(LaptopException.class);
+    }
+  }
+}

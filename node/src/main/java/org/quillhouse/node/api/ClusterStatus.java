@@ -1,0 +1,192 @@
+package org.quillhouse.node.api;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+
+/// What all the nodes say, put together. A shard has a *copy* on each home that answers and says
+/// that it vouches, and so has caught up, under the highest placement that any node knows. Only
+/// copies whose homes all reach each other count, since no others can save an edit together.
+public record ClusterStatus(
+    List<NodeLine> nodes, List<RackLine> racks, int shards, List<ShortShard> shortShards) {
+  public record NodeLine(
+      String name,
+      String rack,
+      String url,
+      boolean up,
+      boolean ready,
+      long homeOf,
+      long fitFor,
+      long waitsAsCopy,
+      long laptops,
+      long storiesLoaded,
+      List<String> cannotReach,
+      List<NodeStatus.Bucket> saves) {}
+
+  public record RackLine(String name, long up, long nodes) {}
+
+  public record ShortShard(int shard, int copies, List<String> missing) {}
+
+  /// Puts together `views`, in which each node that answered is found by its name.
+  public static ClusterStatus of(Collection<Member> members, Map<String, NodeStatus> views) {
+    var newest = new TreeMap<Integer, NodeStatus.Shard>();
+    views.values().stream()
+        .flatMap(view -> view.shards().stream())
+        .forEach(s -> newest.merge(s.shard(), s, (a, b) -> a.number() >= b.number() ? a : b));
+    var shortShards = new ArrayList<ShortShard>();
+    for (NodeStatus.Shard shard : newest.values()) {
+      List<String> copies = connectedCopies(views, shard);
+      List<String> missing = shard.homes().stream().filter(it -> !copies.contains(it)).toList();
+      if (!missing.isEmpty()) {
+        shortShards.add(new ShortShard(shard.shard(), Placement.HOMES - missing.size(), missing));
+      }
+    }
+    List<NodeLine> nodes =
+        members.stream().map(member -> lineOf(member, views, newest.values())).toList();
+    return new ClusterStatus(nodes, racksOf(nodes), newest.size(), shortShards);
+  }
+
+  /// Whether every shard has three copies, so that a rack may be taken down.
+  public boolean hasEveryCopy() {
+    return shards > 0 && shortShards.isEmpty();
+  }
+
+  public String table() {
+    int name = widest(nodes.stream().map(NodeLine::name).toList(), "NODE");
+    int rack = widest(nodes.stream().map(NodeLine::rack).toList(), "RACK");
+    int url = widest(nodes.stream().map(NodeLine::url).toList(), "URL");
+    String format = "%-" + name + "s  %-" + rack + "s  %-" + url + "s  %-7s  %7s  %7s  %7s  %s";
+    var lines = new ArrayList<String>();
+    lines.add(format.formatted("NODE", "RACK", "URL", "STATE", "SHARDS", "LAPTOPS", "STORIES", ""));
+    for (NodeLine node : nodes) {
+      lines.add(
+          format.formatted(
+              node.name(),
+              node.rack(),
+              node.url(),
+              node.ready() ? "up" : node.up() ? "CUT OFF" : "DOWN",
+              node.fitFor() + "/" + node.homeOf(),
+              node.up() ? node.laptops() : "-",
+              node.up() ? node.storiesLoaded() : "-",
+              remarksOn(node)));
+    }
+    lines.add("");
+    racks.forEach(r -> lines.add("Rack %s: %d of %d nodes up.".formatted(r.name, r.up, r.nodes)));
+    lines.addAll(shardLines());
+    return lines.stream().map(String::stripTrailing).collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  private static String remarksOn(NodeLine node) {
+    var remarks = new ArrayList<String>();
+    if (!node.cannotReach().isEmpty()) {
+      remarks.add("cannot reach " + String.join(", ", node.cannotReach()));
+    }
+    if (node.waitsAsCopy() > 0) {
+      remarks.add(
+          "copied folder: waits for both other homes of %d shards".formatted(node.waitsAsCopy()));
+    }
+    return String.join("; ", remarks);
+  }
+
+  private List<String> shardLines() {
+    if (shards == 0) {
+      return List.of("No node answers, so nothing is known of the shards.");
+    }
+    if (shortShards.isEmpty()) {
+      return List.of("All " + shards + " shards have three copies.");
+    }
+    var lines =
+        new ArrayList<>(
+            List.of(shortShards.size() + " of " + shards + " shards are short of a copy:"));
+    shortShards.stream()
+        .sorted(Comparator.comparingInt(ShortShard::copies))
+        .collect(
+            Collectors.groupingBy(
+                shard -> shard.missing().stream().sorted().toList(),
+                LinkedHashMap::new,
+                Collectors.mapping(shard -> String.valueOf(shard.shard()), Collectors.toList())))
+        .forEach((missing, numbers) ->
+            lines.add(
+                "  %d lack %s%s: %s%s"
+                    .formatted(
+                        numbers.size(),
+                        String.join(" and ", missing),
+                        missing.size() > 1 ? ", and CANNOT SAVE" : "",
+                        String.join(" ", numbers.subList(0, Math.min(12, numbers.size()))),
+                        numbers.size() > 12 ? " ..." : "")));
+    return lines;
+  }
+
+  private static NodeLine lineOf(
+      Member member, Map<String, NodeStatus> views, Collection<NodeStatus.Shard> shards) {
+    NodeStatus view = views.get(member.name());
+    List<NodeStatus.Shard> own =
+        shards.stream().filter(shard -> shard.homes().contains(member.name())).toList();
+    return new NodeLine(
+        member.name(),
+        member.rack(),
+        member.url(),
+        view != null,
+        view != null && view.ready(),
+        own.size(),
+        own.stream().filter(shard -> hasCopy(views, member.name(), shard)).count(),
+        view == null ? 0 : view.shards().stream().filter(NodeStatus.Shard::copied).count(),
+        view == null ? 0 : view.laptops(),
+        view == null ? 0 : view.storiesLoaded(),
+        // That nobody reaches a node that is down is no news.
+        view == null ? List.of() : view.unreachable().stream().filter(views::containsKey).toList(),
+        view == null ? List.of() : view.saves());
+  }
+
+  private static List<RackLine> racksOf(List<NodeLine> nodes) {
+    return nodes.stream()
+        .collect(Collectors.groupingBy(NodeLine::rack, TreeMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(rack ->
+            new RackLine(
+                rack.getKey(),
+                rack.getValue().stream().filter(NodeLine::ready).count(),
+                rack.getValue().size()))
+        .toList();
+  }
+
+  /// The most homes with a copy that all reach each other.
+  private static List<String> connectedCopies(
+      Map<String, NodeStatus> views, NodeStatus.Shard shard) {
+    List<NodeStatus> homes =
+        shard.homes().stream().filter(it -> hasCopy(views, it, shard)).map(views::get).toList();
+    return homes.stream()
+        .map(first -> {
+          var group = new ArrayList<>(List.of(first));
+          for (NodeStatus home : homes) {
+            if (!group.contains(home) && group.stream().allMatch(home::isInTouchWith)) {
+              group.add(home);
+            }
+          }
+          return group.stream().map(NodeStatus::node).toList();
+        })
+        .max(Comparator.comparingInt(List::size))
+        .orElse(List.of());
+  }
+
+  private static boolean hasCopy(
+      Map<String, NodeStatus> views, String node, NodeStatus.Shard newest) {
+    NodeStatus view = views.get(node);
+    return view != null
+        && view.shards().stream()
+            .anyMatch(
+                s -> s.shard() == newest.shard() && s.number() == newest.number() && s.vouches());
+  }
+
+  private static int widest(List<String> cells, String heading) {
+    return cells.stream().mapToInt(String::length).reduce(heading.length(), Math::max);
+  }
+}

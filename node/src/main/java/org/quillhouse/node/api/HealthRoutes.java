@@ -1,0 +1,78 @@
+package org.quillhouse.node.api;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Supplier;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.http.Router;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.Node;
+
+/// How the node and its cluster are doing. A node that is cut off is not ready, but still tells an
+/// admin what it sees.
+public final class HealthRoutes {
+  private static final String STATUS = "/api/status";
+
+  private final String name;
+  private final CoreLoop core;
+  private final Node node;
+  private final NodeClient others;
+  private final Supplier<List<NodeStatus.Bucket>> saveTimes;
+  private final Readiness readiness;
+
+  public HealthRoutes(
+      String name,
+      CoreLoop core,
+      Node node,
+      NodeClient others,
+      Supplier<List<NodeStatus.Bucket>> saveTimes) {
+    this.name = name;
+    this.core = core;
+    this.node = node;
+    this.others = others;
+    this.saveTimes = saveTimes;
+    readiness = new Readiness(core, node::canServe);
+    core.execute(readiness::keepLooking);
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.open(Router.READY_PATH, _ -> ready()),
+        Route.get(STATUS, UserRole.ADMIN, _ -> ApiResponse.json(view())),
+        Route.get("/api/cluster", UserRole.ADMIN, _ -> ApiResponse.json(survey())));
+  }
+
+  private ApiResponse ready() {
+    if (!readiness.isReady()) {
+      throw HttpProblem.notNow(name + " is starting, has stopped, or cannot reach another rack.");
+    }
+    return ApiResponse.text(name + " is ready\n");
+  }
+
+  private NodeStatus view() throws InterruptedException, CoreBusyException {
+    if (!core.ask(node::isReady)) {
+      throw HttpProblem.notNow("This node is not taking laptops.");
+    }
+    List<NodeStatus.Bucket> saves = saveTimes.get();
+    return core.ask(() -> NodeStatus.of(name, node, saves));
+  }
+
+  /// A node that the core cannot reach is not waited for.
+  private ClusterStatus survey() throws InterruptedException, CoreBusyException {
+    NodeStatus own = view();
+    var views = new HashMap<String, NodeStatus>();
+    views.put(name, own);
+    var answers =
+        own.members().stream()
+            .filter(it -> !it.name().equals(name) && !own.unreachable().contains(it.name()))
+            .map(it -> others.get(it, STATUS, NodeStatus.class))
+            .toList();
+    answers.forEach(answer -> answer.join().ifPresent(view -> views.put(view.node(), view)));
+    return ClusterStatus.of(own.members(), views);
+  }
+}

@@ -1,0 +1,68 @@
+package org.quillhouse.node.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.env.Meter;
+
+/// The cluster as one node sees it: the answer to `GET /api/status`.
+///
+/// @param ready what `/ready` says
+/// @param unreachable the members that do not answer this node in time
+public record NodeStatus(
+    String node,
+    boolean ready,
+    long laptops,
+    long storiesLoaded,
+    List<Member> members,
+    List<String> unreachable,
+    List<Shard> shards,
+    List<Bucket> saves) {
+
+  /// One shard's placement, and this node's own part in it.
+  public record Shard(
+      int shard,
+      int number,
+      List<String> homes,
+      boolean fit,
+      boolean copied,
+      boolean vouches,
+      boolean stored) {}
+
+  /// How many saves since the node started took longer than the bucket before, and up to this.
+  ///
+  /// @param upToMillis null for the last
+  public record Bucket(@Nullable Double upToMillis, long count) {}
+
+  boolean isInTouchWith(NodeStatus other) {
+    return !unreachable.contains(other.node) && !other.unreachable.contains(node);
+  }
+
+  /// Called on the core's thread.
+  static NodeStatus of(String name, Node node, List<Bucket> saves) {
+    List<Member> members = List.copyOf(node.members());
+    return new NodeStatus(
+        name,
+        node.canServe(),
+        node.meter(Meter.LAPTOPS),
+        node.meter(Meter.STORIES_LOADED),
+        members,
+        members.stream()
+            .map(Member::name)
+            .filter(other -> !other.equals(name) && !node.isReachable(other))
+            .toList(),
+        node.shards().stream()
+            .map(status ->
+                new Shard(
+                    status.placement().shard(),
+                    status.placement().number(),
+                    status.placement().names(),
+                    status.fit(),
+                    status.copied(),
+                    status.vouches(),
+                    status.stored()))
+            .toList(),
+        saves);
+  }
+}

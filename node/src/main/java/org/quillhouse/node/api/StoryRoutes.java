@@ -1,0 +1,84 @@
+package org.quillhouse.node.api;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.text.TextSnapshot;
+
+/// Reads of a story.
+public final class StoryRoutes {
+  private static final int MAX_READS = 32;
+
+  private record Homes(List<String> homes) {}
+
+  private final CoreLoop core;
+  private final Node node;
+  private final TextRenderer renderer;
+  private final UnaryOperator<Route.Handler> guard;
+  private final ConcurrencyLimit reads = new ConcurrencyLimit(MAX_READS);
+
+  /// Makes the routes. `guard` keeps archived stories from all but admins.
+  public StoryRoutes(
+      CoreLoop core, Node node, TextRenderer renderer, UnaryOperator<Route.Handler> guard) {
+    this.guard = guard;
+    this.core = core;
+    this.node = node;
+    this.renderer = renderer;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.get(
+            "/api/stories/{story}/text", UserRole.READER, guard.apply(reads.serving(this::text))),
+        Route.get("/api/stories/{story}/homes", UserRole.READER, this::homes));
+  }
+
+  /// Reads that are under way or waiting to be let in. Any thread may ask.
+  public int reads() {
+    return reads.crowd();
+  }
+
+  private ApiResponse text(ApiRequest request) throws InterruptedException, CoreBusyException {
+    String story = request.name("story");
+    boolean local = request.query().containsKey("copy");
+    if (local) {
+      request.require(UserRole.ADMIN);
+      if (!List.of("local").equals(request.query().get("copy"))) {
+        throw HttpProblem.badRequest("The only copy that can be asked for is local.");
+      }
+    }
+    Function<TextSnapshot, ApiResponse> text = snapshot -> ApiResponse.text(snapshot.utf8());
+    if (!local) {
+      return renderer
+          .saved(story, text)
+          .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
+    }
+    ApiResponse copy =
+        renderer
+            .local(story, text)
+            .orElseThrow(() -> HttpProblem.notFound("This node holds no copy."));
+    // Asked second, so that it is never older than the text.
+    long sinceMillis = core.ask(() -> node.unchangedSinceMillis(story));
+    return copy.with("Unchanged-Since", Instant.ofEpochMilli(sinceMillis).toString());
+  }
+
+  private ApiResponse homes(ApiRequest request) throws InterruptedException, CoreBusyException {
+    String story = request.name("story");
+    List<String> homes =
+        core.ask(() -> node.isReady() ? node.placementOf(story).names() : List.of());
+    if (homes.isEmpty()) {
+      throw HttpProblem.notNow("This node is starting.");
+    }
+    return ApiResponse.json(new Homes(homes));
+  }
+}

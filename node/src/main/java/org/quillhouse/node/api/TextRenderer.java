@@ -1,0 +1,132 @@
+package org.quillhouse.node.api;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.history.History;
+
+/// Puts stories in order for HTTP, on threads that carry no keystrokes, in memory that it borrows
+/// from the node. Short stories have a thread to themselves, and never wait behind a long one.
+///
+/// Any thread may call this, and it blocks. A reader may throw a [HttpProblem].
+public final class TextRenderer {
+  private static final int SHORT_BYTES = 1 << 20;
+
+  /// What was last asked for of a story, which serves all who asked before and still wait. Were
+  /// each to keep its own, they could keep alive many histories that the node had dropped and read
+  /// again.
+  private record Latest(TextSnapshot story, long asked, int readers) {
+    Latest with(int moreReaders) {
+      return new Latest(story, asked, readers + moreReaders);
+    }
+  }
+
+  private final CoreLoop core;
+  private final Node node;
+  private final ExecutorService shortStories = thread("text-short");
+  private final ExecutorService longStories = thread("text-long");
+  private final Map<String, Latest> latest = new ConcurrentHashMap<>();
+  private final AtomicLong asks = new AtomicLong();
+
+  public TextRenderer(CoreLoop core, Node node) {
+    this.core = core;
+    this.node = node;
+  }
+
+  /// Reads all that was saved anywhere before this call (R10), unless there is no such story.
+  public <T> Optional<T> saved(String story, Function<TextSnapshot, T> reader)
+      throws InterruptedException, CoreBusyException {
+    OptionalLong bytes = joinReadersOf(story);
+    if (bytes.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          run(bytes.getAsLong(), () -> reader.apply(requireNonNull(latest.get(story)).story())));
+    } finally {
+      latest.computeIfPresent(story, (_, it) -> it.readers() == 1 ? null : it.with(-1));
+    }
+  }
+
+  /// Reads this node's own copy, if it has one. That may hold edits that will never be saved.
+  <T> Optional<T> local(String story, Function<TextSnapshot, T> reader)
+      throws InterruptedException, CoreBusyException {
+    Optional<TextSnapshot> inMemory = core.ask(() -> node.localText(story));
+    if (inMemory.isPresent()) {
+      return Optional.of(run(inMemory.get().bytesToRead(), () -> reader.apply(inMemory.get())));
+    }
+    ReadResult<List<byte[]>> result = core.await(answer -> node.readLocal(story, answer));
+    List<byte[]> batches = contentOf(result).orElse(List.of());
+    long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
+    return batches.isEmpty()
+        ? Optional.empty()
+        : Optional.of(run(bytes, () -> reader.apply(TextSnapshot.of(History.of(batches)))));
+  }
+
+  /// Empty if there is no such story.
+  public static <T> Optional<T> contentOf(ReadResult<T> result) {
+    return switch (result) {
+      case ReadResult.Found<T> found -> Optional.of(found.content());
+      case ReadResult.NoSuchStory<T> _ -> Optional.empty();
+      case ReadResult.NotNow<T> _ ->
+          throw HttpProblem.notNow("This node cannot be sure what is saved just now.");
+    };
+  }
+
+  /// Returns the memory that reading will take, unless there is no such story.
+  private OptionalLong joinReadersOf(String story) throws InterruptedException, CoreBusyException {
+    long asked = asks.incrementAndGet();
+    Optional<TextSnapshot> found = contentOf(core.await(answer -> node.readText(story, answer)));
+    if (found.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    latest.merge(
+        story,
+        new Latest(found.get(), asked, 1),
+        (had, mine) -> had.asked() > asked ? had.with(1) : mine.with(had.readers()));
+    return OptionalLong.of(found.get().bytesToRead());
+  }
+
+  private <T> T run(long bytes, Supplier<T> work) throws InterruptedException {
+    ExecutorService thread = bytes <= SHORT_BYTES ? shortStories : longStories;
+    try {
+      return thread.submit(() -> borrowing(bytes, work)).get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof HttpProblem problem
+          ? problem
+          : new IllegalStateException("could not build a story's text", e);
+    }
+  }
+
+  private <T> T borrowing(long bytes, Supplier<T> work) {
+    if (!node.heapBudget().tryBorrow(bytes)) {
+      throw HttpProblem.notNow("This node is short of memory.");
+    }
+    try {
+      return work.get();
+    } finally {
+      node.heapBudget().giveBack(bytes);
+    }
+  }
+
+  private static ExecutorService thread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+  }
+}

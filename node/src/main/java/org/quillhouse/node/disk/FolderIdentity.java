@@ -1,0 +1,56 @@
+package org.quillhouse.node.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.config.SetupException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/// Says whose a data folder is, and how it is laid out.
+record FolderIdentity(int format, String cluster, String node) {
+  private static final String FILE = "stamp.json";
+  private static final int FORMAT = 1;
+
+  static FolderIdentity of(NodeConfig config) {
+    return new FolderIdentity(FORMAT, config.clusterId(), config.self().name());
+  }
+
+  /// Empty if it is missing or damaged. Throws if the folder is in a format that is not known here.
+  static Optional<FolderIdentity> read(Path folder) throws IOException {
+    JsonNode json;
+    try {
+      json = Json.MAPPER.readTree(Files.readAllBytes(folder.resolve(FILE)));
+    } catch (NoSuchFileException | JacksonException _) {
+      return Optional.empty();
+    }
+    JsonNode format = json.path("format");
+    if (format.isInt() && format.intValue() != FORMAT) {
+      throw new SetupException(
+          folder + " is in format " + format + ", and this Quillhouse reads format " + FORMAT);
+    }
+    if (!format.isInt() || !json.path("cluster").isString() || !json.path("node").isString()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new FolderIdentity(FORMAT, json.path("cluster").asString(), json.path("node").asString()));
+  }
+
+  void write(Path folder) throws IOException {
+    DurableFiles.write(folder.resolve(FILE), Json.pretty(this));
+  }
+
+  void checkIs(FolderIdentity expected, Path folder) {
+    if (!cluster.equals(expected.cluster)) {
+      throw new SetupException(folder + " holds the data of another cluster, " + cluster);
+    }
+    if (!node.equals(expected.node)) {
+      throw new SetupException(folder + " holds the data of " + node + ", not of " + expected.node);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.quillhouse.node.http;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.Node;
+
+/// Gives an admin's order to the cluster. Like an edit, it counts once it is on disks in two racks.
+public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /// Returns the nodes that will hear of it when they are back, or throws "not now".
+  public List<String> save(Map<String, GossipMap.Entry> order)
+      throws InterruptedException, CoreBusyException {
+    List<Member> members = core.ask(() -> node.isReady() ? node.members() : List.of());
+    if (members.isEmpty()) {
+      throw HttpProblem.notNow("This node is starting.");
+    }
+    List<String> names = members.stream().map(Member::name).toList();
+    Set<String> holders = orders.put(order, it -> it.containsAll(names), PATIENCE);
+    long racks =
+        members.stream()
+            .filter(it -> holders.contains(it.name()))
+            .map(Member::rack)
+            .distinct()
+            .count();
+    if (racks < 2) {
+      throw HttpProblem.notNow("The order is not yet on disks in two racks.");
+    }
+    return names.stream().filter(name -> !holders.contains(name)).toList();
+  }
+}

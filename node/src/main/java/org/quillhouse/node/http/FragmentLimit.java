@@ -1,0 +1,48 @@
+package org.quillhouse.node.http;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
+import io.netty.util.ReferenceCountUtil;
+import org.quillhouse.node.net.DropReason;
+import org.quillhouse.node.net.client.ClientChannel;
+
+/// Turns away a visitor who sends a body or a message in very many tiny parts. Joining those takes
+/// far longer than their bytes suggest, and the lane may be the core's own.
+///
+/// It sees what is decoded before that is joined, and stays when HTTP gives way to a WebSocket.
+/// Called on the connection's lane.
+final class FragmentLimit extends ChannelInboundHandlerAdapter {
+  /// A turn reads 64 KB of a socket, so parts that average 256 bytes never come to this.
+  private static final int MAX_PARTS_A_TURN = 256;
+
+  private final ClientChannel client;
+  private int parts;
+
+  FragmentLimit(ClientChannel client) {
+    this.client = client;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object decoded) {
+    if (decoded instanceof HttpContent || decoded instanceof ContinuationWebSocketFrame) {
+      parts++;
+    }
+    if (parts > MAX_PARTS_A_TURN) {
+      ReferenceCountUtil.release(decoded);
+      client.dismiss(DropReason.MALFORMED);
+    } else {
+      context.fireChannelRead(decoded);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    // Once a part has been dropped, no later one may pass.
+    if (parts <= MAX_PARTS_A_TURN) {
+      parts = 0;
+    }
+    context.fireChannelReadComplete();
+  }
+}

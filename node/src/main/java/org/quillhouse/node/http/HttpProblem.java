@@ -1,0 +1,44 @@
+package org.quillhouse.node.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
+import org.quillhouse.node.config.Json;
+
+/// Why a request is not answered as asked. It is sent as an RFC 9457 problem document.
+public final class HttpProblem extends RuntimeException {
+  private final int status;
+  private final String detail;
+
+  private record Document(String type, String title, int status, String detail) {}
+
+  public HttpProblem(int status, String detail) {
+    super(detail, null, false, false);
+    this.status = status;
+    this.detail = detail;
+  }
+
+  public static HttpProblem badRequest(String detail) {
+    return new HttpProblem(400, detail);
+  }
+
+  public static HttpProblem notFound(String detail) {
+    return new HttpProblem(404, detail);
+  }
+
+  /// The one answer for "ask again, here or elsewhere".
+  public static HttpProblem notNow(String detail) {
+    return new HttpProblem(503, detail);
+  }
+
+  ApiResponse response() {
+    String title = HttpResponseStatus.valueOf(status).reasonPhrase();
+    byte[] body = Json.MAPPER.writeValueAsBytes(new Document("about:blank", title, status, detail));
+    Map<String, String> headers =
+        switch (status) {
+          case 401 -> Map.of("WWW-Authenticate", "Bearer");
+          case 503 -> Map.of("Retry-After", "1");
+          default -> Map.of();
+        };
+    return new ApiResponse(status, "application/problem+json", body, headers, null);
+  }
+}

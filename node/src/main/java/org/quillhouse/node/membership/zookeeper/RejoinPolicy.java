@@ -1,0 +1,60 @@
+package org.quillhouse.node.membership.zookeeper;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.quillhouse.node.membership.zookeeper.ZxidReport.Part;
+
+/// Decides whether a member of ZooKeeper that has just started may take part in elections.
+///
+/// ZooKeeper trusts its disks: an empty or old member and one that merely lags would elect one of
+/// themselves, and forget what the third has. So a member stays out until whoever it could help to
+/// elect has everything. It then copies that leader before it counts for a write or takes a client.
+///
+/// Answers are old by the time they are read. So of two that are behind, the one that has more goes
+/// first, which no timing changes; and an empty member waits for any that lags, whatever it says
+/// that it is doing.
+///
+/// @param keepers the names of the nodes that should run a member
+/// @param answers by name, from the nodes that answered, the one that asks included
+record RejoinPolicy(List<String> keepers, Map<String, ZxidReport> answers) {
+  boolean isWhole() {
+    return members().size() == keepers.size();
+  }
+
+  boolean admits(String self) {
+    Map<String, ZxidReport> members = members();
+    long newestZxid = members.values().stream().mapToLong(ZxidReport::heldZxid).max().orElse(0);
+    if (!isWhole() && !canDoWithoutTheRest(members, newestZxid)) {
+      return false;
+    }
+    long ownZxid = Objects.requireNonNull(members.remove(self)).heldZxid();
+    // Two that are behind would be a majority, so only one at a time may be in.
+    return ownZxid == newestZxid
+        || members.entrySet().stream()
+            .filter(other -> other.getValue().heldZxid() < newestZxid)
+            .allMatch(other -> waitsFor(other.getKey(), other.getValue(), self, ownZxid));
+  }
+
+  /// Any majority has everything, unless a disk in it is lost or old. A copy may be, and the nodes
+  /// would remember more than any other old disk has.
+  private boolean canDoWithoutTheRest(Map<String, ZxidReport> members, long newestZxid) {
+    return 2 * members.size() > keepers.size()
+        && members.values().stream()
+            .noneMatch(it -> it.heldZxid() == ZxidReport.LOST || it.copied())
+        && answers.values().stream().noneMatch(it -> it.toldZxid() > newestZxid);
+  }
+
+  private static boolean waitsFor(String name, ZxidReport other, String self, long ownZxid) {
+    return other.part() == Part.WAITING
+        && (other.heldZxid() == ownZxid ? name.compareTo(self) > 0 : other.heldZxid() < ownZxid);
+  }
+
+  private Map<String, ZxidReport> members() {
+    var members = new TreeMap<>(answers);
+    members.keySet().retainAll(keepers);
+    members.values().removeIf(it -> it.part() == Part.NONE);
+    return members;
+  }
+}

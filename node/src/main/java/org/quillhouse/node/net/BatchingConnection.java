@@ -1,0 +1,117 @@
+package org.quillhouse.node.net;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.quillhouse.sync.Connection;
+
+/// The sending half of any connection: gathers what the core sends during a turn, so that it leaves
+/// in one write. Called on the core's thread, except for [#onTaken].
+public abstract class BatchingConnection implements Connection {
+  public final CoreLoop core;
+
+  private final AtomicLong takenBytes = new AtomicLong();
+  private List<byte[]> waiting = new ArrayList<>();
+  private long sentBytes;
+  private long flushedBytes;
+  private boolean hurried;
+  private boolean unhurried;
+  private boolean ended;
+
+  public BatchingConnection(CoreLoop core) {
+    this.core = core;
+  }
+
+  /// Passes on a turn's messages. [#onTaken] must follow, once the network has them.
+  public abstract void write(List<byte[]> messages, long bytes);
+
+  /// Ends the socket, after a brief try at sending what was written.
+  public abstract void hangUp();
+
+  /// Whether [#write] may be called yet. When this becomes true, [#flush] must be called.
+  public boolean isEstablished() {
+    return true;
+  }
+
+  @Override
+  public final void send(byte[] message) {
+    if (enqueue(message)) {
+      hurry();
+    }
+  }
+
+  @Override
+  public final void sendUnhurried(byte[] message) {
+    if (enqueue(message) && !hurried && !unhurried) {
+      unhurried = true;
+      core.flushEventually(this);
+    }
+  }
+
+  @Override
+  public final long queuedBytes() {
+    return sentBytes - takenBytes.get();
+  }
+
+  @Override
+  public final void close() {
+    if (!ended) {
+      ended = true;
+      // Not at once, since a write can call back and the core is in the middle of something.
+      core.schedule(
+          0,
+          () -> {
+            flush();
+            hangUp();
+          });
+    }
+  }
+
+  public final boolean hasEnded() {
+    return ended;
+  }
+
+  /// Notes that the socket is gone, and returns whether the core has yet to hear of it.
+  public final boolean end() {
+    boolean news = !ended;
+    ended = true;
+    waiting.clear();
+    return news;
+  }
+
+  /// Called on the socket's thread.
+  public final void onTaken(long bytes) {
+    takenBytes.addAndGet(bytes);
+  }
+
+  final void stopWaiting() {
+    unhurried = false;
+    hurry();
+  }
+
+  final void flush() {
+    hurried = false;
+    if (!waiting.isEmpty() && isEstablished()) {
+      List<byte[]> messages = waiting;
+      long bytes = sentBytes - flushedBytes;
+      waiting = new ArrayList<>(4);
+      flushedBytes = sentBytes;
+      write(messages, bytes);
+    }
+  }
+
+  private boolean enqueue(byte[] message) {
+    if (!ended) {
+      waiting.add(message);
+      sentBytes += message.length;
+    }
+    return !ended;
+  }
+
+  private void hurry() {
+    if (!hurried) {
+      hurried = true;
+      core.flushThisTurn(this);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.quillhouse.node.net;
+
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/// The connections to a port that have not shown who they are, and which of them makes way when
+/// there are too many: the oldest from the origin that has the most. An origin is the user, if a
+/// request has had a token, and otherwise the address.
+///
+/// So a flood pushes out only its own, and no address has a quota, which a load balancer with the
+/// whole desk behind it would exceed. One thread calls it, and any may ask its size. Making way
+/// looks at each origin once.
+public final class UnauthenticatedPool<T> {
+  /// The most that the public port keeps.
+  public static final int MAX_CLIENTS = 4096;
+
+  /// The most that the port for other nodes keeps.
+  public static final int MAX_PEERS = 256;
+
+  private final int limit;
+  private final Consumer<T> pushOut;
+  private final Map<T, Object> origins = new HashMap<>();
+  private final Map<Object, SequencedSet<T>> byOrigin = new LinkedHashMap<>();
+  private volatile int size;
+
+  public UnauthenticatedPool(int limit, Consumer<T> pushOut) {
+    this.limit = limit;
+    this.pushOut = pushOut;
+  }
+
+  public static InetAddress addressOf(Channel socket) {
+    // A socket that is already broken may have no address, and is about to be removed.
+    return socket.remoteAddress() instanceof InetSocketAddress remote
+        ? remote.getAddress()
+        : InetAddress.getLoopbackAddress();
+  }
+
+  /// Adds it as the youngest, also if it is here already.
+  public void add(T stranger, Object origin) {
+    remove(stranger);
+    if (size >= limit) {
+      T oldest =
+          Collections.max(byOrigin.values(), Comparator.comparingInt(SequencedSet::size))
+              .getFirst();
+      remove(oldest);
+      pushOut.accept(oldest);
+    }
+    origins.put(stranger, origin);
+    byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(stranger);
+    size = origins.size();
+  }
+
+  public boolean remove(T stranger) {
+    Object origin = origins.remove(stranger);
+    if (origin == null) {
+      return false;
+    }
+    SequencedSet<T> fellows = Objects.requireNonNull(byOrigin.get(origin));
+    fellows.remove(stranger);
+    if (fellows.isEmpty()) {
+      byOrigin.remove(origin);
+    }
+    size = origins.size();
+    return true;
+  }
+
+  public List<T> all() {
+    return List.copyOf(origins.keySet());
+  }
+
+  public int size() {
+    return size;
+  }
+}

@@ -1,0 +1,43 @@
+package org.quillhouse.node.net.client;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import org.quillhouse.node.net.UnauthenticatedPool;
+
+/// What the public port allows, or one [IoLoop]'s share of it. [ClientChannel] has the limits on
+/// one connection's bytes.
+///
+/// @param unsentBytes for all lanes together, since one user's readers may all be on one
+/// @param strangerMillis for a handshake, a request or a Hello to arrive
+/// @param frameMillis for any later frame to arrive
+record PortLimits(
+    int strangers, int laptops, long unsentBytes, int strangerMillis, int frameMillis) {
+  private static final int MAX_LAPTOPS = 16_384;
+
+  /// Kept back for the disk, other nodes and ZooKeeper: a node that cannot open a file has failed.
+  private static final int RESERVED_FILES = 1024;
+
+  static PortLimits ofThisProcess() {
+    int connections =
+        Math.clamp(
+            maxFiles() - RESERVED_FILES, 256, MAX_LAPTOPS + 2 * UnauthenticatedPool.MAX_CLIENTS);
+    int strangers = Math.min(UnauthenticatedPool.MAX_CLIENTS, connections / 6);
+    return new PortLimits(strangers, connections - 2 * strangers, 128 << 20, 10_000, 30_000);
+  }
+
+  /// Strangers count twice: those that were let in may all become laptops.
+  int connections() {
+    return laptops + 2 * strangers;
+  }
+
+  PortLimits sharedBy(int lanes) {
+    return new PortLimits(
+        strangers / lanes, laptops / lanes, unsentBytes, strangerMillis, frameMillis);
+  }
+
+  private static long maxFiles() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,41 @@
+package org.quillhouse.node.net.peer;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Connection;
+
+/// What the edges of nodes tell each other, unseen by their cores. A node has one bulletin at most.
+/// It sends it when it changes, and on each new connection before any reply. Called on the core's
+/// thread.
+final class Gossip {
+  /// No request or reply is of this kind.
+  private static final byte KIND = 0;
+
+  private byte @Nullable [] own;
+  private Consumer<byte[]> reader = _ -> {};
+
+  static boolean isOne(byte[] message) {
+    return message.length > 0 && message[0] == KIND;
+  }
+
+  void set(byte[] bulletin) {
+    own = new byte[1 + bulletin.length];
+    own[0] = KIND;
+    System.arraycopy(bulletin, 0, own, 1, bulletin.length);
+  }
+
+  void setReader(Consumer<byte[]> reader) {
+    this.reader = reader;
+  }
+
+  void tell(Connection peer) {
+    if (own != null) {
+      peer.send(own);
+    }
+  }
+
+  void hear(byte[] message) {
+    reader.accept(Arrays.copyOfRange(message, 1, message.length));
+  }
+}

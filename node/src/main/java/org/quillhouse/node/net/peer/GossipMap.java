@@ -1,0 +1,193 @@
+package org.quillhouse.node.net.peer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A small map that every node keeps whole, for admins' orders: who is revoked, and which stories
+/// are archived.
+///
+/// Keys are never removed and the later entry wins, so copies merge in any order with no ZooKeeper.
+/// A node acts on news at once, writes `orders.json`, and then posts the whole map as its bulletin.
+/// So a bulletin both spreads an order and confirms it, and a node that was away has it before any
+/// peer lets it answer for a story (R10). Any thread may call it; a lookup is O(1).
+public final class GossipMap {
+  private static final Logger LOG = LoggerFactory.getLogger(GossipMap.class);
+  private static final String FILE = "orders.json";
+  private static final String REQUEST = "request/";
+  private static final Comparator<Entry> EARLIEST_FIRST =
+      Comparator.comparingLong(Entry::epochSeconds).thenComparing(Entry::value);
+
+  public record Entry(long epochSeconds, String value) {}
+
+  private record Stored(Map<String, Entry> orders) {}
+
+  /// An admin waiting to hear which nodes have some entries on disk.
+  private static final class Wait {
+    final Map<String, Entry> entries;
+    final Set<String> holders = ConcurrentHashMap.newKeySet();
+
+    Wait(Map<String, Entry> entries) {
+      this.entries = entries;
+    }
+  }
+
+  private final String self;
+  private final Path data;
+  private final Runnable onNews;
+  private final Consumer<byte[]> post;
+  private final Map<String, Entry> entries = new ConcurrentHashMap<>();
+  private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean writeIsDue = new AtomicBoolean();
+  private final Executor writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("orders").daemon().factory());
+
+  /// Makes an empty map.
+  ///
+  /// @param onNews applies new orders to the connections that are open
+  /// @param post tells every other node, now and whenever one connects
+  public GossipMap(String self, Path data, Runnable onNews, Consumer<byte[]> post) {
+    this.self = self;
+    this.data = data;
+    this.onNews = onNews;
+    this.post = post;
+  }
+
+  /// Replaces the map in a data folder.
+  public static void write(Path data, Map<String, Entry> entries) throws IOException {
+    DurableFiles.write(data.resolve(FILE), Json.pretty(new Stored(new TreeMap<>(entries))));
+  }
+
+  /// Takes up what is on disk. It must be called before any request is served.
+  public void load() {
+    if (Files.exists(data.resolve(FILE))) {
+      try {
+        entries.putAll(Json.read(data.resolve(FILE), Stored.class).orders());
+        post.accept(bulletinOf(Map.copyOf(entries)));
+      } catch (SetupException e) {
+        LOG.warn("{}; the other nodes have copies", e.getMessage());
+      }
+    }
+  }
+
+  public @Nullable Entry get(String key) {
+    return entries.get(key);
+  }
+
+  /// The entries whose keys start with `prefix`, by the rest of the key.
+  public SortedMap<String, Entry> under(String prefix) {
+    var found = new TreeMap<String, Entry>();
+    entries.forEach((key, entry) -> {
+      if (key.startsWith(prefix)) {
+        found.put(key.substring(prefix.length()), entry);
+      }
+    });
+    return found;
+  }
+
+  /// Returns the nodes that have `order` on disk, once they are `enough` or time is up.
+  public Set<String> put(Map<String, Entry> order, Predicate<Set<String>> enough, Duration patience)
+      throws InterruptedException {
+    // Nodes post only when they have news, so an order that is repeated needs something new in it.
+    var news = new HashMap<>(order);
+    Instant now = Instant.now();
+    news.put(REQUEST + self, new Entry(now.getEpochSecond(), "%09d".formatted(now.getNano())));
+    var wait = new Wait(news);
+    waits.add(wait);
+    try {
+      take(news);
+      long endNanos = System.nanoTime() + patience.toNanos();
+      while (!enough.test(wait.holders) && System.nanoTime() - endNanos < 0) {
+        Thread.sleep(20);
+      }
+      return new TreeSet<>(wait.holders);
+    } finally {
+      waits.remove(wait);
+    }
+  }
+
+  public void onBulletin(byte[] bulletin) {
+    var in = new ByteReader(bulletin);
+    String sender = in.readString();
+    var theirs = new TreeMap<String, Entry>();
+    for (int left = in.readInt(); left > 0; left--) {
+      theirs.put(in.readString(), new Entry(in.readVarint(), in.readString()));
+    }
+    confirm(sender, theirs);
+    if (!covers(entries, theirs)) {
+      take(theirs);
+    }
+  }
+
+  private void take(Map<String, Entry> news) {
+    news.forEach((key, entry) -> entries.merge(key, entry, BinaryOperator.maxBy(EARLIEST_FIRST)));
+    onNews.run();
+    if (writeIsDue.compareAndSet(false, true)) {
+      writer.execute(this::store);
+    }
+  }
+
+  private void store() {
+    writeIsDue.set(false);
+    Map<String, Entry> all = Map.copyOf(entries);
+    try {
+      write(data, all);
+      confirm(self, all);
+      post.accept(bulletinOf(all));
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", data.resolve(FILE), e.toString());
+    }
+  }
+
+  private void confirm(String node, Map<String, Entry> onItsDisk) {
+    for (Wait wait : waits) {
+      if (covers(onItsDisk, wait.entries)) {
+        wait.holders.add(node);
+      }
+    }
+  }
+
+  private static boolean covers(Map<String, Entry> map, Map<String, Entry> others) {
+    return others.entrySet().stream()
+        .allMatch(other -> {
+          Entry own = map.get(other.getKey());
+          return own != null && EARLIEST_FIRST.compare(own, other.getValue()) >= 0;
+        });
+  }
+
+  private byte[] bulletinOf(Map<String, Entry> all) {
+    var out = new ByteWriter();
+    out.writeString(self);
+    out.writeVarint(all.size());
+    all.forEach((key, entry) -> {
+      out.writeString(key);
+      out.writeVarint(entry.epochSeconds());
+      out.writeString(entry.value());
+    });
+    return out.toBytes();
+  }
+}

@@ -1,0 +1,2 @@
+/// The connections between nodes. Start at [PeerNetwork].
+package org.quillhouse.node.net.peer;

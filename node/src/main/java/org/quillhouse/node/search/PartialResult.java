@@ -1,0 +1,22 @@
+package org.quillhouse.node.search;
+
+import java.util.List;
+import java.util.Objects;
+import org.quillhouse.node.search.index.SearchQuery;
+import org.quillhouse.node.search.index.StorySummary;
+import org.quillhouse.sync.Shards;
+
+/// One home's share of a [SearchResult].
+///
+/// @param covered the shards, of those asked for, for which nobody else need be asked
+record PartialResult(List<StorySummary> stories, List<Integer> covered) {
+  static final PartialResult NOTHING = new PartialResult(List.of(), List.of());
+
+  /// What a home is asked.
+  record Request(SearchQuery question, List<Integer> shards) {
+    Request {
+      Objects.requireNonNull(question);
+      shards.forEach(shard -> Objects.checkIndex(shard, Shards.COUNT));
+    }
+  }
+}

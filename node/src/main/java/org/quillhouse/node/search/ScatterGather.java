@@ -1,0 +1,99 @@
+package org.quillhouse.node.search;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.quillhouse.node.search.index.SearchQuery;
+import org.quillhouse.node.search.index.StorySummary;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+
+/// One question's way round the cluster. It asks one home of each shard, in this node's own rack if
+/// it can. When a home fails, does not cover a shard or is slow, the shard's next home is asked as
+/// well. It ends when all shards are covered, or with a partial answer when homes or time run out.
+///
+/// Used once, on a thread that may block.
+final class ScatterGather {
+  private static final long SECOND_TRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private record Reply(List<Integer> asked, PartialResult part) {}
+
+  private final SearchQuery query;
+  private final BiFunction<Member, PartialResult.Request, CompletableFuture<PartialResult>> asker;
+
+  /// For each shard that is not covered yet, the homes that have not been asked, best first.
+  private final Map<Integer, List<Member>> wanted = new LinkedHashMap<>();
+
+  /// Holds at most one reply for each home of each shard.
+  private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+
+  private final List<StorySummary> summaries = new ArrayList<>();
+  private int awaited;
+
+  /// Prepares to ask those of the homes in `placements` that are `inReach`.
+  ScatterGather(
+      SearchQuery query,
+      Member self,
+      List<Member> inReach,
+      List<Placement> placements,
+      BiFunction<Member, PartialResult.Request, CompletableFuture<PartialResult>> asker) {
+    this.query = query;
+    this.asker = asker;
+    List<Member> nearestFirst =
+        inReach.stream()
+            .sorted(
+                Comparator.comparing((Member member) -> !member.rack().equals(self.rack()))
+                    .thenComparing(Member::rack))
+            .toList();
+    for (Placement placement : placements) {
+      var homes = new ArrayList<>(nearestFirst);
+      homes.removeIf(member -> !placement.hasHome(member.name()));
+      wanted.put(placement.shard(), homes);
+    }
+  }
+
+  SearchResult run() throws InterruptedException {
+    long began = System.nanoTime();
+    long nextTry = began + SECOND_TRY_NANOS;
+    askNextHomes(List.copyOf(wanted.keySet()));
+    while (!wanted.isEmpty() && awaited > 0 && nextTry - began <= PATIENCE_NANOS) {
+      Reply reply = replies.poll(nextTry - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (reply == null) {
+        nextTry += SECOND_TRY_NANOS;
+        askNextHomes(List.copyOf(wanted.keySet()));
+      } else {
+        awaited--;
+        summaries.addAll(reply.part().stories());
+        reply.part().covered().forEach(wanted::remove);
+        askNextHomes(reply.asked());
+      }
+    }
+    return new SearchResult(StorySummary.latest(summaries, query.limit()), !wanted.isEmpty());
+  }
+
+  private void askNextHomes(List<Integer> shards) {
+    var shares = new LinkedHashMap<Member, List<Integer>>();
+    for (Integer shard : shards) {
+      List<Member> homes = wanted.get(shard);
+      if (homes != null && !homes.isEmpty()) {
+        shares.computeIfAbsent(homes.removeFirst(), _ -> new ArrayList<>()).add(shard);
+      }
+    }
+    shares.forEach((home, share) -> {
+      awaited++;
+      var _ =
+          asker
+              .apply(home, new PartialResult.Request(query, share))
+              .exceptionally(_ -> PartialResult.NOTHING)
+              .thenAccept(part -> replies.add(new Reply(share, part)));
+    });
+  }
+}

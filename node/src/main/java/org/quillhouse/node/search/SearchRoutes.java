@@ -1,0 +1,144 @@
+package org.quillhouse.node.search;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.search.index.SearchQuery;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.quota.Quota;
+
+/// `GET /api/stories`, and the request by which nodes ask each other for their parts of it.
+final class SearchRoutes {
+  private static final String PART_PATH = "/api/desk/part";
+  private static final int MAX_CANVASSES = 64;
+  private static final String DEFAULT_LIMIT = "50";
+
+  private record Outlook(List<Member> inReach, List<ShardStatus> shards) {}
+
+  private final Member self;
+  private final CoreLoop core;
+  private final Node node;
+  private final LocalSearch localSearch;
+  private final NodeClient others;
+  private final ArchivedStories archived;
+  private final Quota canvasses = new Quota(MAX_CANVASSES);
+  private final QueryCoalescer<SearchQuery, ApiResponse> shared = new QueryCoalescer<>();
+
+  SearchRoutes(
+      Member self,
+      CoreLoop core,
+      Node node,
+      LocalSearch localSearch,
+      NodeClient others,
+      ArchivedStories archived) {
+    this.archived = archived;
+    this.self = self;
+    this.core = core;
+    this.node = node;
+    this.localSearch = localSearch;
+    this.others = others;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/api/stories", UserRole.READER, this::list),
+        Route.post(PART_PATH, UserRole.ADMIN, this::part));
+  }
+
+  int underWay() {
+    return (int) canvasses.used();
+  }
+
+  private ApiResponse list(ApiRequest request) throws InterruptedException {
+    boolean mine = parameter(request, "mine", "false").equals("true");
+    SearchQuery query;
+    try {
+      query =
+          new SearchQuery(
+              parameter(request, "q", ""),
+              mine ? Objects.requireNonNull(request.pass()).user() : "",
+              Integer.parseInt(parameter(request, "limit", DEFAULT_LIMIT)));
+    } catch (NumberFormatException _) {
+      throw HttpProblem.badRequest("The limit is not a number.");
+    } catch (IllegalArgumentException e) {
+      throw HttpProblem.badRequest(String.valueOf(e.getMessage()));
+    }
+    // Refused here, or others who ask the same would be given this user's refusal.
+    String user = request.user();
+    if (canvasses.heldBy(user) > 0 && !canvasses.hasRoom(user, 1)) {
+      throw HttpProblem.notNow("This user has too many searches under way.");
+    }
+    return await(shared.get(query, () -> begin(query, user)));
+  }
+
+  private ApiResponse part(ApiRequest request) throws InterruptedException {
+    PartialResult.Request asked = request.json(PartialResult.Request.class);
+    return ApiResponse.json(await(localSearch.ask(asked)));
+  }
+
+  private CompletableFuture<ApiResponse> begin(SearchQuery query, String user) {
+    if (!canvasses.tryTake(user, 1)) {
+      return CompletableFuture.failedFuture(HttpProblem.notNow("This node has too many searches."));
+    }
+    return CompletableFuture.supplyAsync(
+            () -> ApiResponse.json(canvass(query)), Thread::startVirtualThread)
+        .whenComplete((_, _) -> canvasses.giveBack(user, 1));
+  }
+
+  private SearchResult canvass(SearchQuery query) {
+    try {
+      Outlook outlook = core.ask(this::outlook);
+      List<ShardStatus> shards = outlook.shards();
+      if (shards.size() < Shards.COUNT) {
+        throw HttpProblem.notNow("This node is starting.");
+      }
+      var placements = shards.stream().map(ShardStatus::placement).toList();
+      SearchResult all =
+          new ScatterGather(query, self, outlook.inReach(), placements, this::ask).run();
+      return new SearchResult(
+          all.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList(),
+          all.partial());
+    } catch (CoreBusyException | InterruptedException _) {
+      throw HttpProblem.notNow("This node is too busy to answer.");
+    }
+  }
+
+  private Outlook outlook() {
+    return new Outlook(
+        node.members().stream().filter(it -> node.isReachable(it.name())).toList(), node.shards());
+  }
+
+  private CompletableFuture<PartialResult> ask(Member home, PartialResult.Request request) {
+    return home.name().equals(self.name())
+        ? localSearch.ask(request)
+        : others
+            .post(home, PART_PATH, request, PartialResult.class)
+            .thenApply(part -> part.orElse(PartialResult.NOTHING));
+  }
+
+  private static <T> T await(CompletableFuture<T> answer) throws InterruptedException {
+    try {
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof HttpProblem problem ? problem : new CompletionException(e);
+    }
+  }
+
+  private static String parameter(ApiRequest request, String name, String otherwise) {
+    return request.query().getOrDefault(name, List.of(otherwise)).getFirst();
+  }
+}

@@ -1,0 +1,67 @@
+package org.quillhouse.node.search;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.search.index.Indexer;
+import org.quillhouse.node.search.index.PendingChanges;
+import org.quillhouse.node.search.index.WatchedDisk;
+import org.quillhouse.sync.node.Node;
+
+/// Joins the desk's parts to a node. Making it touches neither the disk nor Lucene.
+public final class SearchService {
+  /// In the data folder. It may be deleted whenever the node is stopped.
+  private static final String FOLDER = "index";
+
+  private final Indexer indexer;
+  private final PendingChanges changes;
+  private final LocalSearch localSearch;
+  private final SearchRoutes routes;
+
+  public SearchService(
+      NodeConfig config,
+      WatchedDisk watched,
+      CoreLoop core,
+      Node node,
+      NodeClient others,
+      ArchivedStories archived) {
+    Path folder = config.data().resolve(FOLDER);
+    changes = watched.changes;
+    indexer = new Indexer(folder, watched.disk, watched.changes, node.heapBudget());
+    localSearch =
+        new LocalSearch(
+            core,
+            node,
+            watched.changes,
+            indexer,
+            new SignOffStates(watched.disk, archived::originOf));
+    routes = new SearchRoutes(config.self(), core, node, localSearch, others, archived);
+  }
+
+  public List<Route> routes() {
+    return routes.routes();
+  }
+
+  /// Stories that have changed lately. Any thread may ask.
+  public int changes() {
+    return changes.all().size();
+  }
+
+  /// Lists and searches that this node is gathering answers to. Any thread may ask.
+  public int searches() {
+    return routes.underWay();
+  }
+
+  /// Questions, from any node, that wait for this node's index. Any thread may ask.
+  public int questionsWaiting() {
+    return localSearch.waiting();
+  }
+
+  public void start() {
+    indexer.start();
+  }
+}

@@ -1,0 +1,76 @@
+package org.quillhouse.node.search;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
+import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.node.signoff.feed.SignOffs;
+import org.quillhouse.node.signoff.feed.WireItem;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.history.History;
+
+/// Says for the desk's rows which stories are released, embargoed, held or killed. A story's
+/// sign-offs are in its own shard, so that is one read of this node's disk, and no index can lag.
+/// Like the rest of a row, it shows what is durable here. Any thread may ask.
+final class SignOffStates {
+  private static final int MAX_REMEMBERED = 1_024;
+
+  /// A live story may have thousands of sign-offs, so they are decoded only when they change.
+  private record Remembered(long checksum, Instant validUntil, List<WireItem.State> states) {}
+
+  private final RocksDisk disk;
+  private final UnaryOperator<String> origins;
+  private final SequencedMap<String, Remembered> remembered = new LinkedHashMap<>(16, 0.75f, true);
+
+  /// @param origins gives the id under which a story's sign-offs are kept
+  SignOffStates(RocksDisk disk, UnaryOperator<String> origins) {
+    this.origins = origins;
+    this.disk = disk;
+  }
+
+  /// Each state that one of the story's items is in.
+  synchronized List<WireItem.State> of(String story, Instant now) {
+    List<byte[]> batches =
+        disk.readNow(
+            DiskLayout.storyPrefix(SignOffs.storedAs(origins.apply(story))), DiskLayout::batches);
+    if (batches.isEmpty()) {
+      return List.of();
+    }
+    var checksum = new CRC32C();
+    batches.forEach(checksum::update);
+    Remembered known = remembered.get(story);
+    if (known == null || known.checksum != checksum.getValue() || !now.isBefore(known.validUntil)) {
+      known = work(batches, checksum.getValue(), now);
+      remembered.put(story, known);
+      if (remembered.size() > MAX_REMEMBERED) {
+        remembered.pollFirstEntry();
+      }
+    }
+    return known.states;
+  }
+
+  /// A log may repeat what its snapshot has.
+  private static History historyOf(List<byte[]> batches) {
+    var history = new History();
+    batches.forEach(batch -> Batch.decode(batch, Integer.MAX_VALUE).forEach(history::apply));
+    return history;
+  }
+
+  private static Remembered work(List<byte[]> batches, long checksum, Instant now) {
+    List<WireItem> items = SignOffs.in(historyOf(batches)).items(now);
+    return new Remembered(
+        checksum,
+        items.stream()
+            .map(WireItem::until)
+            .filter(Objects::nonNull)
+            .min(Comparator.naturalOrder())
+            .orElse(Instant.MAX),
+        items.stream().map(WireItem::state).distinct().sorted().toList());
+  }
+}

@@ -1,0 +1,120 @@
+package org.quillhouse.node.search.index;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Shards;
+
+/// Where the index may differ from the disk: the stories that have changed lately, and the shards
+/// that are *in doubt* and have to be compared story by story.
+///
+/// All shards are in doubt at a start, and one is again when there is no room to remember a story
+/// of it. Any thread may call this, and none waits for another; a change costs the core one update
+/// of a hash table.
+public final class PendingChanges {
+  private static final int MAX_STORIES = 8_192;
+
+  /// What the indexer made of a story when it last read it.
+  ///
+  /// @param card null unless somebody was typing then. A repair needs no place at the top.
+  /// @param restMillis how long to leave it alone, which follows its size
+  public record Reading(
+      long digest,
+      long atMillis,
+      long restMillis,
+      @Nullable StorySummary card,
+      Set<String> writers) {}
+
+  /// One story's latest change.
+  ///
+  /// @param unreadSinceMillis the time of its first change since `reading`
+  public record Change(
+      String story, long digest, long atMillis, long unreadSinceMillis, @Nullable Reading reading) {
+
+    public boolean isRead() {
+      return reading != null && reading.digest() == digest;
+    }
+
+    /// When it should be read, if somebody is looking at the desk.
+    public long dueAtMillis() {
+      return reading == null
+          ? unreadSinceMillis
+          : Math.max(unreadSinceMillis, reading.atMillis() + reading.restMillis());
+    }
+  }
+
+  private final Map<String, Change> stories = new ConcurrentHashMap<>();
+
+  /// For each shard, how many reasons for doubt have not been looked into.
+  private final AtomicIntegerArray doubts = new AtomicIntegerArray(Shards.COUNT);
+
+  PendingChanges() {
+    doubtAll();
+  }
+
+  void onWritten(String story, long digest, long nowMillis) {
+    stories.compute(
+        story,
+        (_, was) -> {
+          if (was == null) {
+            if (stories.size() < MAX_STORIES) {
+              return new Change(story, digest, nowMillis, nowMillis, null);
+            }
+            doubt(Shards.of(story));
+            return null;
+          }
+          long unreadSince = was.isRead() ? nowMillis : was.unreadSinceMillis();
+          return was.digest() == digest
+              ? was
+              : new Change(story, digest, nowMillis, unreadSince, was.reading());
+        });
+  }
+
+  void onShardDeleted(int shard) {
+    stories.keySet().removeIf(story -> Shards.of(story) == shard);
+    doubt(shard);
+  }
+
+  void onRead(String story, Reading reading) {
+    stories.computeIfPresent(
+        story,
+        (_, was) -> new Change(story, was.digest(), was.atMillis(), reading.atMillis(), reading));
+  }
+
+  /// Does nothing if the story has changed again.
+  void forget(Change change) {
+    stories.remove(change.story(), change);
+  }
+
+  public Collection<Change> all() {
+    return stories.values();
+  }
+
+  @Nullable Change of(String story) {
+    return stories.get(story);
+  }
+
+  public int doubtsAbout(int shard) {
+    return doubts.get(shard);
+  }
+
+  /// Ends the doubts that there were when a comparison began, and no later ones.
+  void onCompared(int shard, int doubtsAtStart) {
+    doubts.addAndGet(shard, -doubtsAtStart);
+  }
+
+  /// For an index that starts from nothing.
+  void doubtAll() {
+    stories.values().removeIf(change -> change.reading() != null);
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      doubt(shard);
+    }
+  }
+
+  public void doubt(int shard) {
+    doubts.incrementAndGet(shard);
+  }
+}

@@ -1,0 +1,130 @@
+package org.quillhouse.node.search.index;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.LowerCaseFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
+import org.apache.lucene.analysis.en.PorterStemFilter;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.util.QueryBuilder;
+
+/// What counts as a word, in a story and in a search. Case and accents do not matter. Nor do
+/// English endings: a query is stemmed as the stories are, so a word of another language still
+/// finds itself. The page's `search-terms.ts` does the same. Any thread may call it.
+final class SearchTerms {
+  static final String FIELD = "words";
+
+  static final Analyzer ANALYZER =
+      new Analyzer() {
+        @Override
+        protected TokenStreamComponents createComponents(String field) {
+          var tokens = new StandardTokenizer();
+          var plain = new ASCIIFoldingFilter(new LowerCaseFilter(tokens));
+          return new TokenStreamComponents(
+              tokens, new PorterStemFilter(new EnglishPossessiveFilter(plain)));
+        }
+
+        // A phrase must not run from the headline into the byline.
+        @Override
+        public int getPositionIncrementGap(String field) {
+          return 1;
+        }
+      };
+
+  private static final Pattern QUOTES = Pattern.compile("[\"“”]");
+  private static final Pattern SPACES = Pattern.compile("\\s+");
+  private static final int EXCERPT_CHARS = 200;
+  private static final int LEAD_IN_CHARS = 50;
+
+  private SearchTerms() {}
+
+  /// Anything may be typed. What has no word in it matches no story.
+  static Query queryFor(String typed) {
+    var phrases = new ArrayList<String>();
+    String[] stretches = QUOTES.split(typed, -1);
+    for (int i = 0; i < stretches.length; i++) {
+      boolean quoted = i % 2 == 1;
+      phrases.addAll(quoted ? List.of(stretches[i]) : List.of(SPACES.split(stretches[i], -1)));
+    }
+    var all = new BooleanQuery.Builder();
+    for (String phrase : phrases) {
+      // Unquoted words are phrases too: "U.S.-led" is several, and so is any word of Chinese.
+      Query query = new QueryBuilder(ANALYZER).createPhraseQuery(FIELD, phrase);
+      if (query != null) {
+        all.add(query, Occur.FILTER);
+      }
+    }
+    return all.build();
+  }
+
+  /// The passage of `text` that has the most of the words of `query`, or else its opening.
+  static String passage(String text, Query query) throws IOException {
+    var terms = new HashSet<Term>();
+    query.visit(QueryVisitor.termCollector(terms));
+    var wanted = new CharArraySet(terms.stream().map(Term::text).toList(), false);
+    List<Hit> hits = hitsIn(text, wanted);
+    int best = 0;
+    long most = 0;
+    for (int i = 0; i < hits.size() && most < wanted.size(); i++) {
+      int at = hits.get(i).at();
+      long found =
+          hits.subList(i, hits.size()).stream()
+              .takeWhile(hit -> hit.at() < at + LEAD_IN_CHARS)
+              .map(Hit::word)
+              .distinct()
+              .count();
+      if (found > most) {
+        most = found;
+        best = at;
+      }
+    }
+    int from = best <= LEAD_IN_CHARS ? 0 : text.indexOf(' ', best - LEAD_IN_CHARS, best) + 1;
+    return excerpt(text, from == 0 && best > LEAD_IN_CHARS ? best : from);
+  }
+
+  /// A line's worth of `text`.
+  static String excerpt(String text, int from) {
+    String rest = text.substring(from, Math.min(text.length(), from + EXCERPT_CHARS + 1));
+    String line = SPACES.matcher(beginning(rest, EXCERPT_CHARS)).replaceAll(" ").strip();
+    return from == 0 ? line : "… " + line;
+  }
+
+  /// Never ends in half of a character.
+  static String beginning(String text, int maxChars) {
+    return text.length() <= maxChars
+        ? text
+        : text.substring(0, maxChars - (Character.isLowSurrogate(text.charAt(maxChars)) ? 1 : 0));
+  }
+
+  private record Hit(String word, int at) {}
+
+  private static List<Hit> hitsIn(String text, CharArraySet wanted) throws IOException {
+    var hits = new ArrayList<Hit>();
+    try (TokenStream tokens = ANALYZER.tokenStream(FIELD, text)) {
+      var word = tokens.addAttribute(CharTermAttribute.class);
+      var offset = tokens.addAttribute(OffsetAttribute.class);
+      tokens.reset();
+      while (tokens.incrementToken()) {
+        if (wanted.contains(word.buffer(), 0, word.length())) {
+          hits.add(new Hit(word.toString(), offset.startOffset()));
+        }
+      }
+      tokens.end();
+    }
+    return hits;
+  }
+}

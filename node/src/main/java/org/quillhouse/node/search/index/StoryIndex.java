@@ -1,0 +1,251 @@
+package org.quillhouse.node.search.index;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
+import org.apache.lucene.document.BinaryDocValuesField;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.FieldType;
+import org.apache.lucene.document.LongField;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.StoredField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.QueryTimeoutImpl;
+import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.index.StoredFields;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.SearcherManager;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortedNumericSelector;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.NIOFSDirectory;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOUtils;
+import org.quillhouse.sync.Shards;
+
+/// A Lucene index with one document for each story on this node's disk. Each carries the digest of
+/// the story that it was made from, so the index needs no log: whatever a crash loses shows as a
+/// digest that differs.
+///
+/// One thread writes, and also does the merging. Any may search, but must never be interrupted,
+/// which would close the files. They are read and not mapped, to keep the node's memory small.
+public final class StoryIndex implements Closeable {
+  private static final String ID = "id";
+  private static final String SHARD = "shard";
+  private static final String DIGEST = "digest";
+  private static final String CHANGED = "changed";
+  private static final String WRITER = "writer";
+  private static final String CARD = "card";
+  private static final String TEXT = "text";
+  private static final List<String> SEARCHED_FIELDS =
+      List.of("slug", "headline", "byline", "dateline", "note");
+
+  private static final double BUFFER_MEGABYTES = 8;
+
+  /// Merging one of this size holds up the indexer for a few seconds.
+  private static final double SEGMENT_MEGABYTES = 64;
+
+  /// Passages are looked for in this much of a story, which is all of most. All is searched.
+  private static final int KEPT_CHARS = 8_000;
+
+  private static final Duration PATIENCE = Duration.ofMillis(700);
+  private static final Sort LATEST_FIRST =
+      new Sort(LongField.newSortField(CHANGED, true, SortedNumericSelector.Type.MIN));
+  private static final FieldType UNRANKED_TEXT = unrankedText();
+
+  /// Lucene would advise each start to speed up vectors, of which there are none here.
+  private static final Logger VECTOR_ADVICE =
+      Logger.getLogger("org.apache.lucene.internal.vectorization");
+
+  static {
+    VECTOR_ADVICE.setLevel(Level.OFF);
+  }
+
+  /// @param complete false if the search was given up for taking too long
+  public record Found(List<StorySummary> cards, boolean complete) {}
+
+  private final Directory directory;
+  private final IndexWriter writer;
+  private final SearcherManager searchers;
+
+  StoryIndex(Path folder) throws IOException {
+    directory = new NIOFSDirectory(folder);
+    writer =
+        new IndexWriter(
+            directory,
+            new IndexWriterConfig(SearchTerms.ANALYZER)
+                .setRAMBufferSizeMB(BUFFER_MEGABYTES)
+                .setMergeScheduler(new SerialMergeScheduler())
+                .setMergePolicy(new TieredMergePolicy().setMaxMergedSegmentMB(SEGMENT_MEGABYTES))
+                .setMaxFullFlushMergeWaitMillis(0)
+                .setCommitOnClose(false));
+    try {
+      searchers = new SearcherManager(writer, null);
+    } catch (IOException | RuntimeException e) {
+      IOUtils.closeWhileHandlingException(writer, directory);
+      throw e;
+    }
+  }
+
+  static void erase(Path folder) throws IOException {
+    if (Files.isDirectory(folder)) {
+      try (Stream<Path> files = Files.list(folder)) {
+        IOUtils.deleteFilesIfExist(files.toList());
+      }
+    }
+  }
+
+  void put(IndexInput story, StorySummary summary, long digest) throws IOException {
+    var document = new Document();
+    document.add(new StringField(ID, story.id(), Field.Store.NO));
+    document.add(new BinaryDocValuesField(ID, new BytesRef(story.id())));
+    document.add(new StringField(SHARD, Integer.toString(Shards.of(story.id())), Field.Store.NO));
+    document.add(new NumericDocValuesField(DIGEST, digest));
+    document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.NO));
+    story.writers().forEach(user -> document.add(new StringField(WRITER, user, Field.Store.NO)));
+    Stream.of(summary.id(), summary.slug(), summary.headline(), summary.byline(), summary.urgency())
+        .forEach(value -> document.add(new StoredField(CARD, value)));
+    document.add(new StoredField(TEXT, SearchTerms.beginning(story.text(), KEPT_CHARS)));
+    Stream.concat(
+            Stream.of(story.id(), story.text()),
+            SEARCHED_FIELDS.stream().map(name -> story.fields().getOrDefault(name, "")))
+        .forEach(words -> document.add(new Field(SearchTerms.FIELD, words, UNRANKED_TEXT)));
+    writer.updateDocument(new Term(ID, story.id()), document);
+  }
+
+  void remove(String story) throws IOException {
+    writer.deleteDocuments(new Term(ID, story));
+  }
+
+  /// Shows readers what has been put and removed.
+  void refresh() throws IOException {
+    searchers.maybeRefreshBlocking();
+  }
+
+  void commit() throws IOException {
+    if (writer.hasUncommittedChanges()) {
+      writer.commit();
+    }
+  }
+
+  /// The digest of each story of the shard, as of the last [#refresh].
+  Map<String, Long> digestsIn(int shard) throws IOException {
+    return digestsOf(new Term(SHARD, Integer.toString(shard)));
+  }
+
+  /// Whether the story was indexed from this very content, as of the last [#refresh].
+  boolean has(String story, long digest) throws IOException {
+    return digestsOf(new Term(ID, story)).containsValue(digest);
+  }
+
+  /// Looks in all shards but `unwanted`, of which there are mostly none.
+  public Found find(SearchQuery question, List<Integer> unwanted) throws IOException {
+    Query words = SearchTerms.queryFor(question.words());
+    var query = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+    if (!unwanted.isEmpty()) {
+      var names = unwanted.stream().map(shard -> new BytesRef(shard.toString())).toList();
+      query.add(new TermInSetQuery(SHARD, names), Occur.MUST_NOT);
+    }
+    if (question.hasWords()) {
+      query.add(words, Occur.FILTER);
+    }
+    if (!question.writer().isEmpty()) {
+      query.add(new TermQuery(new Term(WRITER, question.writer())), Occur.FILTER);
+    }
+    IndexSearcher shared = searchers.acquire();
+    try {
+      var searcher = new IndexSearcher(shared.getIndexReader());
+      searcher.setQueryCache(null);
+      searcher.setTimeout(new QueryTimeoutImpl(PATIENCE.toMillis()));
+      var latest = new TopFieldCollectorManager(LATEST_FIRST, question.limit(), question.limit());
+      StoredFields stored = searcher.storedFields();
+      var summaries = new ArrayList<StorySummary>();
+      for (ScoreDoc hit : searcher.search(query.build(), latest).scoreDocs) {
+        Document document = stored.document(hit.doc);
+        String text = document.get(TEXT);
+        String excerpt =
+            question.hasWords() ? SearchTerms.passage(text, words) : SearchTerms.excerpt(text, 0);
+        String[] card = document.getValues(CARD);
+        long changed = (Long) ((FieldDoc) hit).fields[0];
+        summaries.add(
+            new StorySummary(
+                card[0], card[1], card[2], card[3], card[4], excerpt, changed, List.of(), 0,
+                List.of()));
+      }
+      return new Found(summaries, !searcher.timedOut());
+    } finally {
+      searchers.release(shared);
+    }
+  }
+
+  /// Keeps only what was committed.
+  @Override
+  public void close() {
+    IOUtils.closeWhileHandlingException(searchers, writer, directory);
+  }
+
+  private Map<String, Long> digestsOf(Term term) throws IOException {
+    var found = new HashMap<String, Long>();
+    IndexSearcher searcher = searchers.acquire();
+    try {
+      for (LeafReaderContext segment : searcher.getIndexReader().leaves()) {
+        addDigests(segment.reader(), term, found);
+      }
+      return found;
+    } finally {
+      searchers.release(searcher);
+    }
+  }
+
+  private static void addDigests(LeafReader segment, Term term, Map<String, Long> found)
+      throws IOException {
+    PostingsEnum documents = segment.postings(term, PostingsEnum.NONE);
+    if (documents == null) {
+      return;
+    }
+    Bits live = segment.getLiveDocs();
+    var ids = DocValues.getBinary(segment, ID);
+    var digests = DocValues.getNumeric(segment, DIGEST);
+    for (int at = documents.nextDoc(); at != PostingsEnum.NO_MORE_DOCS; at = documents.nextDoc()) {
+      if ((live == null || live.get(at)) && ids.advanceExact(at) && digests.advanceExact(at)) {
+        found.put(ids.binaryValue().utf8ToString(), digests.longValue());
+      }
+    }
+  }
+
+  private static FieldType unrankedText() {
+    var type = new FieldType(TextField.TYPE_NOT_STORED);
+    type.setOmitNorms(true);
+    type.freeze();
+    return type;
+  }
+}

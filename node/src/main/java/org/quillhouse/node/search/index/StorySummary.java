@@ -1,0 +1,53 @@
+package org.quillhouse.node.search.index;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import org.quillhouse.node.signoff.feed.WireItem;
+
+/// What the desk shows of one story.
+///
+/// @param excerpt its opening, or in a search the passage that matched
+/// @param present some of the users who have it open
+/// @param presentCount how many they are in all
+/// @param wire each state that one of its items on the wire is in
+public record StorySummary(
+    String id,
+    String slug,
+    String headline,
+    String byline,
+    String urgency,
+    String excerpt,
+    long changedAtMillis,
+    List<String> present,
+    int presentCount,
+    List<WireItem.State> wire) {
+
+  private static final Comparator<StorySummary> LATEST_FIRST =
+      Comparator.comparingLong(StorySummary::changedAtMillis)
+          .reversed()
+          .thenComparing(StorySummary::id);
+
+  private static final int MAX_PRESENT = 5;
+
+  /// The latest `limit` stories of `summaries`, each by its latest card.
+  public static List<StorySummary> latest(List<StorySummary> summaries, int limit) {
+    var seen = new HashSet<String>();
+    return summaries.stream()
+        .sorted(LATEST_FIRST)
+        .filter(summary -> seen.add(summary.id()))
+        .limit(limit)
+        .toList();
+  }
+
+  public StorySummary changedAt(long millis) {
+    return new StorySummary(
+        id, slug, headline, byline, urgency, excerpt, millis, present, presentCount, wire);
+  }
+
+  public StorySummary with(List<String> users, List<WireItem.State> states) {
+    List<String> some = users.stream().sorted().limit(MAX_PRESENT).toList();
+    return new StorySummary(
+        id, slug, headline, byline, urgency, excerpt, changedAtMillis, some, users.size(), states);
+  }
+}

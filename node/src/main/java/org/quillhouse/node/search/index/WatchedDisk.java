@@ -1,0 +1,45 @@
+package org.quillhouse.node.search.index;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
+
+/// The core's disk, which also tells the desk's [PendingChanges] of each write, after the core has
+/// heard. So the core knows nothing of the desk.
+public final class WatchedDisk implements Disk, DiskLayout.Observer {
+  public final RocksDisk disk;
+  public final PendingChanges changes = new PendingChanges();
+
+  public WatchedDisk(RocksDisk disk) {
+    this.disk = disk;
+  }
+
+  @Override
+  public void write(List<Change> written, Runnable whenDurable) {
+    disk.write(
+        written,
+        () -> {
+          whenDurable.run();
+          DiskLayout.explain(written, this);
+        });
+  }
+
+  @Override
+  public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
+    disk.read(prefix, decode, then);
+  }
+
+  @Override
+  public void onStoryWritten(String story, long digest) {
+    changes.onWritten(story, digest, System.currentTimeMillis());
+  }
+
+  @Override
+  public void onShardDeleted(int shard) {
+    changes.onShardDeleted(shard);
+  }
+}

@@ -1,0 +1,33 @@
+package org.quillhouse.node.signoff;
+
+import java.util.List;
+import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.signoff.feed.SignOffStore;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.text.edit.Edit;
+
+/// The stories as this node's core has them. For any thread but the core's.
+record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
+  @Override
+  public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
+    ReadResult<List<Edit.SignOff>> result = core.await(answer -> node.readSignOffs(story, answer));
+    return TextRenderer.contentOf(result).orElse(List.of());
+  }
+
+  @Override
+  public void enter(String story, String statement) throws InterruptedException, CoreBusyException {
+    if (!core.<Boolean>await(answer -> node.signOff(story, statement, answer))) {
+      throw HttpProblem.notNow(
+          "The sign-off may or may not be saved. Send the same request again.");
+    }
+  }
+
+  @Override
+  public void announce(String story) {
+    core.execute(() -> node.announceSignOff(story));
+  }
+}

@@ -1,0 +1,146 @@
+package org.quillhouse.node.signoff;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.signoff.feed.SignOffKind;
+import org.quillhouse.node.signoff.feed.SignOffRecord;
+import org.quillhouse.node.signoff.feed.SignOffs;
+import org.quillhouse.node.signoff.feed.SignedText;
+import org.quillhouse.text.edit.Edit;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+
+/// An editor's request for a sign-off, and the checks that turn it into a [SignOffRecord]. Each
+/// throws a [HttpProblem].
+public record SignOffRequest(
+    @Nullable SignOffKind kind,
+    @Nullable Instant signedAt,
+    @Nullable String follows,
+    @Nullable SignedText words,
+    @Nullable String reason) {
+  private static final int MAX_REASON_LENGTH = 2_000;
+
+  /// How far the time in a new sign-off may be from this node's.
+  private static final Duration LEEWAY = Duration.ofMinutes(5);
+
+  private static final ObjectReader READER =
+      Json.MAPPER
+          .readerFor(SignOffRequest.class)
+          .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+
+  static SignOffRequest parse(byte[] body) {
+    try {
+      return required(READER.readValue(body), "a body");
+    } catch (JacksonException e) {
+      throw HttpProblem.badRequest("The body is not as expected: " + e.getOriginalMessage());
+    }
+  }
+
+  /// The words that it signs off. A hold or a kill has none.
+  @Nullable SignedText wordsToProve() {
+    if (!required(kind, "a kind").hasWords()) {
+      return null;
+    }
+    required(required(words, "words").version(), "a version");
+    return words;
+  }
+
+  /// Whether this same request, from `user`, made `signOff`. All else in that follows from these.
+  boolean made(SignOffRecord signOff, String user) {
+    return signOff.signedAt().equals(signedAt)
+        && signOff.by().equals(user)
+        && signOff.kind() == kind
+        && Objects.equals(signOff.follows(), follows)
+        && signOff.reason().equals(Objects.requireNonNullElse(reason, ""))
+        && Objects.equals(signOff.words(), words == null ? null : words.shortened());
+  }
+
+  /// Makes the statement, given the `proof` of [#wordsToProve] and this node's time.
+  public SignOffRecord check(
+      String story,
+      String by,
+      SignOffs signOffs,
+      VersionedText.@Nullable Range proof,
+      Instant now) {
+    SignOffKind kind = required(this.kind, "a kind");
+    Instant signedAt = required(this.signedAt, "signedAt");
+    String reason = Objects.requireNonNullElse(this.reason, "");
+    if (reason.length() > MAX_REASON_LENGTH) {
+      throw HttpProblem.badRequest("A reason is at most " + MAX_REASON_LENGTH + " characters.");
+    }
+    SignOffRecord earlier =
+        kind == SignOffKind.RELEASE && follows == null ? null : followed(kind, signOffs);
+    if (Duration.between(signedAt, now).abs().compareTo(LEEWAY) > 0) {
+      throw new HttpProblem(422, "signedAt is too far from the time here, which is " + now + ".");
+    }
+    var signOff =
+        new SignOffRecord(
+            SignOffRecord.FORMAT,
+            story,
+            by,
+            signedAt,
+            kind,
+            follows,
+            earlier == null ? null : earlier.first(),
+            earlier == null ? 1 : earlier.revision() + 1,
+            words == null || proof == null ? null : words.shortened(),
+            proof == null
+                ? labels(Objects.requireNonNull(earlier), signedAt, signOffs)
+                : proof.fields(),
+            reason,
+            proof == null ? null : proof.excerpt(),
+            (earlier != null && earlier.isEmbargoedAt(now)) ? true : null);
+    if (signOff.fields().containsKey("embargo") && signOff.embargo().isEmpty()) {
+      throw new HttpProblem(422, "The story's embargo is not a time such as 2031-05-01T06:00:00Z.");
+    }
+    if (!Edit.SignOff.isValid(signOff.encode())) {
+      throw new HttpProblem(422, "The fields and the reason are too long, or are not Unicode.");
+    }
+    return signOff;
+  }
+
+  private SignOffRecord followed(SignOffKind kind, SignOffs signOffs) {
+    SignOffRecord earlier =
+        signOffs
+            .find(required(follows, "the id of the one that it follows"))
+            .orElseThrow(() -> new HttpProblem(422, "This story has no such sign-off to follow."));
+    if (!kind.mayFollow(earlier.kind())) {
+      throw new HttpProblem(
+          422, "No %s can follow this %s.".formatted(kind.word(), earlier.kind().word()));
+    }
+    return earlier;
+  }
+
+  /// A hold or a kill goes out at once, so it says nothing of a story that may still be embargoed.
+  /// That has to follow from the request alone, whose time may be ahead by the whole [#LEEWAY].
+  private SortedMap<String, String> labels(
+      SignOffRecord earlier, Instant signedAt, SignOffs signOffs) {
+    if (words != null) {
+      throw HttpProblem.badRequest("A hold or a kill has no words.");
+    }
+    if (earlier.isEmbargoedAt(signedAt.minus(LEEWAY))) {
+      return new TreeMap<>();
+    }
+    if (signOffs.isWithdrawn(earlier)) {
+      throw new HttpProblem(422, "That sign-off never went out. Follow the one that replaced it.");
+    }
+    var labels = new TreeMap<>(earlier.fields());
+    labels.keySet().retainAll(List.of("slug", "headline"));
+    return labels;
+  }
+
+  private static <T> T required(@Nullable T value, String what) {
+    if (value == null) {
+      throw HttpProblem.badRequest("This sign-off needs " + what + ".");
+    }
+    return value;
+  }
+}

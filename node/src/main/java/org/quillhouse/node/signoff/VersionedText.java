@@ -1,0 +1,99 @@
+package org.quillhouse.node.signoff;
+
+import java.util.Base64;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.signoff.feed.ExcerptAnchors;
+import org.quillhouse.node.signoff.feed.SignedText;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.Version;
+
+/// Some of a story as it stood at one version, rebuilt from its saved edits.
+///
+/// @param version the bytes of a [Version], in base64url
+public record VersionedText(String version, SortedMap<String, String> fields, String text) {
+  /// The fields that go on the wire. A laptop may set any others.
+  private static final List<String> FIELDS =
+      List.of("slug", "headline", "byline", "dateline", "urgency", "embargo", "note");
+
+  /// The words of a sign-off, with the fields as they stood.
+  public record Range(
+      SortedMap<String, String> fields, String text, @Nullable ExcerptAnchors excerpt) {}
+
+  static VersionedText whole(TextSnapshot story) {
+    var out = new ByteWriter();
+    story.version().write(out);
+    String version = Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+    String text = story.text();
+    return new VersionedText(version, fieldsOf(story), text);
+  }
+
+  /// Throws a [HttpProblem] unless these very words are saved, and a laptop could have shown them.
+  static Range of(SignedText words, TextSnapshot saved) {
+    Version version = parse(words.version());
+    if (!saved.version().covers(version)) {
+      throw notSaved();
+    }
+    TextSnapshot story =
+        saved
+            .at(version)
+            .orElseThrow(() ->
+                new HttpProblem(
+                    422,
+                    "That version has part of an edit, or an edit without what it refers to."));
+    String text = story.text(words.from(), words.to());
+    if (words.from() < 0
+        || text.codePointCount(0, text.length()) != words.length()
+        || (text.isEmpty() && words.from() != 0)) {
+      throw new HttpProblem(422, "The range is outside the text of that version.");
+    }
+    SortedMap<String, String> fields = fieldsOf(story);
+    if (text.isEmpty() && fields.getOrDefault("headline", "").isBlank()) {
+      throw new HttpProblem(422, "There are no words to send, and no headline.");
+    }
+    checkShortTexts(story);
+    if (!SignedText.sha256Of(text).equals(words.sha256())) {
+      throw new HttpProblem(422, "The saved text of that version and range has another SHA-256.");
+    }
+    return new Range(fields, text, ExcerptAnchors.of(story, words.from(), words.to()));
+  }
+
+  static HttpProblem notSaved() {
+    return new HttpProblem(409, "That version has edits that are not saved yet.");
+  }
+
+  private static SortedMap<String, String> fieldsOf(TextSnapshot story) {
+    SortedMap<String, String> fields = story.fields();
+    fields.keySet().retainAll(FIELDS);
+    return fields;
+  }
+
+  /// Throws a [HttpProblem] if the headline or the note cannot go to the wire whole.
+  private static void checkShortTexts(TextSnapshot story) {
+    story
+        .fields()
+        .forEach((name, value) ->
+            Section.ofField(name)
+                .flatMap(section -> section.problemWith(value))
+                .ifPresent(problem -> {
+                  throw new HttpProblem(422, "It cannot be sent, because " + problem + ".");
+                }));
+  }
+
+  private static Version parse(String version) {
+    try {
+      var in = new ByteReader(Base64.getUrlDecoder().decode(version));
+      Version parsed = Version.read(in);
+      in.expectEnd();
+      return parsed;
+    } catch (IllegalArgumentException | MalformedException _) {
+      throw HttpProblem.badRequest("That is not a version.");
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package org.quillhouse.node.signoff.feed;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.sync.Names;
+
+/// The embargoed sign-offs by the hour in which they are due, as an internal story for each hour.
+/// It lets a cursor pass any number of them, and remember only how far it has read the diary.
+///
+/// A sign-off is noted here before it is filed, so a reader that has passed it finds it here. For
+/// any thread.
+final class EmbargoSchedule {
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+  private static final int MAX_HOURS_A_READ = 24;
+
+  /// A place in the diary. With an empty id it comes before all that is due at that time.
+  record Place(long epochMillis, String id) implements Comparable<Place> {
+    private static final Comparator<Place> ORDER =
+        Comparator.comparingLong(Place::epochMillis).thenComparing(Place::id);
+
+    /// After all that is due by `time`, and before the rest.
+    static Place at(Instant time) {
+      return new Place(time.toEpochMilli() + 1, "");
+    }
+
+    @Override
+    public int compareTo(Place other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  record Note(Place due, String story) {}
+
+  /// @param notes all that there are up to `reached`
+  record Due(List<Note> notes, Place reached) {}
+
+  private final SignOffStore store;
+
+  EmbargoSchedule(SignOffStore store) {
+    this.store = store;
+  }
+
+  void note(SignOffRecord signOff, Instant embargo) throws InterruptedException, CoreBusyException {
+    var note = new Note(new Place(embargo.toEpochMilli(), signOff.id()), signOff.story());
+    store.enter(idOf(hourOf(note.due())), Json.MAPPER.writeValueAsString(note));
+  }
+
+  /// The first `limit` that are due after `from` and up to `to`, or fewer if that is days apart.
+  Due between(Place from, Place to, int limit) throws InterruptedException, CoreBusyException {
+    long endHour = Math.min(hourOf(to) + 1, hourOf(from) + MAX_HOURS_A_READ);
+    var notes = new ArrayList<Note>();
+    for (long hour = hourOf(from); hour < endHour; hour++) {
+      store.read(idOf(hour)).stream()
+          .map(edit -> Json.MAPPER.readValue(edit.statement(), Note.class))
+          .filter(note -> note.due().compareTo(from) > 0 && note.due().compareTo(to) <= 0)
+          .distinct()
+          .sorted(Comparator.comparing(Note::due))
+          .forEach(notes::add);
+      if (notes.size() >= limit) {
+        return new Due(notes.subList(0, limit), notes.get(limit - 1).due());
+      }
+    }
+    return new Due(notes, endHour > hourOf(to) ? to : new Place(endHour * HOUR_MILLIS, ""));
+  }
+
+  private static long hourOf(Place place) {
+    return Math.floorDiv(place.epochMillis(), HOUR_MILLIS);
+  }
+
+  private static String idOf(long hour) {
+    return Names.INTERNAL + "embargo." + hour;
+  }
+}

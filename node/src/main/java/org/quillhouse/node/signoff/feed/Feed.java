@@ -1,0 +1,161 @@
+package org.quillhouse.node.signoff.feed;
+
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.text.edit.Edit;
+
+/// Publishes sign-offs, and lists them for wire systems so that none is missed.
+///
+/// A sign-off is written to the [EmbargoSchedule] if it has an embargo, then to the [FeedLog], and
+/// last to its story's [SignOffs]. So whatever a story shows is in the feed. A node may die between
+/// the writes; whoever reads the spike then publishes the sign-off again, so whatever the feed
+/// shows is in its story.
+///
+/// None of this reads or writes the draft.
+///
+/// A clock decides when an embargo ends, and never whether a sign-off is listed. For any thread.
+public final class Feed {
+  /// From the spike, and as many again from the diary.
+  static final int PAGE_ITEMS = 50;
+
+  private static final int MANY_SIGN_OFFS = 32;
+  private static final int MAX_DECODED = 8;
+
+  /// @param more whether to ask again at once
+  /// @param delayed how many sign-offs the cursor is still owed, since they could not be read
+  public record Page(List<SignOffs.Summary> items, String cursor, boolean more, int delayed) {}
+
+  private record Decoded(List<Edit.SignOff> edits, SignOffs signOffs) {}
+
+  /// Everybody in a live story asks for its sign-offs after each new one, and it may have
+  /// thousands.
+  private final SequencedMap<String, Decoded> decoded = new LinkedHashMap<>();
+
+  private final SignOffStore store;
+  private final FeedLog feedLog;
+  private final EmbargoSchedule embargoSchedule;
+
+  public Feed(SignOffStore store) {
+    this.store = store;
+    this.feedLog = new FeedLog(store);
+    this.embargoSchedule = new EmbargoSchedule(store);
+  }
+
+  public void publish(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
+    Optional<Instant> embargo = signOff.embargo();
+    if (embargo.isPresent()) {
+      embargoSchedule.note(signOff, embargo.get());
+    }
+    feedLog.file(signOff);
+    store.enter(SignOffs.storedAs(signOff.story()), signOff.encode());
+    store.announce(signOff.story());
+  }
+
+  public SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
+    List<Edit.SignOff> edits = store.read(SignOffs.storedAs(story));
+    if (edits.size() < MANY_SIGN_OFFS) {
+      return new SignOffs(edits);
+    }
+    synchronized (decoded) {
+      Decoded known = decoded.remove(story);
+      if (known == null || !known.edits().equals(edits)) {
+        known = new Decoded(edits, new SignOffs(edits));
+      }
+      decoded.putLast(story, known);
+      if (decoded.size() > MAX_DECODED) {
+        decoded.pollFirstEntry();
+      }
+      return known.signOffs();
+    }
+  }
+
+  public static FeedCursor beginning(Instant now) {
+    return new FeedCursor(0, EmbargoSchedule.Place.at(now));
+  }
+
+  /// Before all that is filed, or comes out of embargo, from now on, and a few earlier ones.
+  public FeedCursor recent(Instant now) throws InterruptedException, CoreBusyException {
+    return new FeedCursor(feedLog.open(), EmbargoSchedule.Place.at(now));
+  }
+
+  public Page after(FeedCursor cursor, Instant now) throws InterruptedException, CoreBusyException {
+    FeedLog.Volume volume = feedLog.read(cursor.volume());
+    checkBelongs(cursor, volume);
+    List<Edit.SignOff> unread =
+        volume.entries().stream().filter(entry -> !hasRead(cursor, entry)).toList();
+    List<FeedCursor.Entry> filed =
+        unread.stream()
+            .limit(PAGE_ITEMS)
+            .map(edit -> SignOffRecord.decode(edit.statement()))
+            .map(signOff -> new FeedCursor.Entry(signOff.story(), signOff.id(), cursor.volume()))
+            .toList();
+
+    // If the last node's clock was ahead of this one's, the diary is read again from here.
+    var present = EmbargoSchedule.Place.at(now);
+    EmbargoSchedule.Place from = cursor.diary().compareTo(present) < 0 ? cursor.diary() : present;
+    EmbargoSchedule.Due due = embargoSchedule.between(from, present, PAGE_ITEMS);
+    List<FeedCursor.Entry> noted =
+        due.notes().stream()
+            .map(note ->
+                new FeedCursor.Entry(note.story(), note.due().id(), FeedCursor.Entry.FROM_DIARY))
+            .toList();
+
+    var page = new FeedPage(this, now);
+    List.of(cursor.delayed(), filed, noted).forEach(page::prefetch);
+    page.add(cursor.delayed());
+    int filedRead = page.add(filed);
+    int notedRead = page.add(noted);
+
+    var counts = new TreeMap<>(cursor.counts());
+    unread.subList(0, filedRead).forEach(edit -> counts.put(edit.author().nonce(), edit.end()));
+    EmbargoSchedule.Place reached =
+        notedRead == noted.size()
+            ? due.reached()
+            : notedRead == 0 ? from : due.notes().get(notedRead - 1).due();
+    boolean isRead = filedRead == unread.size();
+    FeedCursor next =
+        isRead && volume.isFinal()
+            ? new FeedCursor(cursor.volume() + 1, Map.of(), reached, page.delayed())
+            : new FeedCursor(cursor.volume(), counts, reached, page.delayed());
+    boolean isStuck = filedRead < filed.size() || notedRead < noted.size();
+    return new Page(
+        page.items(),
+        next.encode(),
+        !isStuck && (!isRead || volume.isFinal() || !reached.equals(present)),
+        next.delayed().size());
+  }
+
+  /// Publishes an entry of the spike that its story lacks. That takes all three writes, since it
+  /// may have come too late for its volume.
+  void finish(FeedCursor.Entry entry) throws InterruptedException, CoreBusyException {
+    for (Edit.SignOff edit : feedLog.read(entry.volume()).entries()) {
+      SignOffRecord signOff = SignOffRecord.decode(edit.statement());
+      if (signOff.id().equals(entry.id()) && signOff.story().equals(entry.story())) {
+        publish(signOff);
+        return;
+      }
+    }
+  }
+
+  /// A cursor from another cluster, or from after the backup that this one was restored from, would
+  /// pass over sign-offs in silence.
+  private void checkBelongs(FeedCursor cursor, FeedLog.Volume volume)
+      throws InterruptedException, CoreBusyException {
+    long claimed = cursor.counts().values().stream().mapToLong(count -> count).sum();
+    long found = volume.entries().stream().filter(entry -> hasRead(cursor, entry)).count();
+    if (claimed != found || (cursor.volume() > 0 && !feedLog.isFull(cursor.volume() - 1))) {
+      throw new HttpProblem(409, "That cursor is not from this feed. Start again without one.");
+    }
+  }
+
+  private static boolean hasRead(FeedCursor cursor, Edit.SignOff entry) {
+    return entry.number() < cursor.counts().getOrDefault(entry.author().nonce(), 0);
+  }
+}

@@ -1,0 +1,92 @@
+package org.quillhouse.node.signoff.feed;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.sync.Names;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+
+/// How far a wire system has read the feed. No node keeps anything about it.
+///
+/// @param volume of the [FeedLog]
+/// @param counts how many of that volume's entries have been read, by the nonce of their author
+/// @param diary how far the [EmbargoSchedule] has been read
+/// @param delayed what it has passed and is still owed, because that story's sign-offs could not be
+///   read
+public record FeedCursor(
+    int volume, Map<Long, Integer> counts, EmbargoSchedule.Place diary, List<Entry> delayed) {
+  private static final int FORMAT = 2;
+
+  /// With the counts of a full volume, this keeps a request's line under 4 KB.
+  private static final int MAX_DELAYED_BYTES = 1_400;
+
+  /// A sign-off that a reader has come to.
+  ///
+  /// @param volume where it was found on the spike, or [#FROM_DIARY]
+  record Entry(String story, String id, int volume) {
+    static final int FROM_DIARY = -1;
+  }
+
+  FeedCursor(int volume, EmbargoSchedule.Place diary) {
+    this(volume, Map.of(), diary, List.of());
+  }
+
+  static boolean canCarry(List<Entry> delayed) {
+    var out = new ByteWriter();
+    delayed.forEach(entry -> write(entry, out));
+    return out.toBytes().length <= MAX_DELAYED_BYTES;
+  }
+
+  public static FeedCursor parse(String text) {
+    try {
+      var in = new ByteReader(Base64.getUrlDecoder().decode(text));
+      if (in.readByte() != FORMAT) {
+        throw new MalformedException("an unknown format");
+      }
+      int volume = in.readInt();
+      var counts = new TreeMap<Long, Integer>();
+      for (int left = in.readCount(); left > 0; left--) {
+        counts.put(in.readLong(), in.readInt());
+      }
+      var diary = new EmbargoSchedule.Place(in.readVarint(), in.readString());
+      var delayed = new ArrayList<Entry>();
+      for (int left = in.readCount(); left > 0; left--) {
+        delayed.add(new Entry(in.readString(), in.readString(), in.readInt() - 1));
+      }
+      in.expectEnd();
+      if (!canCarry(delayed) || !delayed.stream().map(Entry::story).allMatch(Names::isValid)) {
+        throw new MalformedException("no node delayed these");
+      }
+      return new FeedCursor(volume, counts, diary, delayed);
+    } catch (IllegalArgumentException | MalformedException _) {
+      throw HttpProblem.badRequest("That is not a cursor.");
+    }
+  }
+
+  String encode() {
+    var out = new ByteWriter();
+    out.writeByte(FORMAT);
+    out.writeVarint(volume);
+    out.writeVarint(counts.size());
+    counts.forEach((nonce, count) -> {
+      out.writeLong(nonce);
+      out.writeVarint(count);
+    });
+    out.writeVarint(diary.epochMillis());
+    out.writeString(diary.id());
+    out.writeVarint(delayed.size());
+    delayed.forEach(entry -> write(entry, out));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+  }
+
+  private static void write(Entry entry, ByteWriter out) {
+    out.writeString(entry.story());
+    out.writeString(entry.id());
+    out.writeVarint(entry.volume() + 1);
+  }
+}

@@ -1,0 +1,19 @@
+package org.quillhouse.node.signoff.feed;
+
+import java.util.List;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.text.edit.Edit;
+
+/// The cluster's internal stories, as far as sign-offs need them. Each call blocks, and throws a
+/// [org.quillhouse.node.http.HttpProblem] for "not now".
+public interface SignOffStore {
+  /// All that nodes entered in the story and that was saved anywhere before this call (R10), each
+  /// author's in order. None if there is no such story.
+  List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException;
+
+  /// Returns once a sign-off edit that says `statement` is saved. If it throws, that still may be.
+  void enter(String story, String statement) throws InterruptedException, CoreBusyException;
+
+  /// Tells the pages that have `story` open to ask for its sign-offs again. It waits for nothing.
+  void announce(String story);
+}

@@ -1,0 +1,40 @@
+package org.quillhouse.node.signoff.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/// Says which words of a story were approved. The [SignedTextStore] holds them.
+///
+/// @param version as a `VersionedText` spells it, or [#shortened]
+/// @param from in code points of the text at that version
+public record SignedText(
+    @JsonProperty(required = true) String version,
+    @JsonProperty(required = true) int from,
+    @JsonProperty(required = true) int to,
+    @JsonProperty(required = true) String sha256) {
+  private static final int LONG_VERSION_LENGTH = 2_048;
+
+  /// A version of many authors is replaced by its hash, since every wire system gets a copy.
+  public SignedText shortened() {
+    return version.length() <= LONG_VERSION_LENGTH
+        ? this
+        : new SignedText("sha256:" + sha256Of(version), from, to, sha256);
+  }
+
+  public int length() {
+    return to - from;
+  }
+
+  public static String sha256Of(String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}

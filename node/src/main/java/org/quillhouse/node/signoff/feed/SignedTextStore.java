@@ -1,0 +1,71 @@
+package org.quillhouse.node.signoff.feed;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.sync.Names;
+import org.quillhouse.text.edit.Edit;
+
+/// Keeps signed words apart from the story that they came from, so that nothing done to the draft
+/// can make them unreadable. Each text is an internal story, named by its SHA-256, that holds it in
+/// numbered parts. Any number of nodes may write those, since all write the same. For any thread.
+public final class SignedTextStore {
+  /// In UTF-16 units, of which each is at most three bytes of an [Edit.SignOff].
+  static final int PART_LENGTH = 64 << 10;
+
+  private static final int NUMBER_DIGITS = 5;
+
+  private final SignOffStore store;
+
+  public SignedTextStore(SignOffStore store) {
+    this.store = store;
+  }
+
+  /// Must return before a statement that names these words is written anywhere. A retry writes only
+  /// the parts that are missing.
+  public void put(String story, SignedText words, String text)
+      throws InterruptedException, CoreBusyException {
+    String id = idOf(story, words);
+    SortedMap<Integer, String> saved = partsOf(id);
+    for (int part = 0, from = 0; from < text.length(); part++) {
+      int to = Math.min(text.length(), from + PART_LENGTH);
+      if (Character.isHighSurrogate(text.charAt(to - 1))) {
+        to--;
+      }
+      if (!saved.containsKey(part)) {
+        String number = Integer.toString(part);
+        store.enter(
+            id, "0".repeat(NUMBER_DIGITS - number.length()) + number + text.substring(from, to));
+      }
+      from = to;
+    }
+  }
+
+  /// The words of a saved statement, checked against their hash.
+  public String get(String story, SignedText words) throws InterruptedException, CoreBusyException {
+    var text = new StringBuilder();
+    partsOf(idOf(story, words))
+        .values()
+        .forEach(part -> text.append(part, NUMBER_DIGITS, part.length()));
+    String whole = text.toString();
+    if (!SignedText.sha256Of(whole).equals(words.sha256())) {
+      throw HttpProblem.notNow("This node cannot find all the words of this sign-off.");
+    }
+    return whole;
+  }
+
+  /// Each still starts with its number.
+  private SortedMap<Integer, String> partsOf(String id)
+      throws InterruptedException, CoreBusyException {
+    var parts = new TreeMap<Integer, String>();
+    for (Edit.SignOff edit : store.read(id)) {
+      parts.put(Integer.parseInt(edit.statement(), 0, NUMBER_DIGITS, 10), edit.statement());
+    }
+    return parts;
+  }
+
+  private static String idOf(String story, SignedText words) {
+    return Names.attachedTo(story, "words." + words.sha256());
+  }
+}

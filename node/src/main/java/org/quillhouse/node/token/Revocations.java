@@ -1,0 +1,30 @@
+package org.quillhouse.node.token;
+
+import java.util.Map;
+import java.util.SortedMap;
+import org.quillhouse.node.net.peer.GossipMap;
+
+/// For each revoked user, the last second in which a token of theirs that is now void was issued.
+/// Any thread may call it; a check is one lookup.
+public record Revocations(GossipMap orders) {
+  public static final int MAX_USERS = 10_000;
+
+  private static final String REVOKED = "revoked/";
+
+  public static Map<String, GossipMap.Entry> order(String user, long epochSeconds) {
+    return Map.of(REVOKED + user, new GossipMap.Entry(epochSeconds, ""));
+  }
+
+  public boolean voids(String user, long issuedAtEpochSeconds) {
+    GossipMap.Entry revocation = orders.get(REVOKED + user);
+    return revocation != null && issuedAtEpochSeconds <= revocation.epochSeconds();
+  }
+
+  public SortedMap<String, GossipMap.Entry> all() {
+    return orders.under(REVOKED);
+  }
+
+  public boolean hasRoomFor(String user) {
+    return orders.get(REVOKED + user) != null || all().size() < MAX_USERS;
+  }
+}

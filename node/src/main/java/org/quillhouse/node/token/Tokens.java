@@ -1,0 +1,168 @@
+package org.quillhouse.node.token;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jose.util.Base64URL;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import java.net.URI;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Date;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.ClusterSecret;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.text.edit.Author;
+
+/// Makes and checks a cluster's tokens: JWTs that name a user, a role and an expiry.
+///
+/// They are signed with HMAC. Every node holds the cluster's secret anyway, and the check is cheap
+/// enough for the core's thread while a rack's laptops reconnect. Any thread may call it.
+public final class Tokens implements Authenticator {
+  public static final String USER_RULE = "1 to 128 bytes of UTF-8, with no control characters";
+
+  private static final int MAX_TOKEN_CHARS = 2048;
+  private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
+  private static final String ENCODED_HEADER = HEADER.toBase64URL() + ".";
+  private static final TurnedDown NOT_OURS = new TurnedDown("the token is not one of this cluster");
+
+  /// Short, but longer than any two machines' clocks should differ by.
+  private static final Duration REQUEST_LIFETIME = Duration.ofMinutes(10);
+
+  private final MACSigner signer;
+  private final MACVerifier verifier;
+  private final InstantSource clock;
+  private final @Nullable Revocations revocations;
+  private final String nodeUrl;
+
+  /// For those who only issue tokens, and so know of no revocation.
+  public Tokens(ClusterSecret secret, InstantSource clock) {
+    this(secret, clock, null, "");
+  }
+
+  /// For the node at `nodeUrl`.
+  public Tokens(
+      ClusterSecret secret,
+      InstantSource clock,
+      @Nullable Revocations revocations,
+      String nodeUrl) {
+    this.nodeUrl = nodeUrl;
+    this.clock = clock;
+    this.revocations = revocations;
+    try {
+      byte[] key = secret.keyFor("tokens");
+      signer = new MACSigner(key);
+      verifier = new MACVerifier(key);
+    } catch (JOSEException e) {
+      throw new IllegalStateException("a derived key is long enough", e);
+    }
+  }
+
+  public static boolean isValidUser(String user) {
+    return !user.isBlank()
+        && user.getBytes(UTF_8).length <= Author.MAX_USER_BYTES
+        && user.codePoints()
+            .noneMatch(
+                c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE);
+  }
+
+  public String issue(String user, UserRole role, Duration lifetime) {
+    return issue(user, role, lifetime, null);
+  }
+
+  /// An admin's token that is good only for the node and the path in `url`. Without TLS anybody may
+  /// be listening on a dead node's port, and must gain next to nothing by it.
+  public String issueFor(URI url, String user) {
+    String audience = url.getScheme() + "://" + url.getRawAuthority() + url.getRawPath();
+    return issue(user, UserRole.ADMIN, REQUEST_LIFETIME, audience);
+  }
+
+  private String issue(String user, UserRole role, Duration lifetime, @Nullable String audience) {
+    Instant now = clock.instant();
+    var claims =
+        new JWTClaimsSet.Builder()
+            .subject(user)
+            .audience(audience)
+            .claim("role", role.name().toLowerCase(Locale.ROOT))
+            .issueTime(Date.from(now))
+            .expirationTime(Date.from(now.plus(lifetime)))
+            .build();
+    var token = new SignedJWT(HEADER, claims);
+    try {
+      token.sign(signer);
+    } catch (JOSEException e) {
+      throw new IllegalStateException("every JDK has HmacSHA256", e);
+    }
+    return token.serialize();
+  }
+
+  /// Loads the classes that a check needs, which would otherwise stall the core at the first
+  /// laptop.
+  public void warmUp() {
+    if (check(issue("nobody", UserRole.READER, Duration.ofHours(1))).equals(NOT_OURS)) {
+      throw new IllegalStateException("a token that was just made was turned down");
+    }
+  }
+
+  @Override
+  public Verdict check(String token) {
+    return check(token, Protocol.SOCKET_PATH);
+  }
+
+  @Override
+  public Verdict check(String token, String path) {
+    // Only our own header is parsed, so a stranger chooses neither the algorithm nor the JSON.
+    if (token.length() > MAX_TOKEN_CHARS || !token.startsWith(ENCODED_HEADER)) {
+      return NOT_OURS;
+    }
+    try {
+      SignedJWT parsed = SignedJWT.parse(token);
+      return parsed.verify(verifier) && isCanonical(parsed)
+          ? verdictOn(parsed.getJWTClaimsSet(), path)
+          : NOT_OURS;
+    } catch (ParseException | JOSEException | IllegalArgumentException _) {
+      return NOT_OURS;
+    }
+  }
+
+  // Base64 decoders pass over stray characters and spare bits. A token has one spelling.
+  private static boolean isCanonical(SignedJWT token) {
+    Base64URL signature = token.getSignature();
+    return Base64URL.encode(signature.decode()).equals(signature);
+  }
+
+  private Verdict verdictOn(JWTClaimsSet claims, String path) throws ParseException {
+    String user = claims.getSubject();
+    String role = claims.getStringClaim("role");
+    Date expiry = claims.getExpirationTime();
+    if (user == null || role == null || expiry == null || !isValidUser(user)) {
+      return new TurnedDown("the token lacks a user, a role or an expiry");
+    }
+    List<String> audience = claims.getAudience();
+    if (!audience.isEmpty() && !audience.contains(nodeUrl + path)) {
+      return new TurnedDown("the token is for another node or another request");
+    }
+    Instant expiresAt = expiry.toInstant();
+    if (!clock.instant().isBefore(expiresAt)) {
+      return new TurnedDown("the token expired at " + expiresAt);
+    }
+    Date issue = claims.getIssueTime();
+    if (revocations != null
+        && revocations.voids(user, issue == null ? 0 : issue.toInstant().getEpochSecond())) {
+      return new TurnedDown("the token has been revoked");
+    }
+    return new Pass(
+        user, UserRole.valueOf(role.toUpperCase(Locale.ROOT)), expiresAt.toEpochMilli());
+  }
+}

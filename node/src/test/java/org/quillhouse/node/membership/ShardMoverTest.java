@@ -1,0 +1,132 @@
+package org.quillhouse.node.membership;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.membership.Roster.Standing;
+import org.quillhouse.node.membership.ShardMover.Join;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.cluster.ShardStatus;
+
+class ShardMoverTest {
+  private static final long WAIT_MILLIS = 60_000;
+
+  /// Named for their racks.
+  private static final List<Member> FOUNDERS = members("a1", "a2", "b1", "b2", "c1");
+
+  private final List<Placement> placements = new ArrayList<>(Placement.first(FOUNDERS));
+  private Roster roster = rosterOf(FOUNDERS, Standing.SERVING);
+  private List<Member> alive = FOUNDERS;
+  private List<Member> notYetInHelix = List.of();
+
+  @Test
+  void aWholeClusterHasNothingToMove() {
+    for (Member member : FOUNDERS) {
+      assertThat(step(new ShardMover(member, 0), member, 0)).isEmpty();
+    }
+  }
+
+  @Test
+  void aDeadNodeIsReplacedWithinItsRackAFewShardsAtATime() {
+    alive = members("a2", "b1", "b2", "c1");
+    var mover = new ShardMover(member("a2"), 0);
+
+    assertThat(step(mover, member("a2"), 0))
+        .hasSize(ShardMover.SHARDS_AT_ONCE)
+        .allMatch(join -> join.replacing().equals("a1"));
+    assertThat(step(new ShardMover(member("b1"), 0), member("b1"), 0)).isEmpty();
+  }
+
+  @Test
+  void theFirstNodeBackAfterAShutdownGivesTheOthersTime() {
+    alive = members("a2", "b1", "b2", "c1");
+    var mover = new ShardMover(member("a2"), WAIT_MILLIS);
+
+    assertThat(step(mover, member("a2"), WAIT_MILLIS - 1)).isEmpty();
+    assertThat(step(mover, member("a2"), WAIT_MILLIS)).isNotEmpty();
+  }
+
+  @Test
+  void aFounderThatHasNeverStartedKeepsItsShards() {
+    alive = members("a2", "b1", "b2", "c1");
+    roster = rosterOf(FOUNDERS, Standing.AWAITED).merge(rosterOf(alive, Standing.SERVING));
+
+    assertThat(step(new ShardMover(member("a2"), 0), member("a2"), 0)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatAnswersKeepsItsShardsBeforeItHasReachedZooKeeper() {
+    alive = members("a2", "b1", "b2", "c1");
+    notYetInHelix = members("a1");
+
+    assertThat(step(new ShardMover(member("a2"), 0), member("a2"), 0)).isEmpty();
+  }
+
+  @Test
+  void shardsThatCannotMoveDoNotKeepTheOthersWaiting() {
+    alive = members("a2", "b1", "b2", "c1");
+    var mover = new ShardMover(member("a2"), 0);
+    var asked = new HashSet<Integer>();
+
+    for (long millis = 0; millis < 20_000; millis += 200) {
+      step(mover, member("a2"), millis).forEach(join -> asked.add(join.shard()));
+    }
+
+    assertThat(asked).hasSize((int) placements.stream().filter(p -> p.hasHome("a1")).count());
+  }
+
+  @Test
+  void nodesAddedAtOnceInOldAndNewRacksSettleWithoutEverSharingARack() {
+    alive = members("a1", "a2", "a3", "b1", "b2", "c1", "c2", "d1", "e1");
+    roster = rosterOf(alive, Standing.SERVING);
+
+    for (int round = 0; round < 30; round++) {
+      for (Member member : alive) {
+        for (Join join : step(new ShardMover(member, WAIT_MILLIS), member, 0)) {
+          Placement next = placements.get(join.shard()).replace(join.replacing(), member.name());
+          assertThat(next.names().stream().map(name -> name.charAt(0))).doesNotHaveDuplicates();
+          placements.set(join.shard(), next);
+        }
+      }
+    }
+
+    for (Placement placement : placements) {
+      assertThat(placement.names()).hasSameElementsAs(assigned(placement.shard()));
+    }
+  }
+
+  private List<Join> step(ShardMover mover, Member self, long nowMillis) {
+    List<ShardStatus> shards =
+        placements.stream()
+            .map(it -> new ShardStatus(it, it.hasHome(self.name()), false, true, true))
+            .toList();
+    var reachable = Stream.concat(alive.stream(), notYetInHelix.stream());
+    var view = new ShardMover.View(shards, reachable.map(Member::name).collect(toSet()));
+    var assignment = IntStream.range(0, Shards.COUNT).mapToObj(this::assigned).toList();
+    return mover.step(assignment, roster, view, nowMillis);
+  }
+
+  private List<String> assigned(int shard) {
+    return Placement.preferred(shard, alive).stream().map(Member::name).toList();
+  }
+
+  private static Roster rosterOf(List<Member> members, Standing standing) {
+    return new Roster(members.stream().map(it -> new Roster.Entry(it, standing, false)).toList());
+  }
+
+  private static List<Member> members(String... names) {
+    return Stream.of(names).map(ShardMoverTest::member).toList();
+  }
+
+  private static Member member(String name) {
+    return new Member(name, name.substring(0, 1), "http://" + name + ":7400");
+  }
+}

@@ -1,0 +1,94 @@
+package org.quillhouse.node.membership.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.node.membership.zookeeper.ZxidReport.LOST;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.membership.zookeeper.ZxidReport.Part;
+
+/// ZooKeeper runs in a, b and c. Node d has no member.
+final class RejoinPolicyTest {
+  private static final List<String> KEEPERS = List.of("a", "b", "c");
+
+  @Test
+  void anEmptyMemberWaitsForTheOneThatMayKnowMore() {
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(7)))).isEmpty();
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", serving(9), "c", serving(9))))
+        .containsExactly("a");
+  }
+
+  @Test
+  void anEmptyMemberWaitsForOneThatLagsWhateverThatSaysItIsDoing() {
+    // It may have lost its leader and not know yet, or have been let in while "a" was down.
+    for (Part part : Part.values()) {
+      var lagging = new ZxidReport(0, part, 8, false);
+      assertThat(admitted(Map.of("a", waiting(LOST), "b", lagging, "c", serving(9))))
+          .as("while the other is " + part)
+          .doesNotContain("a");
+    }
+  }
+
+  @Test
+  void twoSoundMembersGoOnWithoutTheThirdAndOneAloneDoesNot() {
+    assertThat(admitted(Map.of("a", waiting(5), "b", waiting(7), "d", told(7))))
+        .containsExactly("a", "b");
+    assertThat(admitted(Map.of("a", waiting(7), "c", told(7), "d", told(7)))).isEmpty();
+  }
+
+  @Test
+  void anOldDiskIsFoundOutByAnyNodeThatWasToldMore() {
+    assertThat(admitted(Map.of("a", waiting(5), "b", waiting(7), "d", told(8)))).isEmpty();
+  }
+
+  @Test
+  void aCopiedMemberWaitsForBothOthersThoughNobodyRemembersMore() {
+    var copy = new ZxidReport(0, Part.WAITING, 7, true);
+
+    assertThat(admitted(Map.of("a", copy, "b", waiting(7), "d", told(7)))).isEmpty();
+    assertThat(admitted(Map.of("a", copy, "b", serving(9), "c", serving(9)))).containsExactly("a");
+    assertThat(admitted(Map.of("a", copy, "b", copy, "c", copy))).isEqualTo(KEEPERS);
+  }
+
+  @Test
+  void twoMembersThatAreBehindAreNeverBothLetIn() {
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(3), "c", waiting(7))))
+        .containsExactly("b", "c");
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(LOST), "c", waiting(7))))
+        .containsExactly("a", "c");
+    var lagging = new ZxidReport(0, Part.VOTING, 3, false);
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", lagging, "c", waiting(7))))
+        .containsExactly("c");
+  }
+
+  @Test
+  void threeWipedMembersBeginAgainOnceAllAreThere() {
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(LOST)))).isEmpty();
+    assertThat(
+            admitted(
+                Map.of("a", waiting(LOST), "b", waiting(LOST), "c", waiting(LOST), "d", told(9))))
+        .isEqualTo(KEEPERS);
+  }
+
+  private static List<String> admitted(Map<String, ZxidReport> answers) {
+    return answers.entrySet().stream()
+        .filter(answer -> answer.getValue().part() == Part.WAITING)
+        .map(Map.Entry::getKey)
+        .filter(new RejoinPolicy(KEEPERS, answers)::admits)
+        .sorted()
+        .toList();
+  }
+
+  private static ZxidReport waiting(long heldZxid) {
+    return new ZxidReport(0, Part.WAITING, heldZxid, false);
+  }
+
+  private static ZxidReport serving(long heldZxid) {
+    return new ZxidReport(heldZxid, Part.SERVING, heldZxid, false);
+  }
+
+  private static ZxidReport told(long zxid) {
+    return new ZxidReport(zxid, Part.NONE, LOST, false);
+  }
+}

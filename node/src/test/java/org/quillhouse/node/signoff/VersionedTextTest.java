@@ -1,0 +1,63 @@
+package org.quillhouse.node.signoff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Base64;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.signoff.feed.SignedText;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.history.Version;
+
+class VersionedTextTest {
+  private static final Author ANA = new Author("ana", 1);
+  private static final Author BEN = new Author("ben", 1);
+
+  private final Replica story = new Replica();
+
+  @Test
+  void wordsThatNoScreenEverShowedCannotBeSignedOff() {
+    type(ANA, "Found not");
+    type(BEN, " guilty");
+
+    assertThat(proof(9, 7, "Found not guilty").text()).isEqualTo("Found not guilty");
+    assertThat(proof(5, 0, "Found").text()).isEqualTo("Found");
+    assertThatThrownBy(() -> proof(5, 7, "Found guilty")).hasMessageContaining("refers to");
+  }
+
+  @Test
+  void aVersionMustHaveAllThatItsDeletesRemove() {
+    type(ANA, "Found not");
+    for (int key = 0; key < 4; key++) {
+      story.delete(BEN, 5, 6, 0);
+    }
+
+    assertThat(proof(7, 2, "Found").text()).isEqualTo("Found");
+    assertThatThrownBy(() -> proof(7, 3, "Found")).hasMessageContaining("refers to");
+  }
+
+  @Test
+  void aVersionMustHaveAllOfAPasteOrNone() {
+    type(ANA, "Found");
+    story.insert(BEN, 5, " guilty of nothing", 0);
+
+    assertThat(proof(5, 18, "Found guilty of nothing").text()).endsWith("nothing");
+    assertThatThrownBy(() -> proof(5, 7, "Found guilty")).hasMessageContaining("part of an edit");
+  }
+
+  private void type(Author author, String keys) {
+    keys.chars().forEach(key -> story.insert(author, story.length(), Character.toString(key), 0));
+  }
+
+  private VersionedText.Range proof(int anasSteps, int bensSteps, String text) {
+    var out = new ByteWriter();
+    Version.of(Map.of(ANA, anasSteps, BEN, bensSteps)).write(out);
+    String version = Base64.getUrlEncoder().encodeToString(out.toBytes());
+    var words = new SignedText(version, 0, text.length(), SignedText.sha256Of(text));
+    return VersionedText.of(words, TextSnapshot.of(story.history()));
+  }
+}

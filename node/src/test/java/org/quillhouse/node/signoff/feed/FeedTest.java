@@ -1,0 +1,324 @@
+package org.quillhouse.node.signoff.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.SignOffRequest;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+
+/// The feed's rules at the moments that real processes seldom hit: a node that dies between two
+/// writes, a writer that stalls, and clocks that disagree. `SignOffTest` runs it on a real cluster.
+class FeedTest {
+  private static final Instant NOON = Instant.parse("2031-05-01T12:00:00Z");
+
+  private interface Interlude {
+    void happen() throws InterruptedException, CoreBusyException;
+  }
+
+  /// One node's way to the stories, on which something can happen just before a write.
+  private final class Server implements SignOffStore {
+    final Feed feed = new Feed(this);
+    final Map<Integer, Interlude> beforeWrite = new HashMap<>();
+    private final Author author = new Author("(sign-off)", ++servers);
+    private int writes;
+
+    @Override
+    public List<Edit.SignOff> read(String story) {
+      if (unreadable.contains(story)) {
+        throw HttpProblem.notNow("two homes are down");
+      }
+      return List.copyOf(stories.getOrDefault(story, List.of()));
+    }
+
+    @Override
+    public void enter(String story, String statement)
+        throws InterruptedException, CoreBusyException {
+      beforeWrite.getOrDefault(writes++, () -> {}).happen();
+      List<Edit.SignOff> edits = stories.computeIfAbsent(story, _ -> new CopyOnWriteArrayList<>());
+      int number = (int) edits.stream().filter(edit -> edit.author().equals(author)).count();
+      edits.add(new Edit.SignOff(author, number, null, statement));
+    }
+
+    @Override
+    public void announce(String story) {}
+  }
+
+  private final Map<String, List<Edit.SignOff>> stories = new ConcurrentHashMap<>();
+  private final Set<String> unreadable = new HashSet<>();
+  private int servers;
+  private FeedCursor cursor = Feed.beginning(NOON);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aSignOffIsInBothItsStoryAndTheFeedOrInNeitherWhereverItsNodeDies(int write)
+      throws Exception {
+    var dying = new Server();
+    dying.beforeWrite.put(write, FeedTest::die);
+    SignOffRecord budget = release("budget", NOON.plusSeconds(60));
+    assertThatThrownBy(() -> dying.feed.publish(budget)).isInstanceOf(HttpProblem.class);
+
+    assertThat(poll(NOON)).isEmpty();
+    List<String> listed = poll(NOON.plusSeconds(60));
+
+    assertThat(listed).hasSize(write == 2 ? 1 : 0);
+    assertThat(new Server().feed.signOffsOf("budget").summaries()).hasSameSizeAs(listed);
+  }
+
+  @Test
+  void aWriterThatStallsUntilReadersHaveLeftItsVolumeIsNotMissed() throws Exception {
+    var slow = new Server();
+    slow.beforeWrite.put(0, this::fillAndReadAVolume);
+
+    slow.feed.publish(release("late", null));
+
+    assertThat(poll(NOON)).containsExactly("late");
+  }
+
+  @Test
+  void whatOneReaderFindsOfAWriterThatStalledAndDiedReachesTheOthersToo() throws Exception {
+    var slow = new Server();
+    slow.beforeWrite.put(0, this::fillAndReadAVolume);
+    slow.beforeWrite.put(1, FeedTest::die);
+    assertThatThrownBy(() -> slow.feed.publish(release("late", null)))
+        .isInstanceOf(HttpProblem.class);
+    FeedCursor ahead = cursor;
+
+    cursor = Feed.beginning(NOON);
+    assertThat(poll(NOON)).contains("late");
+
+    cursor = ahead;
+    assertThat(poll(NOON)).containsExactly("late");
+  }
+
+  @Test
+  void aWireSystemThatWasAwayForAWeekGetsEveryEmbargoedStoryAndNoneEarly() throws Exception {
+    var server = new Server();
+    var due = new ArrayList<String>();
+    for (int i = 0; i < 10 * Feed.PAGE_ITEMS; i++) {
+      due.add("honours-" + i);
+      server.feed.publish(release(due.getLast(), NOON.plus(Duration.ofDays(1 + i % 3))));
+    }
+    server.feed.publish(release("obituary", NOON.plus(Duration.ofDays(3650))));
+
+    assertThat(poll(NOON)).isEmpty();
+    assertThat(cursor.encode()).hasSizeLessThan(40);
+    assertThat(poll(NOON.plus(Duration.ofDays(7)))).containsExactlyInAnyOrderElementsOf(due);
+  }
+
+  @Test
+  void aClockThatWasAheadMakesNoOtherNodeMissAStoryOrBreakItsEmbargo() throws Exception {
+    poll(NOON.plus(Duration.ofHours(5)));
+    new Server().feed.publish(release("budget", NOON.plus(Duration.ofHours(1))));
+
+    assertThat(poll(NOON)).isEmpty();
+    assertThat(poll(NOON.plus(Duration.ofHours(1)))).containsExactly("budget");
+  }
+
+  @Test
+  void aCursorFromAfterARestoredBackupIsRefused() throws Exception {
+    new Server().feed.publish(release("budget", null));
+    poll(NOON);
+    stories.clear();
+    assertThatThrownBy(() -> poll(NOON)).hasMessageContaining("not from this feed");
+
+    cursor = Feed.beginning(NOON);
+    fillAndReadAVolume();
+    stories.clear();
+    assertThatThrownBy(() -> poll(NOON)).hasMessageContaining("not from this feed");
+  }
+
+  @Test
+  void aStoryWhoseSignOffsCannotBeReadDelaysOnlyItsOwnItems() throws Exception {
+    var server = new Server();
+    server.feed.publish(release("verdict", null));
+    server.feed.publish(release("verdict", NOON.plusSeconds(60)));
+    fillAVolume();
+    server.feed.publish(release("weather", NOON.plusSeconds(90)));
+    unreadable.add(SignOffs.storedAs("verdict"));
+
+    assertThat(Set.copyOf(poll(NOON))).hasSize(FeedLog.FULL_ENTRIES).doesNotContain("verdict");
+    assertThat(poll(NOON.plusSeconds(90))).containsExactly("weather");
+    assertThat(server.feed.after(cursor, NOON.plusSeconds(90)).delayed()).isEqualTo(3);
+
+    unreadable.clear();
+    assertThat(poll(NOON.plusSeconds(90))).containsExactly("verdict", "verdict");
+    assertThat(cursor.delayed()).isEmpty();
+  }
+
+  @Test
+  void aCursorThatCanCarryNoMoreDelayedItemsWaitsAndMissesNone() throws Exception {
+    var server = new Server();
+    var all = new ArrayList<String>();
+    for (int i = 0; i < 3 * Feed.PAGE_ITEMS; i++) {
+      all.add("x".repeat(i % 100) + i);
+      server.feed.publish(release(all.getLast(), i % 2 == 0 ? null : NOON.plusSeconds(i)));
+    }
+    all.forEach(story -> unreadable.add(SignOffs.storedAs(story)));
+
+    assertThat(poll(NOON.plusSeconds(600))).isEmpty();
+    assertThat(cursor.encode()).hasSizeLessThan(2_000);
+
+    unreadable.clear();
+    assertThat(poll(NOON.plusSeconds(600))).hasSameElementsAs(all);
+  }
+
+  @Test
+  void aDelayedSignOffWhoseNodeDiedIsStillFinished() throws Exception {
+    var dying = new Server();
+    dying.beforeWrite.put(1, FeedTest::die);
+    assertThatThrownBy(() -> dying.feed.publish(release("late", null)))
+        .isInstanceOf(HttpProblem.class);
+    unreadable.add(SignOffs.storedAs("late"));
+    fillAndReadAVolume();
+
+    unreadable.clear();
+    assertThat(poll(NOON)).contains("late");
+    assertThat(new Server().feed.signOffsOf("late").summaries()).hasSize(1);
+  }
+
+  @Test
+  void aCursorThatClaimsToBeOwedAnEmbargoedItemDoesNotGetItEarly() throws Exception {
+    SignOffRecord rates = release("rates", NOON.plusSeconds(60));
+    new Server().feed.publish(rates);
+    var claim = new FeedCursor.Entry("rates", rates.id(), FeedCursor.Entry.FROM_DIARY);
+    cursor =
+        new FeedCursor(
+            0, Map.of(), EmbargoSchedule.Place.at(NOON.plusSeconds(600)), List.of(claim));
+
+    assertThat(poll(NOON)).isEmpty();
+    assertThat(poll(NOON.plusSeconds(60))).containsExactly("rates");
+  }
+
+  @Test
+  void wordsOfAnyLengthComeBackWholeThoughTheirFirstWriterDied() throws Exception {
+    String text = "x" + "😀".repeat(2 * SignedTextStore.PART_LENGTH);
+    var words =
+        new SignedText("AA", 0, text.codePointCount(0, text.length()), SignedText.sha256Of(text));
+    var dying = new Server();
+    dying.beforeWrite.put(2, FeedTest::die);
+    assertThatThrownBy(() -> new SignedTextStore(dying).put("long", words, text))
+        .isInstanceOf(HttpProblem.class);
+    var store = new SignedTextStore(new Server());
+    assertThatThrownBy(() -> store.get("long", words)).isInstanceOf(HttpProblem.class);
+
+    store.put("long", words, text);
+
+    assertThat(store.get("long", words).equals(text)).isTrue();
+    assertThat(stories.values().iterator().next()).hasSize(5);
+  }
+
+  @Test
+  void twoAttemptsEitherSideOfAnEmbargosEndAreOneKillThatWithdraws() throws Exception {
+    var server = new Server();
+    SignOffRecord rates = release("rates", NOON.plusSeconds(60));
+    server.feed.publish(rates);
+    SignOffs before = server.feed.signOffsOf("rates");
+    var kill =
+        new SignOffRequest(SignOffKind.KILL, NOON.plusSeconds(90), rates.id(), null, "Wrong");
+
+    server.feed.publish(kill.check("rates", "eve", before, null, NOON.plusSeconds(59)));
+    server.feed.publish(kill.check("rates", "eve", before, null, NOON.plusSeconds(61)));
+
+    assertThat(server.feed.signOffsOf("rates").summaries())
+        .extracting(SignOffs.Summary::withdrawn)
+        .containsExactly(true, false);
+    assertThat(poll(NOON.plusSeconds(61))).hasSize(1);
+  }
+
+  @Test
+  void aKillDatedBeforeAnEmbargoThatHasEndedWithdrawsNothing() throws Exception {
+    var server = new Server();
+    SignOffRecord rates = release("rates", NOON.plusSeconds(60));
+    server.feed.publish(rates);
+    var kill = new SignOffRequest(SignOffKind.KILL, NOON, rates.id(), null, "Wrong");
+
+    SignOffs before = server.feed.signOffsOf("rates");
+    server.feed.publish(kill.check("rates", "eve", before, null, NOON.plusSeconds(61)));
+
+    assertThat(poll(NOON.plusSeconds(61))).hasSize(2);
+  }
+
+  @Test
+  void onlyWhatANodeWroteCountsAsASignOff() {
+    var history = new History();
+    var mallory = new Author("mallory", 1);
+    history.apply(new Edit.SignOff(mallory, 0, null, release("forged", null).encode()));
+    history.apply(new Edit.SignOff(mallory, 1, null, "junk"));
+    history.apply(new Edit.SignOff(new Server().author, 0, null, release("real", null).encode()));
+
+    assertThat(SignOffs.in(history).summaries())
+        .extracting(SignOffs.Summary::story)
+        .containsExactly("real");
+  }
+
+  /// Ids are hashes of these bytes, and later sign-offs name those ids.
+  @Test
+  void aStatementKeepsItsBytes() {
+    assertThat(release("budget", NOON).encode())
+        .isEqualTo(
+            """
+            {"format":1,"story":"budget","by":"ana","signedAt":"2031-05-01T12:00:00Z",\
+            "kind":"release","follows":null,"origin":null,"revision":1,\
+            "words":{"version":"AA","from":0,"to":1,"sha256":"00"},\
+            "fields":{"embargo":"2031-05-01T12:00:00Z"},"reason":""}\
+            """);
+  }
+
+  private void fillAVolume() throws InterruptedException, CoreBusyException {
+    var busy = new Server();
+    for (int i = 0; i < FeedLog.FULL_ENTRIES; i++) {
+      busy.feed.publish(release("result-" + i, null));
+    }
+  }
+
+  private void fillAndReadAVolume() throws InterruptedException, CoreBusyException {
+    fillAVolume();
+    poll(NOON);
+    assertThat(cursor.volume()).isEqualTo(1);
+  }
+
+  /// Reads to the end, each page from a node that has just started, and names the stories.
+  private List<String> poll(Instant now) throws InterruptedException, CoreBusyException {
+    var listed = new ArrayList<String>();
+    Feed.Page page;
+    do {
+      page = new Server().feed.after(cursor, now);
+      page.items().forEach(item -> listed.add(item.story()));
+      cursor = FeedCursor.parse(page.cursor());
+    } while (page.more());
+    return listed;
+  }
+
+  private static void die() {
+    throw HttpProblem.notNow("dead");
+  }
+
+  private static SignOffRecord release(String story, @Nullable Instant embargo) {
+    var fields = new TreeMap<String, String>();
+    if (embargo != null) {
+      fields.put("embargo", embargo.toString());
+    }
+    var words = new SignedText("AA", 0, 1, "00");
+    return new SignOffRecord(
+        1, story, "ana", NOON, SignOffKind.RELEASE, null, null, 1, words, fields, "", null, null);
+  }
+}

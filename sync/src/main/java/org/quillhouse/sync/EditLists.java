@@ -1,0 +1,68 @@
+package org.quillhouse.sync;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Transactions;
+
+/// Weighs lists of edits, and cuts them to fit messages.
+public final class EditLists {
+  /// Between two rounds. Faster than this, a receiver would fall behind with every story's
+  /// messages.
+  public static final int ROUND_MILLIS = 8;
+
+  private static final int MESSAGE_WEIGHT = 32 << 10;
+  private static final int ROUND_WEIGHT = 128 << 10;
+
+  private EditLists() {}
+
+  public static int weight(List<Edit> edits) {
+    int weight = 0;
+    for (Edit edit : edits) {
+      weight += edit.weight();
+    }
+    return weight;
+  }
+
+  /// A view of as many of `edits` as to send in one turn. A large transaction is applied at once,
+  /// but goes out in rounds, so that other stories' messages get in between and readers keep up.
+  public static List<Edit> round(List<Edit> edits) {
+    int size = 0;
+    for (int weight = 0; size < edits.size() && weight < ROUND_WEIGHT; size++) {
+      weight += edits.get(size).weight();
+    }
+    return edits.subList(0, size);
+  }
+
+  /// Cuts between transactions. One that is too heavy by itself gets messages of its own.
+  public static List<List<Edit>> cut(List<Edit> edits) {
+    var messages = new ArrayList<List<Edit>>(1);
+    for (List<Edit> group : cut(edits, index -> Transactions.endIndex(edits, index))) {
+      // Never inside an edit, since each came here in a message and so fits in one.
+      messages.addAll(cut(group, index -> index + 1));
+    }
+    return messages;
+  }
+
+  /// @param nextCut the first index after the one given at which the list may be cut
+  private static List<List<Edit>> cut(List<Edit> edits, IntUnaryOperator nextCut) {
+    var parts = new ArrayList<List<Edit>>(1);
+    int from = 0;
+    int weight = 0;
+    for (int i = 0, end; i < edits.size(); i = end) {
+      end = nextCut.applyAsInt(i);
+      int next = end == i + 1 ? edits.get(i).weight() : weight(edits.subList(i, end));
+      if (i > from && weight + next > MESSAGE_WEIGHT) {
+        parts.add(edits.subList(from, i));
+        from = i;
+        weight = 0;
+      }
+      weight += next;
+    }
+    if (from < edits.size()) {
+      parts.add(edits.subList(from, edits.size()));
+    }
+    return parts;
+  }
+}

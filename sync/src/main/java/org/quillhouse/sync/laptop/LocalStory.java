@@ -1,0 +1,311 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.laptop.connection.NodeConnection;
+import org.quillhouse.sync.laptop.store.StoredStory;
+import org.quillhouse.sync.laptop.store.UnsavedEdits;
+import org.quillhouse.sync.protocol.Presence;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.order.ChangeListener;
+
+/// A story that is in a laptop's memory, because it is open or has edits to send.
+///
+/// This is where the user's edits, the node's and the disk's answers meet. It outlives its
+/// [Subscription]s, and so does its author: see [CurrentAuthor].
+final class LocalStory {
+  /// What a copy needs from its laptop.
+  interface Owner {
+    /// The copy may now be ready to be opened, or to leave memory.
+    void onChange(LocalStory localStory);
+
+    /// It has something to send, and no link.
+    void onLinkWanted(LocalStory localStory);
+
+    /// Throws a [LaptopException] if the laptop takes no edits.
+    void checkWorking();
+
+    CurrentAuthor authorOf(String story);
+  }
+
+  private static final int PREFETCHED_EDITS = 64;
+
+  private final LaptopContext context;
+  private final Owner owner;
+  private final String story;
+  private final StoredStory stored;
+
+  private final UnsavedEdits unsavedEdits;
+
+  private @Nullable Subscription subscription;
+  private @Nullable StoryWatcher watcher;
+  private byte @Nullable [] whereabouts;
+  private boolean loaded;
+  private long unchangedSinceMillis;
+
+  LocalStory(LaptopContext context, Owner owner, String story) {
+    this.context = context;
+    this.owner = owner;
+    this.story = story;
+    stored =
+        new StoredStory(
+            story,
+            context.clock(),
+            context.random(),
+            context.storage(),
+            context.folderIndex(),
+            context.settings().looseBytes(),
+            this::onDurable,
+            () -> owner.onChange(this));
+
+    unsavedEdits = stored.unsavedEdits();
+  }
+
+  String story() {
+    return story;
+  }
+
+  StoredStory stored() {
+    return stored;
+  }
+
+  boolean isLoaded() {
+    return loaded;
+  }
+
+  boolean isLive() {
+    return subscription != null && subscription.isLive();
+  }
+
+  /// Why the cluster will send nothing of this story, or null if it may.
+  @Nullable String whyClosed() {
+    return subscription == null ? null : subscription.whyClosed();
+  }
+
+  boolean hasEditsToSend() {
+    return unsavedEdits.unsavedCount() > 0
+        || (subscription != null && subscription.unacknowledgedBytes() > 0);
+  }
+
+  long unchangedSinceMillis() {
+    return unchangedSinceMillis;
+  }
+
+  void onLoaded() {
+    loaded = true;
+    noteChange();
+    if (unsavedEdits.unsavedCount() > 0) {
+      context.folderIndex().markUnsaved(story);
+    }
+  }
+
+  void watch(@Nullable StoryWatcher newWatcher) {
+    watcher = newWatcher;
+  }
+
+  boolean isWatched() {
+    return watcher != null;
+  }
+
+  void here(byte[] newWhereabouts) {
+    whereabouts = newWhereabouts;
+    if (subscription != null) {
+      subscription.announce(newWhereabouts);
+    }
+  }
+
+  void leave() {
+    watcher = null;
+    whereabouts = null;
+  }
+
+  /// Makes the edit that `make` applies to the replica, and returns its number.
+  long edit(Function<Author, List<? extends Edit>> make) {
+    owner.checkWorking();
+    CurrentAuthor author = owner.authorOf(story);
+    List<? extends Edit> parts = make.apply(author.forNextEdit(stored::stepsOf));
+    author.onMade(parts.getLast().end());
+    return keepAndSend(parts);
+  }
+
+  long take(List<Edit> edits) {
+    owner.checkWorking();
+    apply(edits);
+    return keepAndSend(edits);
+  }
+
+  private long keepAndSend(List<? extends Edit> parts) {
+    noteChange();
+    if (subscription != null) {
+      subscription.offerSoon(parts.getFirst().author(), parts.getFirst().number());
+    } else {
+      owner.onLinkWanted(this);
+    }
+    context.folderIndex().markUnsaved(story);
+    return stored.recordTyped(parts);
+  }
+
+  void linkTo(NodeConnection session) {
+    subscription = new Subscription(context, session, this);
+    if (whereabouts != null) {
+      subscription.announce(whereabouts);
+    }
+  }
+
+  /// @param tellNode false if the node already knows
+  void unlink(boolean tellNode) {
+    if (subscription != null) {
+      subscription.end(tellNode);
+      subscription = null;
+    }
+  }
+
+  void offerAgain() {
+    if (subscription != null) {
+      subscription.offerAgain();
+    }
+  }
+
+  void offerNow() {
+    if (subscription != null) {
+      subscription.offer();
+    }
+  }
+
+  void onEdits(byte[] batch, AuthorTable table) {
+    List<Edit> edits = stored.decodeStreamed(batch, table);
+    if (!rebaseIfForked(edits)) {
+      stored.recordStreamed(batch);
+      apply(edits);
+    }
+  }
+
+  /// Says whether saved `edits` have other content than this laptop's own under the same ids. Then
+  /// they must not be applied: the link has been replaced, and the next one will bring them again.
+  boolean rebaseIfForked(List<Edit> edits) {
+    Id fork = stored.findFork(edits);
+    return fork != null && rebase(fork);
+  }
+
+  /// Makes again the edits from the one that took `step`, which can never be saved. Returns false
+  /// if that is no unacknowledged step of this laptop's.
+  boolean rebase(Id step) {
+    if (subscription == null
+        || !unsavedEdits.isUnacknowledged(step.author(), step.number(), step.number() + 1)) {
+      return false;
+    }
+    NodeConnection session = subscription.session();
+    unlink(true);
+    CurrentAuthor current = owner.authorOf(story);
+    current.giveUp();
+    Author author = current.forNextEdit(stored::stepsOf);
+    stored.rebase(step, author, this::offerNow);
+    current.onMade(stored.stepsOf(author));
+    linkTo(session);
+    return true;
+  }
+
+  void onLive(long downloadedBytes) {
+    stored.recordCaughtUp(downloadedBytes);
+    stored.replica().history().expect(0);
+    stored.replica().putInOrder();
+    if (watcher != null) {
+      watcher.onLive();
+    }
+    owner.onChange(this);
+  }
+
+  void onCompany(List<Presence> presences) {
+    if (watcher != null) {
+      watcher.onCompany(presences);
+    }
+  }
+
+  void settle() {
+    if (unsavedEdits.settle()) {
+      stored.recordSaved();
+      context.listener().onSaved(story, unsavedEdits.saved());
+    }
+    owner.onChange(this);
+  }
+
+  private void onDurable(long edit) {
+    unsavedEdits.onDurable(edit);
+    settle();
+  }
+
+  /// Quicker than [#apply], for a copy that nobody watches.
+  void applyPage(byte[] batch) {
+    if (unsavedEdits.unsavedCount() > 0
+        && rebaseIfForked(Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT))) {
+      return;
+    }
+    long steps = stored.replica().history().steps();
+    stored.applyPage(batch);
+    if (stored.replica().history().steps() != steps) {
+      noteChange();
+    }
+  }
+
+  /// Applies all but the parts of a transaction whose end has not come.
+  void apply(List<Edit> edits) {
+    boolean changed = false;
+    for (int i = 0; i < edits.size(); i++) {
+      prefetch(edits, i);
+      changed |= applyWhole(stored.assembler().add(edits.get(i)));
+    }
+    if (changed) {
+      noteChange();
+    }
+  }
+
+  /// Returns whether the text or a field may have changed.
+  private boolean applyWhole(List<Edit> parts) {
+    Replica replica = stored.replica();
+    StoryWatcher listener = watcher;
+    ChangeCoalescer joiner =
+        listener != null && !parts.isEmpty() && parts.getFirst().transactionSteps() > 0
+            ? new ChangeCoalescer(listener)
+            : null;
+    ChangeListener changes = joiner != null ? joiner : listener;
+    boolean changed = false;
+    for (int i = 0; i < parts.size(); i++) {
+      prefetch(parts, i);
+      Edit edit = parts.get(i);
+      ApplyResult result = changes == null ? replica.apply(edit) : replica.apply(edit, changes);
+      if (joiner != null && i == parts.size() - 1) {
+        joiner.finish();
+      }
+      if (result instanceof ApplyResult.Applied(Edit part)) {
+        changed |= !(part instanceof Edit.SignOff || part instanceof Edit.Annotation);
+        if (listener != null) {
+          listener.onApplied(part);
+        }
+      } else if (!StoredStory.fits(result)) {
+        throw new MalformedException("a node sent an edit that does not apply: " + result);
+      }
+    }
+    return changed;
+  }
+
+  private void prefetch(List<Edit> edits, int next) {
+    if (watcher != null && next % PREFETCHED_EDITS == 0 && edits.size() >= PREFETCHED_EDITS / 4) {
+      stored
+          .replica()
+          .prefetch(edits.subList(next, Math.min(edits.size(), next + PREFETCHED_EDITS)));
+    }
+  }
+
+  private void noteChange() {
+    unchangedSinceMillis = context.clock().epochMillis();
+  }
+}

@@ -1,0 +1,26 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.List;
+import org.quillhouse.sync.protocol.Presence;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.order.ChangeListener;
+
+/// Hears what others do to an open story. It is called on the laptop's thread, in the middle of the
+/// laptop's work: it must be quick, and must not call the story or the laptop back.
+@FunctionalInterface
+public interface StoryWatcher extends ChangeListener {
+  /// One of the changes of an edit that touched several places, and not its last, which comes at
+  /// once to [#changed]. The text between the two is not one that anybody wrote.
+  default void changedInPart(int at, int deleted, String inserted) {
+    changed(at, deleted, inserted);
+  }
+
+  /// Who made the changes being reported. It may have changed a field, or nothing.
+  default void onApplied(Edit edit) {}
+
+  /// The copy has caught up with a node. Those who were present before are told of anew.
+  default void onLive() {}
+
+  /// Who has come, moved or gone, once [OpenStory#here] has been called.
+  default void onCompany(List<Presence> presences) {}
+}

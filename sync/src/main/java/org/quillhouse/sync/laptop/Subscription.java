@@ -1,0 +1,424 @@
+package org.quillhouse.sync.laptop;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.laptop.connection.NodeConnection;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
+
+/// One story on one connection: what has been offered to this node, and what it has answered.
+///
+/// Offers are cut from the replica's history when the window has room, so nothing queues here, and
+/// all of this may be thrown away with the connection.
+final class Subscription implements NodeConnection.Stream {
+
+  /// A catch-up may wait behind hundreds of others.
+  private static final long CATCH_UP_MILLIS = 3_000;
+
+  /// A node repeats Elsewhere each second for as long as it means it.
+  private static final long ELSEWHERE_MILLIS = 1_500;
+
+  /// After this many refusals in a row, about five seconds' worth, another node gets a try.
+  private static final int MAX_REFUSALS = 10;
+
+  /// From this weight an offer is worth compressing, and says nothing about the round trip.
+  private static final int BULK_WEIGHT = 512;
+
+  private static final int MAX_TABLE_AUTHORS = 1024;
+
+  /// @param dueAtMillis when it has surely arrived, behind all that went up before it
+  /// @param isPart whether it ends inside a transaction, and so is answered by a receipt
+  private record Offer(
+      Version ends, int weight, int bytes, long sentAtMillis, long dueAtMillis, boolean isPart) {}
+
+  private final LaptopContext context;
+  private final Clock clock;
+  private final NodeConnection session;
+  private final LocalStory localStory;
+  private final History history;
+  private final int number;
+  private final Download download;
+  private final AuthorTable offerTable = new AuthorTable();
+  private final ArrayDeque<Offer> inFlight = new ArrayDeque<>();
+
+  // These four maps are only ever looked up or sorted, so their order does not matter.
+  /// How far the user's authors were believed to be saved at opening.
+  private final Map<Author, Integer> believed = new HashMap<>();
+
+  /// How far this node has said that they are.
+  private final Map<Author, Integer> acknowledged = new HashMap<>();
+
+  /// The authors that this link sends, and how far it has.
+  private final Map<Author, Integer> offered = new HashMap<>();
+
+  /// Where each author's latest transaction of several edits ends.
+  private final Map<Author, Integer> transactionEnds = new HashMap<>();
+
+  /// The first part of a transaction, while its receipt is awaited. The node may have much more.
+  private @Nullable Offer opening;
+
+  private @Nullable AuthorTable editsTable;
+  private List<String> homes = List.of();
+  private Reply.@Nullable Archived archived;
+  private int inFlightWeight;
+  private int inFlightBytes;
+  private long progressAtMillis;
+  private long catchUpAtMillis;
+  private long elsewhereUntilMillis = Long.MIN_VALUE;
+  private int refusals;
+  private boolean refused;
+  private boolean offerScheduled;
+  private boolean ended;
+
+  Subscription(LaptopContext context, NodeConnection session, LocalStory localStory) {
+    this.context = context;
+    this.session = session;
+    this.localStory = localStory;
+    clock = context.clock();
+    history = localStory.stored().replica().history();
+    number = session.add(this);
+    download = new Download(clock, session, number, localStory);
+    progressAtMillis = clock.nowMillis();
+    catchUpAtMillis = progressAtMillis;
+    history.authorsOf(context.settings().user()).forEach(a -> believed.put(a, history.count(a)));
+    offered.putAll(localStory.stored().unsavedEdits().firstUnacknowledged());
+    believed.putAll(offered);
+    // A download that broke off inside a transaction goes on from there.
+    var has =
+        new HashMap<>(history.version().union(localStory.stored().assembler().reach()).counts());
+    // The cluster may have other content for what it has not acknowledged, and then must say so.
+    has.putAll(offered);
+    Version told =
+        Version.of(has).within(Protocol.MAX_OPEN_VERSION_BYTES, context.settings().user());
+    session.askToCatchUp(new Request.Open(number, localStory.story(), told));
+    offer();
+  }
+
+  @Override
+  public int number() {
+    return number;
+  }
+
+  NodeConnection session() {
+    return session;
+  }
+
+  @Override
+  public List<String> homes() {
+    return homes;
+  }
+
+  @Override
+  public boolean isLive() {
+    return editsTable != null && whyClosed() == null;
+  }
+
+  /// Why the node will send nothing of this story, or null if it will.
+  @Nullable String whyClosed() {
+    return archived == null || archived.readable() ? null : describe(archived);
+  }
+
+  @Override
+  public int unacknowledgedBytes() {
+    return inFlightBytes;
+  }
+
+  @Override
+  public long waitingSinceMillis() {
+    if (whyClosed() != null) {
+      return NOT_WAITING;
+    }
+    if (clock.nowMillis() < elsewhereUntilMillis || refusals >= MAX_REFUSALS) {
+      return session.welcomedAtMillis();
+    }
+    long since = isLive() ? NOT_WAITING : catchUpAtMillis + CATCH_UP_MILLIS;
+    return inFlight.isEmpty()
+        ? since
+        : Math.min(since, Math.max(inFlight.getFirst().dueAtMillis(), progressAtMillis));
+  }
+
+  void end(boolean tellNode) {
+    ended = true;
+    download.abandon();
+    session.remove(number);
+    if (tellNode) {
+      session.send(new Request.Close(number));
+    }
+  }
+
+  void announce(byte[] whereabouts) {
+    session.send(new Request.Here(number, whereabouts));
+  }
+
+  /// Offers `author`'s new steps, together with any more that are made in this turn.
+  void offerSoon(Author author, int from) {
+    offered.putIfAbsent(author, from);
+    if (!offerScheduled) {
+      offerScheduled = true;
+      clock.schedule(0, this::offer);
+    }
+  }
+
+  /// Starts again from what the node has acknowledged.
+  void offerAgain() {
+    refused = false;
+    forgetOffers();
+    offered.replaceAll((author, _) ->
+        Math.max(acknowledged(author), isLive() ? 0 : believed.getOrDefault(author, 0)));
+    offer();
+  }
+
+  void offer() {
+    offerScheduled = false;
+    if (archived != null) {
+      refuseUnsaved(archived);
+      return;
+    }
+    while (!ended
+        && !refused
+        && opening == null
+        && inFlightWeight <= Protocol.WINDOW_WEIGHT - Protocol.OFFER_WEIGHT) {
+      var ready = new HashMap<>(offered);
+      ready
+          .entrySet()
+          .removeIf(it ->
+              it.getValue() >= history.count(it.getKey())
+                  || !localStory.stored().mayOffer(it.getKey()));
+      if (ready.isEmpty()) {
+        return;
+      }
+      int weight = context.settings().offerWeight();
+      send(history.lackingOf(ready, weight));
+    }
+  }
+
+  @Override
+  public void onReply(Reply.OnLink reply) {
+    switch (reply) {
+      case Reply.Edits(_, byte[] batch) -> {
+        if (editsTable == null) {
+          throw new MalformedException("edits came before the catch-up ended");
+        }
+        localStory.onEdits(batch, editsTable);
+      }
+      case Reply.Saved(_, var acks) -> onSaved(acks);
+      case Reply.Receipt receipt -> onReceipt(receipt);
+      case Reply.Chunk chunk -> {
+        download.onChunk(chunk);
+        catchUpAtMillis = clock.nowMillis();
+      }
+      case Reply.Live(_, var authors) -> onLive(authors);
+      case Reply.Homes(_, var names) -> homes = names;
+      case Reply.Refused(_, boolean retryable, String reason) -> onRefused(retryable, reason);
+      case Reply.Forked(_, long nonce, int step) ->
+          localStory.rebase(new Id(new Author(context.settings().user(), nonce), step));
+      case Reply.Reopen _ -> {
+        localStory.unlink(false);
+        localStory.linkTo(session);
+      }
+      case Reply.Elsewhere _ -> {
+        elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
+        session.failover().reviewBy(clock.nowMillis());
+      }
+      case Reply.SignedOff _ -> {}
+      case Reply.Archived archived -> onArchived(archived);
+      case Reply.Nearer(_, String node) -> session.onNearer(node);
+      case Reply.Company(_, var presences) -> localStory.onCompany(presences);
+      case Reply.Report _, Reply.Durable _, Reply.Differs _, Reply.Barred _, Reply.OverLimit _ ->
+          throw new MalformedException("a reply that is meant for nodes");
+    }
+  }
+
+  private void send(List<Edit> edits) {
+    int weight = 0;
+    for (Edit edit : edits) {
+      weight += edit.weight();
+      offered.put(edit.author(), edit.end());
+      if (edit.needsSequel()) {
+        transactionEnds.put(edit.author(), edit.number() + edit.transactionSteps());
+      }
+    }
+    boolean standalone = weight >= BULK_WEIGHT || offerTable.size() >= MAX_TABLE_AUTHORS;
+    byte[] batch = standalone ? Batch.pack(edits) : Batch.encode(edits, offerTable);
+    Edit first = edits.getFirst();
+    Edit last = edits.getLast();
+    boolean isPart = last.end() < transactionEnds.getOrDefault(last.author(), 0);
+    boolean opens = isPart && first.needsSequel();
+    if (opens) {
+      session.send(new Request.Upload(number, fingerprintOfTransaction(first)));
+    }
+    int bytes = session.send(new Request.Offer(number, standalone, batch));
+    inFlightWeight += weight;
+    inFlightBytes += bytes;
+    long now = clock.nowMillis();
+    long dueAtMillis = now + session.uploadMillis();
+    inFlight.add(new Offer(Version.EMPTY.with(edits), weight, bytes, now, dueAtMillis, isPart));
+    if (opens) {
+      opening = inFlight.getLast();
+    }
+    session.failover().reviewBy(dueAtMillis + session.failover().patienceMillis());
+  }
+
+  private long fingerprintOfTransaction(Edit first) {
+    int end = first.number() + first.transactionSteps();
+    return history.editsOf(first.author(), first.number(), end).stream()
+        .mapToLong(new Checksum(0)::of)
+        .sum();
+  }
+
+  private void onSaved(List<Reply.Ack> acks) {
+    long now = clock.nowMillis();
+    for (Reply.Ack ack : acks) {
+      var author = new Author(context.settings().user(), ack.nonce());
+      if (isSliceOfBacklog(author, ack.count())) {
+        progressAtMillis = now + Protocol.SLICE_MILLIS;
+      }
+      acknowledged.merge(author, ack.count(), Math::max);
+      // The node may have got these from an earlier connection.
+      offered.computeIfPresent(author, (_, sent) -> Math.max(sent, ack.count()));
+      localStory.stored().unsavedEdits().onAcknowledged(author, ack.count());
+    }
+    while (!inFlight.isEmpty() && isAcknowledged(inFlight.getFirst())) {
+      Offer offer = inFlight.removeFirst();
+      if (isLive() && inFlightWeight < BULK_WEIGHT) {
+        session.sample(now - offer.sentAtMillis());
+      }
+      onAnswered(offer);
+      progressAtMillis = inFlight.isEmpty() ? now : Math.max(progressAtMillis, now);
+      refusals = 0;
+      elsewhereUntilMillis = Long.MIN_VALUE;
+    }
+    offer();
+    session.failover().onProgress();
+    localStory.settle();
+  }
+
+  /// A receipt opens the window as an acknowledgement does, but saves nothing.
+  private void onReceipt(Reply.Receipt receipt) {
+    var author = new Author(context.settings().user(), receipt.nonce());
+    int count = receipt.count();
+    int end = transactionEnds.getOrDefault(author, 0);
+    if (count > end || count <= acknowledged(author)) {
+      return;
+    }
+    long now = clock.nowMillis();
+    Version received = Version.of(Map.of(author, count));
+    for (Iterator<Offer> each = inFlight.iterator(); each.hasNext(); ) {
+      Offer offer = each.next();
+      if (offer.isPart() && received.covers(offer.ends())) {
+        each.remove();
+        onAnswered(offer);
+      }
+    }
+    if (count > offered.getOrDefault(author, count)) {
+      offered.put(author, count);
+      if (count == end) {
+        // The node had all the rest, and now owes an acknowledgement.
+        inFlight.add(new Offer(received, 0, 0, now, now, false));
+      }
+    }
+    progressAtMillis = Math.max(progressAtMillis, now + receipt.graceMillis());
+    refusals = count < end ? 0 : refusals;
+    session.onReceipt(count < end);
+    offer();
+    session.failover().onProgress();
+  }
+
+  private void onAnswered(Offer offer) {
+    inFlightWeight -= offer.weight();
+    inFlightBytes -= offer.bytes();
+    if (offer.equals(opening)) {
+      opening = null;
+    }
+  }
+
+  private void onLive(List<Author> authors) {
+    download.finish();
+    if (ended) {
+      return;
+    }
+    try {
+      editsTable = new AuthorTable(authors);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("a bad table of authors", e);
+    }
+    elsewhereUntilMillis = Long.MIN_VALUE;
+    // R8: whatever of this user's the cluster lacks is sent, even if it was once acknowledged.
+    believed.entrySet().removeIf(entry -> entry.getValue() <= acknowledged(entry.getKey()));
+    if (!believed.isEmpty()) {
+      offered.putAll(believed);
+      offerAgain();
+    }
+    session.failover().onProgress();
+    localStory.onLive(download.bytes());
+  }
+
+  private void onArchived(Reply.Archived notice) {
+    archived = notice;
+    forgetOffers();
+    refuseUnsaved(notice);
+    localStory.settle();
+  }
+
+  /// The node is not asked, since it may have ended the link.
+  private void refuseUnsaved(Reply.Archived notice) {
+    if (localStory.hasEditsToSend()) {
+      onRefused(false, describe(notice));
+    }
+  }
+
+  private static String describe(Reply.Archived notice) {
+    return "the story is archived, and carries on as " + notice.successor();
+  }
+
+  private void onRefused(boolean retryable, String reason) {
+    if (refused) {
+      return;
+    }
+    refused = true;
+    forgetOffers();
+    if (retryable) {
+      long mostMillis = Math.min(1_000, 25L << Math.min(++refusals, 6));
+      clock.schedule(mostMillis - context.random().nextLong(mostMillis / 2), this::offerAgain);
+    }
+    context.listener().onRefused(localStory.story(), retryable, reason);
+  }
+
+  private void forgetOffers() {
+    inFlight.clear();
+    transactionEnds.clear();
+    opening = null;
+    inFlightWeight = 0;
+    inFlightBytes = 0;
+  }
+
+  /// A node may take a large offer a little at a time, to spare those who are typing.
+  private boolean isSliceOfBacklog(Author author, int count) {
+    return inFlightWeight >= BULK_WEIGHT
+        && offered.containsKey(author)
+        && count > acknowledged(author);
+  }
+
+  private boolean isAcknowledged(Offer offer) {
+    return offer.ends().stream().allMatch(end -> acknowledged(end.getKey()) >= end.getValue());
+  }
+
+  private int acknowledged(Author author) {
+    return acknowledged.getOrDefault(author, 0);
+  }
+}

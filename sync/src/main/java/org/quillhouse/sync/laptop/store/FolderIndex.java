@@ -1,0 +1,83 @@
+package org.quillhouse.sync.laptop.store;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeSet;
+import org.quillhouse.sync.Shards;
+
+/// What the names in a laptop's folder say, so that starting reads no story that is saved.
+///
+/// | Name | Meaning |
+/// | --- | --- |
+/// | `STORY-HASH.story` | The story's [StoryFile]. The hash keeps `Vote` from `vote` on any disk. |
+/// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
+/// | `HASH.user` | Empty. Whose folder this is (R8). |
+/// | `members` | The [AddressBook]. |
+///
+/// A name becomes durable with the next fsync of any story, so before any edit that depends on it.
+public final class FolderIndex {
+  private static final String UNSAVED = ".unsaved";
+  private static final String USER = ".user";
+  private static final int HASH_CHARACTERS = 16;
+
+  private final Storage storage;
+  private final String user;
+  private final TreeSet<String> unsaved = new TreeSet<>();
+  private boolean claimed;
+
+  public FolderIndex(Storage storage, String user) {
+    this.storage = storage;
+    this.user = user;
+  }
+
+  public static String fileOf(String story) {
+    return stem(story) + ".story";
+  }
+
+  /// Returns whether this user may use a folder with these files.
+  public boolean takeUp(List<String> files) {
+    boolean anothers = false;
+    for (String file : files) {
+      int storyLength = file.length() - UNSAVED.length() - HASH_CHARACTERS - 1;
+      if (file.endsWith(UNSAVED) && storyLength > 0) {
+        unsaved.add(file.substring(0, storyLength));
+      } else if (file.endsWith(USER)) {
+        claimed = true;
+        anothers |= !file.equals(hash(user) + USER);
+      }
+    }
+    // With no user nothing is typed or sent, and the node will say what is wrong with the token.
+    return !anothers || user.isEmpty();
+  }
+
+  public List<String> storiesWithUnsavedEdits() {
+    return List.copyOf(unsaved);
+  }
+
+  void claim() {
+    if (!claimed) {
+      claimed = true;
+      storage.write(hash(user) + USER, 0, new byte[0]);
+    }
+  }
+
+  public void markUnsaved(String story) {
+    if (unsaved.add(story)) {
+      storage.write(stem(story) + UNSAVED, 0, new byte[0]);
+    }
+  }
+
+  public void markSaved(String story) {
+    if (unsaved.remove(story)) {
+      storage.delete(stem(story) + UNSAVED);
+    }
+  }
+
+  private static String stem(String story) {
+    return story + "-" + hash(story);
+  }
+
+  private static String hash(String name) {
+    return HexFormat.of().toHexDigits(Shards.hash(name));
+  }
+}

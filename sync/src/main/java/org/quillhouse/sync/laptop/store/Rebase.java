@@ -1,0 +1,127 @@
+package org.quillhouse.sync.laptop.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.Version;
+
+/// Takes a laptop's unsaved steps out of its replica and makes their effect again under a new
+/// author, because a clone of the laptop has used their ids (R8).
+///
+/// Changing only the ids would move words, since where a character goes depends on who typed it
+/// (R2). So the edits are made afresh from the difference between the two texts, and the text on
+/// the screen does not change. Annotations are not made again: they may name the ids. It costs
+/// O(story).
+final class Rebase {
+  /// Positions are in the text as the splices before have left it.
+  private record Splice(Section section, int at, int deleted, String inserted) {
+    int steps() {
+      return deleted + inserted.codePointCount(0, inserted.length());
+    }
+  }
+
+  private final Replica before;
+  private final Map<Author, Integer> withdrawn;
+  private final Replica after = new Replica();
+
+  /// @param withdrawn for some authors, the step from which theirs are taken out
+  Rebase(Replica before, Map<Author, Integer> withdrawn) {
+    this.before = before;
+    this.withdrawn = withdrawn;
+    for (Edit edit : before.history().lacking(Version.EMPTY, Integer.MAX_VALUE)) {
+      int end = Math.min(edit.end(), withdrawn.getOrDefault(edit.author(), edit.end()));
+      if (edit.number() < end) {
+        after.apply(edit.slice(edit.number(), end));
+      }
+    }
+  }
+
+  Replica replica() {
+    return after;
+  }
+
+  /// Makes the edits that give the new replica the old one's text and fields, and returns them.
+  List<Edit> redoAs(Author author, long epochSeconds) {
+    var splices = new ArrayList<Splice>();
+    for (Section section : Section.values()) {
+      findSplices(section, splices);
+    }
+    long steps = splices.stream().mapToLong(Splice::steps).sum();
+    // What is too much for one transaction was several to begin with.
+    if (steps > 0 && fitsOneTransaction(splices, steps)) {
+      after.beginTransaction((int) steps);
+    }
+    for (Splice splice : splices) {
+      if (splice.deleted() > 0) {
+        after.delete(
+            author, splice.section(), splice.at(), splice.at() + splice.deleted(), epochSeconds);
+      }
+      if (!splice.inserted().isEmpty()) {
+        after.insert(author, splice.section(), splice.at(), splice.inserted(), epochSeconds);
+      }
+    }
+    for (String name : before.history().fields().keySet()) {
+      Edit.Field field = before.history().field(name);
+      if (field != null && isWithdrawn(new Id(field.author(), field.number()))) {
+        after.setField(author, name, field.value(), epochSeconds);
+      }
+    }
+    return after.history().editsOf(author, 0, Integer.MAX_VALUE);
+  }
+
+  private boolean fitsOneTransaction(List<Splice> splices, long steps) {
+    long deleted = splices.stream().mapToLong(Splice::deleted).sum();
+    long ranges =
+        Arrays.stream(Section.values())
+            .mapToLong(section -> after.idsBetween(section, 0, after.length(section)).size())
+            .sum();
+    // Each splice may cut one range in two, and adds an insert.
+    return steps - deleted <= Protocol.MAX_TRANSACTION_CHARACTERS
+        && Math.min(deleted, ranges) + 2L * splices.size() <= Protocol.MAX_TRANSACTION_RANGES;
+  }
+
+  /// The characters that both texts have are in the same order in both.
+  private void findSplices(Section section, List<Splice> splices) {
+    int[] text = before.text(section).codePoints().toArray();
+    Iterator<Id> kept = idsOf(after, section);
+    int start = 0;
+    int at = 0;
+    for (Iterator<Id> shown = idsOf(before, section); ; at++) {
+      Id next = shown.hasNext() ? shown.next() : null;
+      if (next != null && isWithdrawn(next)) {
+        continue;
+      }
+      int deleted = 0;
+      while (kept.hasNext() && !kept.next().equals(next)) {
+        deleted++;
+      }
+      if (deleted > 0 || start < at) {
+        splices.add(new Splice(section, start, deleted, new String(text, start, at - start)));
+      }
+      if (next == null) {
+        return;
+      }
+      start = at + 1;
+    }
+  }
+
+  private boolean isWithdrawn(Id step) {
+    return step.number() >= withdrawn.getOrDefault(step.author(), Integer.MAX_VALUE);
+  }
+
+  private static Iterator<Id> idsOf(Replica replica, Section section) {
+    return replica.idsBetween(section, 0, replica.length(section)).stream()
+        .flatMap(
+            ids -> IntStream.range(ids.from(), ids.to()).mapToObj(n -> new Id(ids.author(), n)))
+        .iterator();
+  }
+}

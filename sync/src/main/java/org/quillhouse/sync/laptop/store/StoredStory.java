@@ -1,0 +1,401 @@
+package org.quillhouse.sync.laptop.store;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.TransactionAssembler;
+import org.quillhouse.text.history.Version;
+
+/// A story's replica and ledger, together with the file that gives them back after a restart.
+///
+/// Whatever changes either is recorded here. Loading and compacting cost as much as the story is
+/// long, so both go in slices of a few milliseconds, between which the thread serves others.
+public final class StoredStory {
+  /// Others' edits can be fetched again, so they wait for a big append.
+  private static final long LAZY_MILLIS = 5_000;
+
+  /// Losing a note of what is saved costs only one more offer.
+  private static final long SOON_MILLIS = 250;
+
+  private static final int SLICE_WEIGHT = 32 << 10;
+
+  /// Long, since a backlog sets every reader of a story compacting just when all are busiest.
+  private static final long COMPACTION_PAUSE_MILLIS = 100;
+
+  /// A page smaller than this would shrink if it were packed with others.
+  private static final int PACKED_BYTES = 2 << 10;
+
+  private final Clock clock;
+  private final int maxLooseBytes;
+
+  private final UnsavedEdits unsavedEdits = new UnsavedEdits();
+  private final StoryFile storyFile;
+  private final Runnable onCompacted;
+
+  /// From 1 to 3, so that a thousand watchers of one story do not all compact it at once.
+  private final double slack;
+
+  // A rebase replaces these two.
+  private Replica replica = new Replica();
+  private TransactionAssembler assembler = new TransactionAssembler(replica.history());
+
+  private int rebases;
+  private int durableRebases;
+
+  // What the present file holds of these is not written again.
+  private @Nullable AuthorTable recordedTable;
+  private byte @Nullable [] recordedPage;
+
+  private long packedBytes;
+  private boolean whole;
+  private boolean compacting;
+  private boolean closed;
+
+  /// @param maxLooseBytes the file is not compacted before it holds this much that would shrink
+  public StoredStory(
+      String story,
+      Clock clock,
+      RandomGenerator random,
+      Storage storage,
+      FolderIndex folderIndex,
+      int maxLooseBytes,
+      LongConsumer onDurable,
+      Runnable onCompacted) {
+    this.clock = clock;
+    this.maxLooseBytes = maxLooseBytes;
+    this.onCompacted = onCompacted;
+    storyFile = new StoryFile(clock, storage, folderIndex, story, onDurable);
+    slack = random.nextDouble(1, 3);
+  }
+
+  public Replica replica() {
+    return replica;
+  }
+
+  /// Whatever comes from a node or from the file passes through this on its way to the replica.
+  public TransactionAssembler assembler() {
+    return assembler;
+  }
+
+  public UnsavedEdits unsavedEdits() {
+    return unsavedEdits;
+  }
+
+  /// Whether there is a copy, and not nothing or the first part of a download.
+  public boolean isWhole() {
+    return whole;
+  }
+
+  /// Whether the author's steps may go to a node yet. If a crash undid a rebase that had been sent,
+  /// its words would be made a third time, and saved twice.
+  public boolean mayOffer(Author author) {
+    return durableRebases == rebases && !unsavedEdits.mustWait(author);
+  }
+
+  /// How many steps of `author` have come, counting a transaction that is still arriving.
+  public int stepsOf(Author author) {
+    int count = replica.history().count(author);
+    return assembler.isEmpty() ? count : Math.max(count, assembler.reach().count(author));
+  }
+
+  /// The first unacknowledged step of this laptop for which saved `edits` have other content.
+  public @Nullable Id findFork(List<Edit> edits) {
+    for (Edit edit : unsavedEdits.unsavedCount() == 0 ? List.<Edit>of() : edits) {
+      if (unsavedEdits.isUnacknowledged(edit.author(), edit.number(), edit.end())) {
+        for (Edit own : replica.history().editsOf(edit.author(), edit.number(), edit.end())) {
+          if (!own.equals(edit.slice(own.number(), own.end()))) {
+            return new Id(edit.author(), firstDifference(own, edit));
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /// Withdraws the edit that took `step` and all later ones, and has `author` make them again.
+  public void rebase(Id step, Author author, Runnable onDurable) {
+    long edit = unsavedEdits.editWith(step);
+    var rebase = new Rebase(replica, unsavedEdits.stepsFrom(edit));
+    List<Edit> edits = rebase.redoAs(author, Math.max(0, clock.epochMillis() / 1000));
+    adopt(rebase.replica(), edit, author);
+    record(new StoryFileEntry.Rebased(edit, author, Batch.encode(edits)), 0);
+    commitRebases(onDurable);
+  }
+
+  public boolean isCompacting() {
+    return compacting;
+  }
+
+  public long undurableSinceMillis() {
+    return storyFile.undurableSinceMillis();
+  }
+
+  /// @param onRebaseDurable run once it is safe to offer a rebase that the file holds
+  public void load(Runnable done, Consumer<String> failed, Runnable onRebaseDurable) {
+    Runnable loaded =
+        () -> {
+          if (rebases > 0) {
+            commitRebases(onRebaseDurable);
+          }
+          done.run();
+        };
+    storyFile.read(
+        frames -> replay(frames.iterator(), new ByteReader(new byte[0]), loaded, failed));
+  }
+
+  /// Returns the number of the edit that consists of `parts`, which the replica has.
+  public long recordTyped(List<? extends Edit> parts) {
+    long edit = unsavedEdits.add(parts);
+    whole = true;
+    storyFile.commit(edit);
+    record(new StoryFileEntry.Typed(Batch.encode(parts)), 0);
+    return edit;
+  }
+
+  public void recordSaved() {
+    record(new StoryFileEntry.Saved(unsavedEdits.saved()), SOON_MILLIS);
+  }
+
+  /// Records a chunk, of which the caller then applies some or all. It may be called for each part.
+  public void recordPage(byte[] batch) {
+    if (recordedPage != batch) {
+      recordedPage = batch;
+      notePage(batch);
+      record(new StoryFileEntry.Page(batch), SOON_MILLIS);
+    }
+  }
+
+  public void applyPage(byte[] batch) {
+    recordPage(batch);
+    replica.history().applyPage(batch, Protocol.MAX_BATCH_WEIGHT, assembler);
+  }
+
+  /// Decodes live edits, which the caller then records and applies.
+  public List<Edit> decodeStreamed(byte[] batch, AuthorTable table) {
+    if (recordedTable != table) {
+      recordedTable = table;
+      record(new StoryFileEntry.Table(table.authors()), LAZY_MILLIS);
+    }
+    return Batch.decode(batch, table, Protocol.MAX_BATCH_WEIGHT);
+  }
+
+  public void recordStreamed(byte[] batch) {
+    whole = true;
+    record(new StoryFileEntry.Streamed(batch), LAZY_MILLIS);
+  }
+
+  /// @param downloadedBytes a download that would be slow to repeat is synced
+  public void recordCaughtUp(long downloadedBytes) {
+    // A story that nobody has written leaves no file.
+    if (!whole && storyFile.sizeBytes() > 0) {
+      whole = true;
+      record(new StoryFileEntry.Whole(), SOON_MILLIS);
+    }
+    if (downloadedBytes >= SLICE_WEIGHT) {
+      storyFile.commit(unsavedEdits.last());
+    }
+  }
+
+  public void close(Runnable done) {
+    closed = true;
+    storyFile.close(done);
+  }
+
+  private void record(StoryFileEntry entry, long withinMillis) {
+    storyFile.add(entry, withinMillis);
+    long looseBytes = storyFile.sizeBytes() - packedBytes;
+    if (!compacting && looseBytes > slack * (maxLooseBytes + packedBytes)) {
+      compacting = true;
+      startCompacting();
+    }
+  }
+
+  private void adopt(Replica rebased, long edit, Author author) {
+    replica = rebased;
+    assembler = new TransactionAssembler(replica.history());
+    unsavedEdits.replaceFrom(
+        edit, new UnsavedEdits.Steps(author, 0, replica.history().count(author)));
+    rebases++;
+  }
+
+  private void commitRebases(Runnable onDurable) {
+    int committed = rebases;
+    storyFile.commit(
+        unsavedEdits.last(),
+        () -> {
+          durableRebases = committed;
+          onDurable.run();
+        });
+  }
+
+  private void startCompacting() {
+    var first = new ByteWriter();
+    StoryFileEntry.write(first, StoryFileEntry.Format.CURRENT);
+    FrameFile draft = storyFile.draft();
+    draft.append(first.toBytes(), false);
+    Replica source = replica;
+    clock.schedule(0, () -> compact(source, draft, Version.EMPTY));
+  }
+
+  private void compact(Replica source, FrameFile draft, Version written) {
+    if (closed) {
+      return;
+    }
+    if (source != replica) {
+      startCompacting();
+      return;
+    }
+    List<Edit> edits = replica.history().lacking(written, SLICE_WEIGHT);
+    Version next = written.with(edits);
+    var frame = new ByteWriter();
+    StoryFileEntry.write(frame, new StoryFileEntry.Page(Batch.pack(edits)));
+    if (!next.covers(replica.history().version())) {
+      draft.append(frame.toBytes(), false);
+      clock.schedule(COMPACTION_PAUSE_MILLIS, () -> compact(source, draft, next));
+      return;
+    }
+    // The rest of a transaction that is still coming down will be added after these.
+    for (Edit part : assembler.parts()) {
+      StoryFileEntry.write(frame, new StoryFileEntry.Page(Batch.encode(List.of(part))));
+    }
+    StoryFileEntry.write(frame, unsavedEdits.numbering());
+    if (whole) {
+      StoryFileEntry.write(frame, new StoryFileEntry.Whole());
+    }
+    draft.append(frame.toBytes(), false);
+    recordedTable = null;
+    recordedPage = null;
+    packedBytes = draft.usedBytes();
+    storyFile.replaceWith(
+        draft,
+        () -> {
+          compacting = false;
+          onCompacted.run();
+        });
+  }
+
+  private void replay(
+      Iterator<byte[]> frames, ByteReader frame, Runnable done, Consumer<String> failed) {
+    if (closed) {
+      return;
+    }
+    ByteReader in = frame;
+    try {
+      for (long weight = 0; weight < SLICE_WEIGHT && (in.hasMore() || frames.hasNext()); ) {
+        in = in.hasMore() ? in : new ByteReader(frames.next());
+        weight += Edit.BASE_WEIGHT + replay(StoryFileEntry.read(in));
+      }
+    } catch (MalformedException e) {
+      failed.accept(String.valueOf(e.getMessage()));
+      return;
+    }
+    if (in.hasMore() || frames.hasNext()) {
+      ByteReader rest = in;
+      clock.schedule(0, () -> replay(frames, rest, done, failed));
+      return;
+    }
+    recordedTable = null;
+    if (whole) {
+      replica.putInOrder();
+    }
+    if (unsavedEdits.unsavedCount() > 0) {
+      // What could be read may still be only in the kernel's memory.
+      storyFile.commit(unsavedEdits.last());
+    }
+    done.run();
+  }
+
+  /// Returns the weight of the entry's edits.
+  private long replay(StoryFileEntry entry) {
+    List<Edit> edits = List.of();
+    switch (entry) {
+      case StoryFileEntry.Format format -> {
+        if (!format.equals(StoryFileEntry.Format.CURRENT)) {
+          throw new MalformedException("it is in format " + format.version());
+        }
+      }
+      case StoryFileEntry.Page(byte[] batch) -> {
+        return replayPage(batch);
+      }
+      case StoryFileEntry.Whole _ -> whole = true;
+      case StoryFileEntry.Table(var authors) -> recordedTable = new AuthorTable(authors);
+      case StoryFileEntry.Streamed(byte[] batch) -> {
+        if (recordedTable == null) {
+          throw new MalformedException("a table of authors is missing");
+        }
+        edits = Batch.decode(batch, recordedTable, Integer.MAX_VALUE);
+        whole = true;
+      }
+      case StoryFileEntry.Typed(byte[] batch) -> {
+        edits = Batch.decode(batch, Integer.MAX_VALUE);
+        unsavedEdits.add(edits);
+        whole = true;
+      }
+      case StoryFileEntry.Rebased(long edit, Author author, byte[] batch) -> {
+        Replica rebased = new Rebase(replica, unsavedEdits.stepsFrom(edit)).replica();
+        Batch.decode(batch, Integer.MAX_VALUE).forEach(rebased::apply);
+        adopt(rebased, edit, author);
+        return SLICE_WEIGHT;
+      }
+      case StoryFileEntry.Saved(long edit) -> unsavedEdits.forgetUpTo(edit);
+      case StoryFileEntry.Numbering numbering -> unsavedEdits.restore(numbering);
+    }
+    long weight = 0;
+    for (Edit edit : edits) {
+      // As when it came: a node's batch counts up to the first edit that does not apply.
+      if (!assembler.add(edit).stream().map(replica::apply).allMatch(StoredStory::fits)) {
+        break;
+      }
+      weight += edit.weight();
+    }
+    return weight;
+  }
+
+  private long replayPage(byte[] batch) {
+    long before = replica.history().weight();
+    notePage(batch);
+    try {
+      replica.history().applyPage(batch, Protocol.MAX_BATCH_WEIGHT, assembler);
+    } catch (MalformedException _) {
+      // As when it came: it counts up to the first edit that does not apply.
+    }
+    return replica.history().weight() - before;
+  }
+
+  /// @param own differs from the same steps of `other`
+  private static int firstDifference(Edit own, Edit other) {
+    int same = own.number();
+    for (int different = own.end(); different - same > 1; ) {
+      int middle = (same + different) >>> 1;
+      if (own.slice(same, middle).equals(other.slice(same, middle))) {
+        same = middle;
+      } else {
+        different = middle;
+      }
+    }
+    return same;
+  }
+
+  public static boolean fits(ApplyResult result) {
+    return result instanceof ApplyResult.Applied || result instanceof ApplyResult.Duplicate;
+  }
+
+  private void notePage(byte[] batch) {
+    packedBytes += batch.length >= PACKED_BYTES ? batch.length : 0;
+  }
+}

@@ -1,0 +1,169 @@
+package org.quillhouse.sync.laptop.store;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+
+/// Numbers a laptop's own edits to one story from 1, across restarts, and knows which are saved.
+///
+/// The cluster counts each author's steps, and a restart brings a new author, so this keeps the
+/// steps of every edit until it is saved: acknowledged, and durable here too (R8).
+public final class UnsavedEdits {
+  /// The steps of one edit.
+  record Steps(Author author, int from, int to) {}
+
+  /// How many of an author's steps have been made here, and how many acknowledged.
+  private static final class Account {
+    int made;
+    int acknowledged;
+
+    Account(int acknowledged) {
+      this.acknowledged = acknowledged;
+    }
+  }
+
+  private final ArrayDeque<Steps> unsaved = new ArrayDeque<>();
+
+  /// The authors with unsaved edits, oldest first.
+  private final Map<Author, Account> accounts = new LinkedHashMap<>();
+
+  private long saved;
+  private long durable;
+
+  /// Returns the number of the edit that consists of `parts`.
+  long add(List<? extends Edit> parts) {
+    Edit first = parts.getFirst();
+    add(new Steps(first.author(), first.number(), parts.getLast().end()));
+    return last();
+  }
+
+  public long last() {
+    return saved + unsaved.size();
+  }
+
+  public long saved() {
+    return saved;
+  }
+
+  public int unsavedCount() {
+    return unsaved.size();
+  }
+
+  /// For each author with an unsaved edit, the step from which a node may lack it.
+  public Map<Author, Integer> firstUnacknowledged() {
+    var first = new LinkedHashMap<Author, Integer>();
+    accounts.forEach((author, account) -> first.put(author, account.acknowledged));
+    return first;
+  }
+
+  /// Whether any step from `from` up to `to` was made here and has yet to be acknowledged.
+  public boolean isUnacknowledged(Author author, int from, int to) {
+    Account account = accounts.get(author);
+    return account != null && Math.max(from, account.acknowledged) < Math.min(to, account.made);
+  }
+
+  /// Whether an earlier author has steps that are not acknowledged. This one's may refer to those,
+  /// and a node would take that for a reference to whatever a clone has saved under the same ids.
+  boolean mustWait(Author author) {
+    if (accounts.size() < 2 || !accounts.containsKey(author)) {
+      return false;
+    }
+    return accounts.entrySet().stream()
+        .takeWhile(earlier -> !earlier.getKey().equals(author))
+        .anyMatch(earlier -> earlier.getValue().acknowledged < earlier.getValue().made);
+  }
+
+  public void onAcknowledged(Author author, int count) {
+    Account account = accounts.get(author);
+    if (account != null) {
+      account.acknowledged = Math.max(account.acknowledged, count);
+    }
+  }
+
+  public void onDurable(long edit) {
+    durable = Math.max(durable, edit);
+  }
+
+  /// Returns whether more edits have become saved.
+  public boolean settle() {
+    long before = saved;
+    while (saved < durable && !unsaved.isEmpty() && isAcknowledged(unsaved.getFirst())) {
+      forgetUpTo(saved + 1);
+    }
+    return saved > before;
+  }
+
+  void forgetUpTo(long edit) {
+    for (; saved < edit && !unsaved.isEmpty(); saved++) {
+      Steps steps = unsaved.removeFirst();
+      // One author's edits are all together, since an author ends before the next begins.
+      if (unsaved.isEmpty() || !unsaved.getFirst().author().equals(steps.author())) {
+        accounts.remove(steps.author());
+      } else {
+        onAcknowledged(steps.author(), steps.to());
+      }
+    }
+  }
+
+  /// The number of the unsaved edit that took `step`.
+  long editWith(Id step) {
+    return saved
+        + 1
+        + unsaved.stream()
+            .takeWhile(it -> !it.author().equals(step.author()) || it.to() <= step.number())
+            .count();
+  }
+
+  /// For each author of `edit` or of a later one, the first step that those edits took.
+  Map<Author, Integer> stepsFrom(long edit) {
+    var first = new HashMap<Author, Integer>();
+    unsaved.stream()
+        .skip(edit - saved - 1)
+        .forEach(it -> first.putIfAbsent(it.author(), it.from()));
+    return first;
+  }
+
+  /// `edit` and all later ones have been made again, together, as `steps`. They keep their numbers.
+  void replaceFrom(long edit, Steps steps) {
+    long count = last() - edit + 1;
+    for (long i = 0; i < count; i++) {
+      Steps withdrawn = unsaved.removeLast();
+      if (unsaved.isEmpty() || !unsaved.getLast().author().equals(withdrawn.author())) {
+        accounts.remove(withdrawn.author());
+      } else {
+        accountOf(withdrawn).made = withdrawn.from();
+      }
+    }
+    for (long i = 0; i < count; i++) {
+      add(steps);
+    }
+    durable = Math.min(durable, edit - 1);
+  }
+
+  StoryFileEntry.Numbering numbering() {
+    return new StoryFileEntry.Numbering(saved, List.copyOf(unsaved));
+  }
+
+  void restore(StoryFileEntry.Numbering numbering) {
+    saved = numbering.saved();
+    numbering.unsaved().forEach(this::add);
+  }
+
+  private void add(Steps steps) {
+    unsaved.add(steps);
+    accountOf(steps).made = steps.to();
+  }
+
+  private Account accountOf(Steps steps) {
+    return accounts.computeIfAbsent(steps.author(), _ -> new Account(steps.from()));
+  }
+
+  private boolean isAcknowledged(Steps steps) {
+    return accountOf(steps).acknowledged >= steps.to();
+  }
+}

@@ -1,0 +1,110 @@
+package org.quillhouse.sync.node;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.story.HostedStory;
+import org.quillhouse.sync.node.story.StoryCache;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+
+/// Enters sign-offs into internal stories, as edits that this node makes itself and that are saved
+/// like any other (R5). Each caller is answered exactly once and in bounded time, and bounds how
+/// many it has under way.
+///
+/// The edits are by [#USER], and the statement says which editor approved.
+final class SignOffWriter {
+  static final String USER = "(sign-off)";
+  private static final int PATIENCE_MILLIS = 2_500;
+  private static final int LOOK_AGAIN_MILLIS = 10;
+  private static final int MAX_PENS = 1_024;
+
+  private final class Entry {
+    private final String statement;
+    private @Nullable Consumer<Boolean> asker;
+    private Runnable withdraw = () -> {};
+
+    Entry(String statement, Consumer<Boolean> asker) {
+      this.statement = statement;
+      this.asker = asker;
+      context.realClock().schedule(PATIENCE_MILLIS, () -> answer(false));
+    }
+
+    void enter(HostedStory story) {
+      if (asker == null) {
+        return;
+      }
+      Id step = nextStep(story);
+      var edit = new Edit.SignOff(step.author(), step.number(), null, statement);
+      story.addOwn(edit);
+      awaitSaved(story, edit);
+    }
+
+    /// The gate's probes follow the offer to the homes, so it mostly opens as the edit is saved.
+    private void awaitSaved(HostedStory story, Edit edit) {
+      if (isSaved(story, edit)) {
+        answer(true);
+      } else if (asker != null && !story.isDropped()) {
+        withdraw = story.whenCurrent(() -> onGatePassed(story, edit));
+      }
+    }
+
+    private void onGatePassed(HostedStory story, Edit edit) {
+      if (isSaved(story, edit)) {
+        answer(true);
+      } else {
+        context.clock().schedule(LOOK_AGAIN_MILLIS, () -> awaitSaved(story, edit));
+      }
+    }
+
+    private void answer(boolean saved) {
+      if (asker != null) {
+        Consumer<Boolean> once = asker;
+        asker = null;
+        withdraw.run();
+        withdraw = () -> {};
+        once.accept(saved);
+      }
+    }
+  }
+
+  private final NodeContext context;
+  private final StoryCache stories;
+
+  /// The next step of this node's author in each story, so that versions do not grow with each
+  /// sign-off.
+  private final SequencedMap<String, Id> pens = new LinkedHashMap<>();
+
+  SignOffWriter(NodeContext context, StoryCache stories) {
+    this.context = context;
+    this.stories = stories;
+  }
+
+  void enter(String story, String statement, Consumer<Boolean> asker) {
+    if (context.isReady()) {
+      stories.with(story, new Entry(statement, asker)::enter);
+    } else {
+      asker.accept(false);
+    }
+  }
+
+  /// A copy that has lost this author's last step gets a new author, so no id is used twice.
+  private Id nextStep(HostedStory story) {
+    Id step = pens.remove(story.id());
+    if (step == null || story.count(step.author()) != step.number()) {
+      step = new Id(new Author(USER, context.random().nextLong()), 0);
+    }
+    pens.putLast(story.id(), new Id(step.author(), step.number() + 1));
+    if (pens.size() > MAX_PENS) {
+      pens.pollFirstEntry();
+    }
+    return step;
+  }
+
+  private static boolean isSaved(HostedStory story, Edit edit) {
+    return story.saved().editsOf(edit.author(), edit.number(), edit.end()).contains(edit);
+  }
+}

@@ -1,0 +1,83 @@
+package org.quillhouse.sync.node.cluster;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.quillhouse.sync.Network;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.env.PlacementStore;
+import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.protocol.Reply;
+
+/// This node's view of the cluster: its [Peers], and the [ShardTable] of who stores what. It knows
+/// nothing of stories in memory or of accepted connections, and reaches them through its [Owner].
+public final class Cluster {
+  /// What the cluster needs from the rest of the node.
+  public interface Owner {
+    /// Sends to every node that has connected to this one.
+    void tellNodes(Reply reply);
+
+    void tellLaptops(Reply reply);
+
+    /// Ends every connection that another node has made to this one.
+    void closeNodes();
+
+    /// Tells `done` whether this node's disk now has all that `peer` has of `stories`.
+    ///
+    /// @param fit whether this node had the shard already, so that it lacks little of each story
+    void copy(
+        List<String> stories,
+        String peer,
+        boolean fit,
+        BooleanSupplier isWanted,
+        Consumer<Boolean> done);
+
+    /// Whether stories are queueing to be copied.
+    boolean isCopyingBehind();
+  }
+
+  private final NodeContext context;
+  private final Owner owner;
+  private final Peers peers;
+  private final ShardTable shards;
+
+  public Cluster(
+      NodeContext context,
+      GroupCommit commit,
+      Network network,
+      PlacementStore placementStore,
+      Owner owner) {
+    this.context = context;
+    this.owner = owner;
+    peers = new Peers(context, commit, network, this);
+    shards = new ShardTable(context, commit, placementStore, this);
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  public ShardTable shards() {
+    return shards;
+  }
+
+  public Peer peer(String name) {
+    return peers.get(name);
+  }
+
+  public Shard shard(int index) {
+    return shards.get(index);
+  }
+
+  /// Takes a placement from any source. The higher number wins (R13).
+  public void learn(Placement placement) {
+    if (context.isReady()) {
+      shards.learn(placement);
+    }
+  }
+
+  Owner owner() {
+    return owner;
+  }
+}

@@ -1,0 +1,132 @@
+package org.quillhouse.sync.node.cluster;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Network;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.DiskLayout.Fact;
+import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.node.storage.NodeMetadata;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ValueCodecs;
+
+/// The other nodes. Any name has a [Peer], but only members have an address and are dialled.
+public final class Peers {
+  private final NodeContext context;
+  private final GroupCommit commit;
+  private final Network network;
+  private final Cluster cluster;
+  private final Member self;
+  private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private List<Member> members = List.of();
+
+  Peers(NodeContext context, GroupCommit commit, Network network, Cluster cluster) {
+    this.context = context;
+    this.commit = commit;
+    this.network = network;
+    this.cluster = cluster;
+    this.self = context.self();
+  }
+
+  public void restore(List<Member> chartered, NodeMetadata metadata) {
+    metadata.peerProgress.forEach((name, progress) -> get(name).restore(progress));
+    use(metadata.members.isEmpty() ? chartered : metadata.members);
+  }
+
+  public Peer get(String name) {
+    return peers.computeIfAbsent(name, _ -> new Peer(name, context, commit, network, cluster));
+  }
+
+  public List<Member> members() {
+    return members;
+  }
+
+  boolean isMember(String name) {
+    return members.stream().anyMatch(member -> member.name().equals(name));
+  }
+
+  public void setMembers(List<Member> latest) {
+    List<Member> before = members;
+    use(latest);
+    if (!members.equals(before)) {
+      commit.add(
+          DiskLayout.put(
+              DiskLayout.fact(Fact.MEMBERS),
+              out -> ValueCodecs.writeList(out, members, ValueCodecs::writeMember)));
+      cluster.owner().tellLaptops(new Reply.Members(members));
+    }
+  }
+
+  /// A node that has proved itself is a member, even if the register has not said so yet.
+  public Peer onGreetedBy(Member member, long run) {
+    if (!members.contains(member)) {
+      setMembers(with(members, member));
+    }
+    Peer peer = get(member.name());
+    peer.onGreeting(run);
+    return peer;
+  }
+
+  /// The latest run of each other node that this node's disk knows of.
+  public List<Reply.Started> latestRuns() {
+    return peers.values().stream().flatMap(peer -> peer.latestRun().stream()).toList();
+  }
+
+  /// A connection to an earlier run may be half open, with votes on it that no disk has (R15).
+  void onStarted(Reply.Started news) {
+    Peer peer = peers.get(news.node());
+    if (peer != null) {
+      peer.hangUpIfOlderThan(news.run());
+    }
+  }
+
+  public long reachable() {
+    return peers.values().stream().filter(Peer::isAnswering).count();
+  }
+
+  public boolean reachedAnotherRackLately() {
+    return peers.values().stream()
+        .anyMatch(peer -> peer.wasReachedLately() && !peer.rack().equals(self.rack()));
+  }
+
+  boolean haveHadTheirSay() {
+    return peers.values().stream().allMatch(Peer::hasHadItsSay);
+  }
+
+  public void tick(long elapsedMillis) {
+    List.copyOf(peers.values()).forEach(peer -> peer.tick(elapsedMillis));
+  }
+
+  public void sweep() {
+    peers.values().forEach(Peer::storeProgress);
+  }
+
+  public void hangUp() {
+    List.copyOf(peers.values()).forEach(peer -> peer.setUrl(null));
+  }
+
+  private void use(List<Member> latest) {
+    members = with(latest, self);
+    var urls = new LinkedHashMap<String, String>();
+    for (Member member : members) {
+      if (!member.name().equals(self.name())) {
+        urls.put(member.name(), member.url());
+        get(member.name()).setRack(member.rack());
+      }
+    }
+    List.copyOf(peers.values()).forEach(peer -> peer.setUrl(urls.get(peer.name())));
+  }
+
+  private static List<Member> with(List<Member> members, Member member) {
+    var all = new ArrayList<>(members);
+    all.removeIf(each -> each.name().equals(member.name()));
+    all.add(member);
+    all.sort(Comparator.comparing(Member::name));
+    return List.copyOf(all);
+  }
+}

@@ -1,0 +1,12 @@
+package org.quillhouse.sync.node.cluster;
+
+import org.quillhouse.sync.Placement;
+
+/// One node's view of one shard.
+///
+/// @param fit whether this node is a home that has finished copying the shard
+/// @param copied whether that was so in a copied folder, which has yet to catch up (R16)
+/// @param vouches whether its word counts for every story in the shard
+/// @param stored whether it has any of the shard on its disk, as a home or a former one
+public record ShardStatus(
+    Placement placement, boolean fit, boolean copied, boolean vouches, boolean stored) {}

@@ -1,0 +1,157 @@
+package org.quillhouse.sync.node.cluster;
+
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.List;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.env.PlacementStore;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.DiskLayout.Fact;
+import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.node.storage.NodeMetadata;
+import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.protocol.DiskProgress;
+import org.quillhouse.sync.protocol.Reply;
+
+/// All the shards, as this node knows them, and what it knows of its own disk's past.
+public final class ShardTable {
+  private static final System.Logger LOG = System.getLogger(ShardTable.class.getName());
+
+  /// What this node knows of its own disk. It only ever moves down this list.
+  private enum DiskState {
+    /// As far as anybody knows, the node has never run on another, so it may be a fresh founder.
+    ORIGINAL,
+    /// The node has lost a disk at some time before this run.
+    REPLACED,
+    /// A peer has just shown the disk to be rolled back, and a restart would not know that yet.
+    RECORDING_ROLLBACK,
+    /// That is now on the disk, and the shards are being copied again.
+    ROLLED_BACK
+  }
+
+  private final NodeContext context;
+  private final GroupCommit commit;
+  private final PlacementStore placementStore;
+  private final Cluster cluster;
+  private final List<Shard> shards = new ArrayList<>();
+  private final List<Shard> catchingUp = new ArrayList<>();
+  private final Incarnations incarnations;
+
+  private DiskState disk = DiskState.ORIGINAL;
+
+  ShardTable(
+      NodeContext context, GroupCommit commit, PlacementStore placementStore, Cluster cluster) {
+    this.context = context;
+    this.commit = commit;
+    this.placementStore = placementStore;
+    this.cluster = cluster;
+    incarnations = new Incarnations(commit);
+  }
+
+  /// Call it once the new run is begun, so that one write has both.
+  public void restore(List<Placement> first, NodeMetadata metadata, List<ShardDigests> digests) {
+    incarnations.restore(metadata);
+    disk = metadata.lostDisk ? DiskState.REPLACED : DiskState.ORIGINAL;
+    for (Placement placement : first) {
+      int index = placement.shard();
+      Placement latest = metadata.placements.getOrDefault(index, placement);
+      shards.add(
+          new Shard(
+              latest, metadata, digests.get(index), context, commit, placementStore, cluster));
+    }
+    if (metadata.copiedFolder) {
+      shards.forEach(Shard::onFolderCopied);
+      if (!metadata.progress.equals(DiskProgress.NONE)) {
+        noteLostDisk(DiskState.REPLACED);
+        if (metadata.fit.isEmpty()) {
+          onCopyAccepted();
+        }
+      }
+      commit.add(new Disk.Delete(DiskLayout.fact(Fact.COPIED_FOLDER)));
+    }
+  }
+
+  public Shard get(int index) {
+    return shards.get(index);
+  }
+
+  public List<Shard> all() {
+    return shards;
+  }
+
+  /// The placements that a node cannot work out from its charter.
+  public List<Placement> moved() {
+    return shards.stream().map(Shard::placement).filter(each -> each.number() > 1).toList();
+  }
+
+  /// Those that this node was a home of without vouching, at the last tick. Each peer asks.
+  List<Shard> catchingUp() {
+    return catchingUp;
+  }
+
+  public void tick() {
+    catchingUp.clear();
+    for (Shard shard : shards) {
+      shard.tick();
+      if (shard.isHome() && !shard.vouches()) {
+        catchingUp.add(shard);
+      }
+    }
+  }
+
+  boolean hasLostDisk() {
+    return disk != DiskState.ORIGINAL;
+  }
+
+  /// Whether the disk has been found old, and a restart would not know yet.
+  public boolean isNotingLoss() {
+    return disk == DiskState.RECORDING_ROLLBACK;
+  }
+
+  void learn(Placement placement) {
+    Shard shard = shards.get(placement.shard());
+    if (placement.number() > shard.placement().number()) {
+      // First, so that no peer hears a word under a placement before it has heard of the placement.
+      cluster.owner().tellNodes(new Reply.Moved(List.of(placement)));
+      shard.adopt(placement);
+    } else if (placement.number() == shard.placement().number()
+        && !placement.equals(shard.placement())) {
+      shard.moves.onRival(placement);
+    }
+  }
+
+  /// `peer` last heard of this node's disk at `remembered`.
+  public void checkDisk(String peer, DiskProgress remembered) {
+    if (incarnations.includes(remembered)) {
+      return;
+    }
+    if (disk == DiskState.ORIGINAL || disk == DiskState.REPLACED) {
+      LOG.log(Level.WARNING, "The disk is older than {0} remembers it, and will be refilled", peer);
+      context.meters().count(Meter.OLD_DISKS_TOTAL);
+      commit.after(() -> disk = DiskState.ROLLED_BACK);
+      noteLostDisk(DiskState.RECORDING_ROLLBACK);
+      // Peers forget what they believed of this node when their connection ends.
+      cluster.owner().closeNodes();
+      shards.forEach(Shard::onDiskFoundOld);
+    }
+    if (remembered.run() > commit.run()) {
+      // The clock has gone back as well, and the next start must not look old again.
+      commit.beginRun(Incarnations.runAfter(remembered.run(), context), () -> {});
+    }
+    incarnations.beginAgain();
+  }
+
+  /// The copied folder claims nothing, or two homes have had their say and one shard has caught up.
+  /// The rest will too, so a latecomer who remembers more of the disk must not undo them.
+  void onCopyAccepted() {
+    incarnations.beginAgain();
+  }
+
+  private void noteLostDisk(DiskState next) {
+    disk = next;
+    commit.add(new Disk.Put(DiskLayout.fact(Fact.LOST_DISK), DiskLayout.NOTHING));
+  }
+}

@@ -1,0 +1,32 @@
+package org.quillhouse.sync.node.env;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/// A node's disk: keys and values, sorted by key as unsigned bytes. `DiskLayout` says what is on
+/// it.
+///
+/// Called on the node's thread, where it later calls back; never before the call has returned. If
+/// anything goes wrong, `decode` throwing included, it calls `Node.onDiskFailure` instead.
+public interface Disk {
+  record Entry(byte[] key, byte[] value) {}
+
+  sealed interface Change {}
+
+  record Put(byte[] key, byte[] value) implements Change {}
+
+  record Delete(byte[] key) implements Change {}
+
+  record DeleteRange(byte[] from, byte[] to) implements Change {}
+
+  /// Makes `changes`, in order, all or none, and fsyncs. The node has one write under way at a
+  /// time, and gathers the next meanwhile.
+  void write(List<Change> changes, Runnable whenDurable);
+
+  /// Hands the entries whose keys start with `prefix` to `decode`, off the node's thread, and its
+  /// result to `then`. They are as they stood at one moment between the call and the answer, and
+  /// all durable.
+  <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then);
+}

@@ -1,0 +1,125 @@
+package org.quillhouse.sync.node.env;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Member;
+import org.quillhouse.text.Checksum;
+
+/// What every part of a node shares: its identity, clock, randomness, meters and disk.
+///
+/// It also holds the node's life cycle, STARTING to READY and from either to FAILED. Once the node
+/// has failed, no timer set on [#clock] and no callback from the disk runs, so no other class has
+/// to check for that. For the node's thread.
+public final class NodeContext {
+  /// The period of the node's one repeating timer.
+  public static final int TICK_MILLIS = 100;
+
+  private enum State {
+    STARTING,
+    READY,
+    FAILED
+  }
+
+  private final Member self;
+  private final Checksum checksum;
+  private final Clock realClock;
+  private final Clock clock = new StoppingClock();
+  private final RandomGenerator random;
+  private final Disk disk;
+  private final Meters meters = new Meters();
+  private State state = State.STARTING;
+
+  public NodeContext(
+      Member self, Checksum checksum, Clock realClock, RandomGenerator random, Disk disk) {
+    this.self = self;
+    this.checksum = checksum;
+    this.realClock = realClock;
+    this.random = random;
+    this.disk = disk;
+  }
+
+  public Member self() {
+    return self;
+  }
+
+  public String name() {
+    return self.name();
+  }
+
+  public Checksum checksum() {
+    return checksum;
+  }
+
+  /// Drops its tasks once the node has failed.
+  public Clock clock() {
+    return clock;
+  }
+
+  /// Goes on after a failure, for deadlines by which a caller must get an answer.
+  public Clock realClock() {
+    return realClock;
+  }
+
+  public RandomGenerator random() {
+    return random;
+  }
+
+  public Meters meters() {
+    return meters;
+  }
+
+  public boolean isReady() {
+    return state == State.READY;
+  }
+
+  public boolean hasFailed() {
+    return state == State.FAILED;
+  }
+
+  public void markReady() {
+    state = State.READY;
+  }
+
+  public void markFailed() {
+    state = State.FAILED;
+  }
+
+  /// See [Disk#read].
+  public <T> void read(byte[] prefix, Function<Iterator<Disk.Entry>, T> decode, Consumer<T> then) {
+    disk.read(prefix, decode, result -> unlessFailed(() -> then.accept(result)).run());
+  }
+
+  /// See [Disk#write]. Only the group commit calls it.
+  public void write(List<Disk.Change> changes, Runnable whenDurable) {
+    disk.write(changes, unlessFailed(whenDurable));
+  }
+
+  private Runnable unlessFailed(Runnable task) {
+    return () -> {
+      if (state != State.FAILED) {
+        task.run();
+      }
+    };
+  }
+
+  private final class StoppingClock implements Clock {
+    @Override
+    public long nowMillis() {
+      return realClock.nowMillis();
+    }
+
+    @Override
+    public long epochMillis() {
+      return realClock.epochMillis();
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+      realClock.schedule(delayMillis, unlessFailed(task));
+    }
+  }
+}

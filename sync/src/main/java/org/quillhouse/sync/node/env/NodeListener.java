@@ -1,0 +1,11 @@
+package org.quillhouse.sync.node.env;
+
+/// What a node tells the process around it. Called on the node's thread.
+public interface NodeListener {
+  /// An edit from one of this node's laptops took this long from its arrival to being saved.
+  void onSaved(long waitedMillis);
+
+  /// The node has stopped for good, because its disk failed or stayed stuck (R4). The process
+  /// should leave the cluster, so that it is replaced.
+  void onFailure(String reason);
+}

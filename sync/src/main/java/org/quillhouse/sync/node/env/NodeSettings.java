@@ -1,0 +1,22 @@
+package org.quillhouse.sync.node.env;
+
+import java.util.List;
+import java.util.Map;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.quota.Limit;
+
+/// What a node knows before it has read its disk or met anyone.
+///
+/// @param founders the nodes given to `init`, from which the first placement follows
+/// @param members whom to dial until the disk or the cluster says otherwise
+/// @param checksumKey the same on all nodes, and secret, so that a laptop cannot aim for a
+///   collision
+/// @param heapBytes all the memory that the node has
+/// @param limits those that are not to have their defaults
+public record NodeSettings(
+    Member self,
+    List<Member> founders,
+    List<Member> members,
+    long checksumKey,
+    long heapBytes,
+    Map<Limit, Long> limits) {}

@@ -1,0 +1,134 @@
+package org.quillhouse.sync.node.pacing;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.text.ByteBudget;
+import org.quillhouse.text.edit.Edit;
+
+/// One laptop's hours of offline work, let into a story a slice at a time while a crowd types
+/// there.
+///
+/// Every reader applies a story's edits in the order of their saving, so a key that is saved after
+/// a backlog is seen after all of it. Slices let the keys in between. A reader pays for each edit
+/// and hardly for its length, so a paste is not held up. Nor is anything once the crowd stops,
+/// which leaves the promise of five seconds alone.
+///
+/// What waits here has not been taken in, and goes with the link. Its sender still has it (R7).
+public final class BacklogThrottle {
+  /// An offer of fewer edits is not the start of a backlog.
+  public static final int LEAST_EDITS = 200;
+
+  private static final int SLICE_EDITS = 128;
+
+  /// The most that has waited here at once goes through in this time, unless there are others.
+  private static final int SPREAD_MILLIS = 300;
+
+  /// Several backlogs share one slice in this time.
+  private static final int SHARED_SLICE_MILLIS = 4;
+
+  /// A laptop takes a longer silence for a failure: see `Protocol.SLICE_MILLIS`.
+  private static final int LONGEST_WAIT_MILLIS = 200;
+
+  /// The first slice is only enough to be noticed by [TypingActivity] everywhere, which takes this
+  /// long.
+  private static final int NOTICE_MILLIS = 30;
+
+  private static final int OBJECTS_BYTES = 100;
+
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final TypingActivity typingActivity;
+  private final ByteBudget budget;
+  private final Consumer<List<Edit>> intake;
+  private final CoalescingTimer timer;
+  private final ArrayDeque<Edit> waiting = new ArrayDeque<>();
+
+  private int mostWaiting;
+  private long lastSliceMillis;
+
+  /// Drawn for each wait, so that reporters who come back together do not stay in step.
+  private double stretch;
+
+  public BacklogThrottle(
+      Clock clock,
+      RandomGenerator random,
+      TypingActivity typingActivity,
+      ByteBudget budget,
+      Consumer<List<Edit>> intake) {
+    this.clock = clock;
+    this.random = random;
+    this.typingActivity = typingActivity;
+    this.budget = budget;
+    this.intake = intake;
+    this.timer = new CoalescingTimer(clock, this::review);
+  }
+
+  /// Passes `edits` on to the intake, now or later, and always in the order of the calls.
+  public void offer(List<Edit> edits) {
+    boolean begins = waiting.isEmpty();
+    if ((begins && edits.size() < LEAST_EDITS)
+        || !typingActivity.isCrowdTyping(clock.nowMillis())
+        || !budget.tryTake(bytes(edits))) {
+      release(waiting.size());
+      intake.accept(edits);
+      return;
+    }
+    waiting.addAll(edits);
+    mostWaiting = Math.max(begins ? 0 : mostWaiting, waiting.size());
+    if (begins) {
+      stretch = random.nextDouble();
+      timer.ringWithin(NOTICE_MILLIS);
+      release(TypingActivity.STREAK_EDITS);
+    }
+  }
+
+  public void clear() {
+    take(waiting.size());
+  }
+
+  private void review() {
+    long now = clock.nowMillis();
+    if (!typingActivity.isCrowdTyping(now)) {
+      release(waiting.size());
+    } else if (now >= dueMillis(now)) {
+      stretch = random.nextDouble(0.5, 1.5);
+      release(SLICE_EDITS);
+    }
+    if (!waiting.isEmpty()) {
+      timer.ringWithin(Math.max(1, dueMillis(now) - now));
+    }
+  }
+
+  private long dueMillis(long now) {
+    int alone = SPREAD_MILLIS * SLICE_EDITS / mostWaiting;
+    int shared = SHARED_SLICE_MILLIS * (typingActivity.backlogs(now) - 1);
+    long usual = Math.min(Math.max(alone, shared), LONGEST_WAIT_MILLIS);
+    return lastSliceMillis + (long) (stretch * usual);
+  }
+
+  private void release(int count) {
+    if (!waiting.isEmpty()) {
+      lastSliceMillis = clock.nowMillis();
+      intake.accept(take(count));
+    }
+  }
+
+  private List<Edit> take(int count) {
+    var slice = new ArrayList<Edit>();
+    while (slice.size() < count && !waiting.isEmpty()) {
+      slice.add(waiting.remove());
+    }
+    budget.giveBack(bytes(slice));
+    return slice;
+  }
+
+  private static long bytes(List<Edit> edits) {
+    return EditLists.weight(edits) + (long) OBJECTS_BYTES * edits.size();
+  }
+}

@@ -1,0 +1,50 @@
+package org.quillhouse.sync.node.pacing;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Function;
+import org.quillhouse.sync.Shards;
+
+/// Gathers a small audience on one of its story's homes, and leaves a large one spread over guests.
+///
+/// A keystroke that enters at the home where all its readers are costs four packets between nodes.
+/// Through a guest it costs fifteen, and its readers wait a hop longer. But a thousand readers on
+/// one home would cost it more than that saves.
+public final class HomeAffinity {
+  /// Long enough for the slowest home to have reported, and for a robot to have come and gone.
+  public static final int AFTER_MILLIS = 1_000;
+
+  private static final int HOME_CROWD = 64;
+
+  /// Nodes decide apart and on old reports, so each sends only a few. A crowd that comes at once
+  /// stays.
+  private static final int LOCAL_CROWD = 3;
+
+  private HomeAffinity() {}
+
+  /// A better node than this one for a laptop that has the story open.
+  ///
+  /// @param laptopsOn gives how many have the story open on a home, or nothing if it is not sound
+  public static Optional<String> nearerHome(
+      String story,
+      String self,
+      int laptopsHere,
+      List<String> homes,
+      Function<String, OptionalInt> laptopsOn) {
+    if (laptopsHere > LOCAL_CROWD) {
+      return Optional.empty();
+    }
+    // Every node tries them in the same order, and each home comes first for a third of its
+    // stories.
+    int first = Shards.bucketOf(story);
+    for (int i = 0; i < homes.size(); i++) {
+      String home = homes.get((first + i) % homes.size());
+      OptionalInt laptops = laptopsOn.apply(home);
+      if (laptops.isPresent()) {
+        return Optional.of(home).filter(_ -> !home.equals(self) && laptops.getAsInt() < HOME_CROWD);
+      }
+    }
+    return Optional.empty();
+  }
+}

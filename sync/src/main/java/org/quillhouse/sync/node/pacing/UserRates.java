@@ -1,0 +1,54 @@
+package org.quillhouse.sync.node.pacing;
+
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quotas;
+
+/// The three rates at which a user may draw on a node. Nobody who types comes near one, nor does
+/// the largest paste.
+public final class UserRates {
+  private static final int SECOND_MILLIS = 1_000;
+  private static final int DAY_MILLIS = 86_400_000;
+  private static final int BURST_MILLIS = 8_400;
+
+  /// Messages, counted by what they say. This also stands for the work that they cause elsewhere.
+  public final UserRateLimiter weight;
+
+  /// The time that the core spent on the user's messages. It catches whatever the weight misjudges.
+  public final UserRateLimiter coreMillis;
+
+  /// New edits, each counted once however often it is offered.
+  public final UserRateLimiter written;
+
+  public UserRates(Quotas quotas) {
+    weight =
+        new UserRateLimiter(quotas.valueOf(Limit.WEIGHT_PER_SECOND), SECOND_MILLIS, BURST_MILLIS);
+    coreMillis =
+        new UserRateLimiter(
+            quotas.valueOf(Limit.CORE_MILLIS_PER_SECOND), SECOND_MILLIS, BURST_MILLIS);
+    written =
+        new UserRateLimiter(quotas.valueOf(Limit.WRITTEN_BYTES_PER_DAY), DAY_MILLIS, DAY_MILLIS);
+  }
+
+  /// The limit for which the user's offers and downloads must wait, if any.
+  public @Nullable Limit overdrawn(String user) {
+    if (weight.isOverdrawn(user)) {
+      return Limit.WEIGHT_PER_SECOND;
+    }
+    return coreMillis.isOverdrawn(user) ? Limit.CORE_MILLIS_PER_SECOND : null;
+  }
+
+  /// The limit for which the user is not listened to at all, if any.
+  public @Nullable Limit flooded(String user) {
+    if (weight.isFlooding(user)) {
+      return Limit.WEIGHT_PER_SECOND;
+    }
+    return coreMillis.isFlooding(user) ? Limit.CORE_MILLIS_PER_SECOND : null;
+  }
+
+  public void tick(long elapsedMillis) {
+    weight.tick(elapsedMillis);
+    coreMillis.tick(elapsedMillis);
+    written.tick(elapsedMillis);
+  }
+}

@@ -1,0 +1,90 @@
+package org.quillhouse.sync.node.quorum;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.protocol.Reply.Report;
+
+/// One node's reports on a story, each kept until this node has caught up with it.
+///
+/// Keeping only the newest would be chasing a moving target for as long as people type.
+///
+/// A report makes a demand for each author, and [#check] follows every message. So it remembers a
+/// demand that failed, and goes through them all again only once that one holds. Otherwise a node
+/// that fell behind a crowd would get slower, and never catch up.
+public final class PendingReports {
+  private static final int MAX_OPEN = 4;
+
+  private final class Open {
+    final Report report;
+    private @Nullable BooleanSupplier obstacle;
+
+    Open(Report report) {
+      this.report = report;
+    }
+
+    boolean isMet() {
+      if (obstacle == null || obstacle.getAsBoolean()) {
+        obstacle = demands.apply(report).filter(d -> !d.getAsBoolean()).findFirst().orElse(null);
+      }
+      return obstacle == null;
+    }
+  }
+
+  private final Function<Report, Stream<BooleanSupplier>> demands;
+  private final List<Open> open = new ArrayList<>(0);
+  private @Nullable Report met;
+
+  /// @param demands what must all hold at one moment, for this node to have caught up with a report
+  public PendingReports(Function<Report, Stream<BooleanSupplier>> demands) {
+    this.demands = demands;
+  }
+
+  /// A demand for each of `items`.
+  public static <T> Stream<BooleanSupplier> each(Collection<T> items, Predicate<T> holds) {
+    return each(items.stream(), holds);
+  }
+
+  public static <T> Stream<BooleanSupplier> each(Stream<T> items, Predicate<T> holds) {
+    return items.map(item -> () -> holds.test(item));
+  }
+
+  public void hear(Report report) {
+    if (open.size() == MAX_OPEN) {
+      open.removeLast();
+    }
+    open.add(new Open(report));
+  }
+
+  /// Looks again, and says whether another report has been met.
+  public boolean check() {
+    for (int i = open.size() - 1; i >= 0; i--) {
+      if (open.get(i).isMet()) {
+        met = open.get(i).report;
+        open.subList(0, i + 1).clear();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// The newest report that this node has caught up with.
+  public @Nullable Report met() {
+    return met;
+  }
+
+  /// Whether this node has caught up with a report made after `probe` was drawn.
+  public boolean answers(long probe) {
+    return met != null && met.probe() >= probe;
+  }
+
+  public void clear() {
+    open.clear();
+    met = null;
+  }
+}

@@ -1,0 +1,94 @@
+package org.quillhouse.sync.node.quorum;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.Meters;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.protocol.Reply.Report;
+
+/// Keeps an open or a read waiting until its answer cannot be old (R10).
+///
+/// Whatever was acknowledged before the request is on the disks of two homes, and so on one of any
+/// two that are asked after it. The gate opens when all that two vouching homes then reported is
+/// saved here.
+public final class ReadQuorum {
+  /// Someone waiting. It is a class, not a record, because two that look alike are still two.
+  public static final class Ticket {
+    private final long probe;
+    private final Runnable onPass;
+
+    private Ticket(long probe, Runnable onPass) {
+      this.probe = probe;
+      this.onPass = onPass;
+    }
+  }
+
+  private final Meters meters;
+  private final List<PendingReports> seats = new ArrayList<>();
+  private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
+
+  public ReadQuorum(StoryReplica replica, Meters meters) {
+    this.meters = meters;
+    while (seats.size() < Placement.HOMES) {
+      seats.add(
+          new PendingReports(report ->
+              Stream.concat(
+                  PendingReports.each(
+                      Stream.concat(report.unsaved().stream(), report.pledged().stream()),
+                      replica::hasSaved),
+                  PendingReports.each(report.saved().stream(), replica::hasSaved))));
+    }
+  }
+
+  /// @param probe one that has been drawn since the request came, and not yet sent
+  public Ticket await(long probe, Runnable onPass) {
+    var ticket = new Ticket(probe, onPass);
+    waiting.add(ticket);
+    meters.count(Meter.READS_WAITING);
+    return ticket;
+  }
+
+  /// Returns whether the ticket was still waiting.
+  public boolean withdraw(Ticket ticket) {
+    boolean removed = waiting.remove(ticket);
+    meters.add(Meter.READS_WAITING, removed ? -1 : 0);
+    return removed;
+  }
+
+  public boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  /// The caller has checked that `report` is at its own placement.
+  public void hear(int seat, Report report) {
+    if (report.vouches() && !waiting.isEmpty()) {
+      seats.get(seat).hear(report);
+    }
+  }
+
+  public void check() {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    seats.forEach(PendingReports::check);
+    while (!waiting.isEmpty() && witnesses(waiting.getFirst().probe) >= 2) {
+      Ticket first = waiting.getFirst();
+      withdraw(first);
+      first.onPass.run();
+    }
+  }
+
+  /// The seats have changed hands, so those who wait must hear from two homes anew.
+  public void forgetReports() {
+    seats.forEach(PendingReports::clear);
+  }
+
+  private long witnesses(long probe) {
+    return seats.stream().filter(seat -> seat.answers(probe)).count();
+  }
+}

@@ -1,0 +1,179 @@
+package org.quillhouse.sync.node.quorum;
+
+import static org.quillhouse.text.edit.Checks.checkState;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.text.edit.Author;
+
+/// Decides what is saved (R5): the steps that all three homes have voted for, or that two have
+/// pledged, with the checksum that this copy has. The caller passes on only the words of homes that
+/// vouch, at its own placement.
+///
+/// A *seat* is a home's index in that placement. This node's own word is one among the three, so a
+/// home whose disk is slow goes on acknowledging by the pledges of the other two.
+public final class WriteQuorum {
+  /// Votes can outrun the edits that they are for. Later ones say more, so a few are enough.
+  private static final int MAX_EARLY_VOTES = 16;
+
+  private record EarlyVote(int seat, Vote vote, boolean pledged) {}
+
+  /// Hears that the track's steps from `from` up to `to` have just got their second vote.
+  public interface Listener {
+    void onSeconded(AuthorProgress authorProgress, int from, int to);
+  }
+
+  /// How far each seat has voted for one author's steps, and how far it has pledged them.
+  private static final class Ballot {
+    /// The further of the two.
+    final int[] confirmed = new int[Placement.HOMES];
+
+    final int[] voted = new int[Placement.HOMES];
+    final int[] pledged = new int[Placement.HOMES];
+    final List<EarlyVote> early = new ArrayList<>(0);
+
+    int highest() {
+      return Math.max(confirmed[0], Math.max(confirmed[1], confirmed[2]));
+    }
+
+    int agreed() {
+      int lowest = Math.min(voted[0], Math.min(voted[1], voted[2]));
+      return Math.max(lowest, secondHighest(pledged));
+    }
+  }
+
+  private final StoryReplica replica;
+  private final Listener listener;
+  private final Map<Author, Ballot> ballots = new HashMap<>();
+
+  /// Tracks with enough votes or pledges for more than is saved. They wait only for what their
+  /// edits refer to.
+  private final Set<AuthorProgress> carried = new LinkedHashSet<>();
+
+  public WriteQuorum(StoryReplica replica, Listener listener) {
+    this.replica = replica;
+    this.listener = listener;
+  }
+
+  public void vote(int seat, Vote vote, boolean pledged) {
+    if (vote.count() <= replica.saved().count(vote.author())) {
+      return;
+    }
+    Ballot ballot = ballots.computeIfAbsent(vote.author(), _ -> new Ballot());
+    if (!tryCount(ballot, seat, vote, pledged)) {
+      if (ballot.early.size() == MAX_EARLY_VOTES) {
+        // The oldest will be met first, and the newest may be the last word.
+        ballot.early.remove(lastSuperseded(ballot.early, seat));
+      }
+      ballot.early.add(new EarlyVote(seat, vote, pledged));
+    }
+  }
+
+  /// The copy has applied or saved more of `author`.
+  public void onProgress(Author author) {
+    Ballot ballot = ballots.get(author);
+    if (ballot == null) {
+      return;
+    }
+    ballot.early.removeIf(early -> tryCount(ballot, early.seat(), early.vote(), early.pledged()));
+    if (ballot.early.isEmpty() && ballot.highest() <= replica.saved().count(author)) {
+      ballots.remove(author);
+    }
+  }
+
+  /// Saves all that the votes allow.
+  public void settle() {
+    boolean progressed = !carried.isEmpty();
+    while (progressed) {
+      long before = replica.saved().steps();
+      carried.removeIf(
+          authorProgress -> replica.save(authorProgress, agreed(authorProgress.author)));
+      progressed = !carried.isEmpty() && replica.saved().steps() > before;
+    }
+  }
+
+  public boolean hasVoted(int seat, Author author, int count) {
+    Ballot ballot = ballots.get(author);
+    return ballot != null && ballot.confirmed[seat] >= count;
+  }
+
+  /// A home whose connection has ended may come back with another disk.
+  public void forget(int seat) {
+    for (Ballot ballot : ballots.values()) {
+      ballot.confirmed[seat] = 0;
+      ballot.voted[seat] = 0;
+      ballot.pledged[seat] = 0;
+      ballot.early.removeIf(early -> early.seat() == seat);
+    }
+  }
+
+  /// Some of the track's steps have been taken back.
+  public void forget(AuthorProgress authorProgress) {
+    ballots.remove(authorProgress.author);
+    carried.remove(authorProgress);
+  }
+
+  public void clear() {
+    ballots.clear();
+    carried.clear();
+  }
+
+  private int agreed(Author author) {
+    Ballot ballot = ballots.get(author);
+    return ballot == null ? 0 : ballot.agreed();
+  }
+
+  /// How many of the author's steps have two votes.
+  public int seconded(Author author) {
+    Ballot ballot = ballots.get(author);
+    return ballot == null ? 0 : secondHighest(ballot.confirmed);
+  }
+
+  private static int secondHighest(int[] counts) {
+    int higher = Math.max(counts[0], counts[1]);
+    return Math.max(Math.min(counts[0], counts[1]), Math.min(higher, counts[2]));
+  }
+
+  /// Returns false if the copy has not got far enough to check the vote.
+  private boolean tryCount(Ballot ballot, int seat, Vote vote, boolean pledged) {
+    AuthorProgress authorProgress = replica.find(vote.author());
+    if (authorProgress == null || vote.count() > authorProgress.applied()) {
+      return false;
+    }
+    if (vote.count() > authorProgress.saved()
+        && authorProgress.sumAt(vote.count()) == vote.checksum()) {
+      int secondedBefore = Math.max(secondHighest(ballot.confirmed), authorProgress.saved());
+      ballot.confirmed[seat] = Math.max(ballot.confirmed[seat], vote.count());
+      int[] kind = pledged ? ballot.pledged : ballot.voted;
+      kind[seat] = Math.max(kind[seat], vote.count());
+      checkState(ballot.agreed() <= secondHighest(ballot.confirmed), "one home saves nothing");
+      if (ballot.agreed() > authorProgress.saved()) {
+        carried.add(authorProgress);
+      }
+      int seconded = secondHighest(ballot.confirmed);
+      if (seconded > secondedBefore) {
+        listener.onSeconded(authorProgress, secondedBefore, seconded);
+      }
+    }
+    return true;
+  }
+
+  /// The index of the newest vote after which its seat has voted again, or is now voting.
+  private static int lastSuperseded(List<EarlyVote> early, int votingSeat) {
+    var votedLater = new boolean[Placement.HOMES];
+    votedLater[votingSeat] = true;
+    int index = early.size() - 1;
+    while (!votedLater[early.get(index).seat()]) {
+      votedLater[early.get(index--).seat()] = true;
+    }
+    return index;
+  }
+}

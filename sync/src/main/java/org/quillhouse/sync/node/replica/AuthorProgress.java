@@ -1,0 +1,288 @@
+package org.quillhouse.sync.node.replica;
+
+import static org.quillhouse.text.edit.Checks.checkState;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// One author's steps in a [StoryReplica]: how many are saved, the unsaved ones that follow without
+/// a gap, and the checksum at any point among those. Each operation is logarithmic in the unsaved
+/// edits.
+public final class AuthorProgress {
+  /// An edit that is applied and not yet saved.
+  ///
+  /// @param order of arrival in the whole copy, which is an order in which edits apply
+  /// @param fromLaptop whether it entered the cluster at this node
+  /// @param sumAfter the author's checksum, up to the end of this edit
+  /// @param graceMillis how much longer than usual its transaction may take, because of its size
+  public record Unsaved(
+      Edit edit,
+      long order,
+      long arrivedMillis,
+      boolean fromLaptop,
+      long sumAfter,
+      int graceMillis) {
+    /// Whether the time that it takes says how long saving takes at this node.
+    public boolean isTimed() {
+      return fromLaptop && graceMillis == 0;
+    }
+
+    /// Counts the objects too, since a keystroke is far smaller than they are.
+    long bytes() {
+      return edit.weight() + 200L;
+    }
+
+    Unsaved from(int number) {
+      return new Unsaved(
+          edit.slice(number, edit.end()), order, arrivedMillis, fromLaptop, sumAfter, graceMillis);
+    }
+  }
+
+  public final Author author;
+  final StoryUsage.Account usage = new StoryUsage.Account();
+  private final Checksum checksum;
+  private final TreeMap<Integer, Unsaved> unsaved = new TreeMap<>();
+
+  /// Where each unsaved transaction starts, and where it ends.
+  private final TreeMap<Integer, Integer> transactions = new TreeMap<>();
+
+  /// Where each unsaved edit starts that is not an insert.
+  private final TreeSet<Integer> nonInserts = new TreeSet<>();
+
+  private int saved;
+  private long savedSum;
+  private int applied;
+  private long appliedSum;
+  private int durable;
+
+  private int pledged;
+  private int pledgedOnDisk;
+  private int awaited;
+
+  AuthorProgress(Author author, Checksum checksum) {
+    this.author = author;
+    this.checksum = checksum;
+  }
+
+  public int saved() {
+    return saved;
+  }
+
+  public int applied() {
+    return applied;
+  }
+
+  long appliedSum() {
+    return appliedSum;
+  }
+
+  /// How many steps are on this node's disk. It may be below [#saved], since two others can do
+  /// that.
+  int durable() {
+    return durable;
+  }
+
+  public void markDurable(int count) {
+    checkState(count <= applied, "only applied steps are logged");
+    durable = Math.max(durable, count);
+  }
+
+  /// How many steps this home has promised to give up for none but saved ones (R5).
+  public int pledged() {
+    return pledged;
+  }
+
+  public int pledgedOnDisk() {
+    return pledgedOnDisk;
+  }
+
+  public void pledge(int count) {
+    checkState(count <= applied, "only applied steps are pledged");
+    pledged = Math.max(pledged, count);
+  }
+
+  public void markPledgeDurable(int count) {
+    pledge(count);
+    pledgedOnDisk = Math.max(pledgedOnDisk, count);
+  }
+
+  /// Whether the disk has all that has been pledged of the first `count` steps.
+  public boolean isPledgeDurable(int count) {
+    return pledgedOnDisk >= Math.min(pledged, count);
+  }
+
+  /// How many steps this node is bound to, because they are saved or pledged.
+  public int bound() {
+    return Math.max(saved, pledged);
+  }
+
+  /// How many steps somebody has waited for, here or on a node that asked this one.
+  public int awaited() {
+    return awaited;
+  }
+
+  public void awaitAll() {
+    awaited = applied;
+  }
+
+  public Collection<Unsaved> unsaved() {
+    return unsaved.values();
+  }
+
+  /// The first unsaved edit, of which there must be one.
+  public Unsaved next() {
+    return unsaved.firstEntry().getValue();
+  }
+
+  /// The edit with the step `number`, which must be applied and unsaved.
+  public Unsaved at(int number) {
+    return unsaved.floorEntry(number).getValue();
+  }
+
+  /// The unsaved steps below `count`, of which there must be some.
+  public List<Edit> unsavedUpTo(int count) {
+    return between(saved, count).stream()
+        .map(Unsaved::edit)
+        .map(edit -> edit.slice(edit.number(), Math.min(edit.end(), count)))
+        .toList();
+  }
+
+  /// The unsaved edits that have any step from `from` up to `to`, which must be applied and
+  /// unsaved.
+  Collection<Unsaved> between(int from, int to) {
+    return unsaved.subMap(unsaved.floorKey(from), to).values();
+  }
+
+  /// Whether the steps from `from` up to `to`, which must be applied and unsaved, all insert.
+  boolean areInserts(int from, int to) {
+    Integer next = nonInserts.ceiling(from);
+    return at(from).edit() instanceof Edit.Insert && (next == null || next >= to);
+  }
+
+  /// `count`, or the start of the unsaved transaction that it would cut.
+  public int roundDown(int count) {
+    var cut = transactions.lowerEntry(count);
+    return cut != null && count < cut.getValue() ? cut.getKey() : count;
+  }
+
+  /// `count`, or the end of the unsaved transaction that it would cut.
+  int roundUp(int count) {
+    var cut = transactions.lowerEntry(count);
+    return cut == null ? count : Math.max(count, cut.getValue());
+  }
+
+  /// Whether the first `count` steps cut no unsaved transaction.
+  public boolean isBoundary(int count) {
+    return roundDown(count) == count;
+  }
+
+  /// The checksum of the first `count` steps, where `saved() <= count <= applied()`.
+  public long sumAt(int count) {
+    if (count == saved) {
+      return savedSum;
+    }
+    if (count == applied) {
+      return appliedSum;
+    }
+    Unsaved last = unsaved.lowerEntry(count).getValue();
+    Edit edit = last.edit();
+    return last.sumAfter() - (count == edit.end() ? 0 : checksum.of(edit.slice(count, edit.end())));
+  }
+
+  Unsaved addUnsaved(Edit edit, long order, long nowMillis, boolean fromLaptop, int graceMillis) {
+    checkState(edit.number() == applied, "an author's steps apply in order");
+    if (edit.transactionSteps() > 0) {
+      transactions.put(edit.number(), edit.number() + edit.transactionSteps());
+    }
+    applied = edit.end();
+    appliedSum += checksum.of(edit);
+    var entry = new Unsaved(edit, order, nowMillis, fromLaptop, appliedSum, graceMillis);
+    unsaved.put(edit.number(), entry);
+    if (!(edit instanceof Edit.Insert)) {
+      nonInserts.add(edit.number());
+    }
+    return entry;
+  }
+
+  /// Adds an edit that is already saved, when no step is unsaved.
+  void addSaved(Edit edit) {
+    checkState(saved == applied && edit.number() == saved, "saved steps have no gap");
+    applied = edit.end();
+    appliedSum += checksum.of(edit);
+    saved = applied;
+    savedSum = appliedSum;
+  }
+
+  /// Counts the steps of [#next] as saved, stopping at `count` if that comes first.
+  void saveNext(int count) {
+    Unsaved first = next();
+    int end = Math.min(count, first.edit().end());
+    savedSum = sumAt(end);
+    saved = end;
+    unsaved.pollFirstEntry();
+    nonInserts.remove(first.edit().number());
+    if (first.edit().transactionSteps() > 0) {
+      transactions.remove(first.edit().number());
+    }
+    if (end < first.edit().end()) {
+      unsaved.put(end, first.from(end));
+    }
+  }
+
+  public Vote voteAt(int count) {
+    return new Vote(author, count, sumAt(count));
+  }
+
+  /// Recomputes all that is kept up to date, in O(unsaved edits). For tests.
+  void checkInvariants() {
+    int end = saved;
+    long sum = savedSum;
+    for (Unsaved entry : unsaved.values()) {
+      Edit edit = entry.edit();
+      checkState(edit.number() == end, "the unsaved edits have a gap");
+      checkState(nonInserts.contains(end) != edit instanceof Edit.Insert, "a kind is misfiled");
+      end = edit.end();
+      sum += checksum.of(edit);
+      checkState(entry.sumAfter() == sum, "an edit's running checksum is wrong");
+    }
+    checkState(end == applied && sum == appliedSum, "the edits do not add up to what is applied");
+    checkState(durable <= applied && pledged <= applied, "a vote is past the last step");
+    checkState(pledgedOnDisk <= pledged, "a pledge is durable before it is made");
+    checkState(isBoundary(saved) && isBoundary(applied), "a transaction is cut");
+  }
+
+  /// Takes out the steps from `number` on, which must be applied and unsaved.
+  List<Edit> removeFrom(int number) {
+    checkState(number >= saved, "a saved step is never taken back");
+    List<Unsaved> removed = List.copyOf(between(number, applied));
+    appliedSum = sumAt(number);
+    applied = number;
+    transactions.tailMap(number).clear();
+    nonInserts.tailSet(number).clear();
+    durable = Math.min(durable, number);
+    pledged = Math.min(pledged, number);
+    pledgedOnDisk = Math.min(pledgedOnDisk, number);
+    awaited = Math.min(awaited, number);
+    removed.forEach(entry -> unsaved.remove(entry.edit().number()));
+    Unsaved first = removed.getFirst();
+    if (first.edit().number() < number) {
+      Edit kept = first.edit().slice(first.edit().number(), number);
+      unsaved.put(
+          kept.number(),
+          new Unsaved(
+              kept,
+              first.order(),
+              first.arrivedMillis(),
+              first.fromLaptop(),
+              appliedSum,
+              first.graceMillis()));
+    }
+    return removed.stream().map(Unsaved::edit).toList();
+  }
+}

@@ -1,0 +1,66 @@
+package org.quillhouse.sync.node.replica;
+
+import java.util.List;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
+
+/// Walks one reader from its version to the present, a chunk at a time: first the pages that it
+/// lacks, as they are, and then what is left, packed for it alone.
+public final class CatchUp {
+  private final History saved;
+  private final SnapshotPages pages;
+  private Version has;
+  private int nextPage;
+
+  /// Whether the reader is so far behind that the shared tail is likely to be all news to it.
+  private boolean lacksTail;
+
+  private int packedWeight;
+
+  public CatchUp(History saved, SnapshotPages pages, Version has) {
+    this.saved = saved;
+    this.pages = pages;
+    this.has = has;
+    this.lacksTail = has.isEmpty();
+  }
+
+  public boolean isDone() {
+    return has.covers(saved.version());
+  }
+
+  /// The next chunk, of which there must be one.
+  public Reply.Chunk next(int link) {
+    packedWeight = 0;
+    while (nextPage < pages.size()) {
+      SnapshotPages.Page page = pages.get(nextPage++);
+      if (!has.covers(page.reach())) {
+        lacksTail = true;
+        return chunk(link, page, true);
+      }
+    }
+    if (lacksTail) {
+      lacksTail = false;
+      SnapshotPages.Page tail = pages.recentTail();
+      if (!has.covers(tail.reach())) {
+        return chunk(link, tail, false);
+      }
+    }
+    List<Edit> edits = saved.lacking(has, SnapshotPages.PAGE_WEIGHT);
+    SnapshotPages.Page rest = SnapshotPages.Page.pack(edits);
+    packedWeight = rest.weight();
+    return chunk(link, rest, false);
+  }
+
+  /// How much work the last chunk was, which is none if it was packed already.
+  public int packedWeight() {
+    return packedWeight;
+  }
+
+  private Reply.Chunk chunk(int link, SnapshotPages.Page page, boolean sealed) {
+    has = has.union(page.reach());
+    long remaining = isDone() ? 0 : 1 + pages.weightFrom(nextPage);
+    return new Reply.Chunk(link, remaining, sealed, page.batch());
+  }
+}

@@ -1,0 +1,77 @@
+package org.quillhouse.sync.node.replica;
+
+/// Shares the heap among the stories in memory, so that a node makes a story wait and does not die.
+///
+/// Stories may fill half of it. Big ones are let in only up to three eighths, so they cannot crowd
+/// out the ordinary ones. Any thread may call it, since stories are read from disk off the node's.
+public final class HeapBudget {
+  public static final long SMALL_BYTES = 512 << 10;
+
+  private final long heapBytes;
+  private long storiesBytes;
+  private long lentBytes;
+
+  public HeapBudget(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
+  /// Lends room for a short job, such as building a text, if that leaves a quarter of the heap.
+  public synchronized boolean tryBorrow(long bytes) {
+    boolean fits = leavesAQuarter(bytes);
+    lentBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  public synchronized void giveBack(long bytes) {
+    lentBytes -= bytes;
+  }
+
+  public synchronized long storiesBytes() {
+    return storiesBytes;
+  }
+
+  /// Whether stories that nobody has open must stop lingering. Below this there is room to let in
+  /// the largest.
+  public boolean isShort() {
+    return storiesBytes() > heapBytes / 8;
+  }
+
+  /// Whether big stories that have grown since they were let in must make room for ordinary ones.
+  public boolean isCrowded() {
+    return storiesBytes() > heapBytes / 16 * 7;
+  }
+
+  /// The most that one user may have written of the big stories, and go on while others need room:
+  /// no more than is left, though a sixteenth of what stories may fill is always allowed.
+  public long fairShareBytes() {
+    return Math.max(heapBytes / 2 - storiesBytes(), heapBytes / 32);
+  }
+
+  public boolean isExhausted() {
+    return storiesBytes() > heapBytes / 2;
+  }
+
+  /// Whether even typing must wait. Only many keys in many stories get here from `isExhausted`.
+  public boolean isOverfull() {
+    return storiesBytes() > heapBytes / 8 * 5;
+  }
+
+  /// Changes what one story takes, if there is room.
+  synchronized boolean tryResize(long fromBytes, long toBytes) {
+    long more = toBytes - fromBytes;
+    boolean fits =
+        toBytes <= SMALL_BYTES
+            ? storiesBytes + more <= heapBytes / 2
+            : storiesBytes + more <= heapBytes / 8 * 3 && leavesAQuarter(more);
+    storiesBytes += fits ? more : 0;
+    return fits;
+  }
+
+  synchronized void resize(long fromBytes, long toBytes) {
+    storiesBytes += toBytes - fromBytes;
+  }
+
+  private boolean leavesAQuarter(long moreBytes) {
+    return storiesBytes + lentBytes + moreBytes <= heapBytes / 4 * 3;
+  }
+}

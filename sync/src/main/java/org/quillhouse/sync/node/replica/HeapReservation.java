@@ -1,0 +1,98 @@
+package org.quillhouse.sync.node.replica;
+
+/// The [HeapBudget] that one story takes, or has been promised for a download. Like its
+/// [StoryReplica], it belongs to the thread that reads the story from disk, and then to the node's.
+public final class HeapReservation {
+  /// What a story costs before it has any text.
+  public static final long EMPTY_BYTES = 6 << 10;
+
+  /// About what typed text takes, with its pages.
+  private static final int BYTES_PER_WEIGHT = 2;
+
+  private static final long SHORT_BACKLOG_WEIGHT = 2L * SnapshotPages.PAGE_WEIGHT;
+
+  private final HeapBudget heapBudget;
+  private long heldBytes;
+  private long usedBytes = EMPTY_BYTES;
+  private long unsavedBytes;
+  private long deniedBytes;
+
+  public HeapReservation(HeapBudget heapBudget) {
+    this.heapBudget = heapBudget;
+  }
+
+  public long usedBytes() {
+    return usedBytes;
+  }
+
+  public boolean isBig() {
+    return heldBytes > HeapBudget.SMALL_BYTES;
+  }
+
+  /// Counts what the story has grown by, room or no room, and gives back what edits took before
+  /// they were saved.
+  public void follow(StoryReplica replica) {
+    long unsavedBefore = unsavedBytes;
+    measure(replica);
+    long bytes = Math.max(usedBytes, heldBytes - Math.max(0, unsavedBefore - unsavedBytes));
+    if (bytes != heldBytes) {
+      hold(bytes);
+    }
+  }
+
+  /// Counts what has been read from disk so far, and says whether there is room to go on.
+  boolean tryFollow(StoryReplica replica) {
+    measure(replica);
+    return tryHold(usedBytes);
+  }
+
+  /// Takes room for all of a download at its start, or half-done ones could block each other.
+  public boolean tryExpect(long backlogWeight) {
+    return (backlogWeight <= SHORT_BACKLOG_WEIGHT && !heapBudget.isExhausted())
+        || tryHold(usedBytes + BYTES_PER_WEIGHT * backlogWeight);
+  }
+
+  /// Asks again for what was last denied, and says whether nothing is lacking now.
+  public boolean tryAgain() {
+    return tryHold(deniedBytes);
+  }
+
+  /// A read from disk has been abandoned. The next asks for a quarter more at its start, so that
+  /// few are wasted.
+  void startOver() {
+    release();
+    deniedBytes += deniedBytes / 4;
+    usedBytes = EMPTY_BYTES;
+  }
+
+  /// Gives back what was promised and not used.
+  public void trim() {
+    hold(usedBytes);
+  }
+
+  public void release() {
+    usedBytes = 0;
+    trim();
+  }
+
+  private void measure(StoryReplica replica) {
+    unsavedBytes = BYTES_PER_WEIGHT * replica.unsavedBytes();
+    long savedBytes = replica.usage().total().savedBytes() + replica.arrivingBytes();
+    usedBytes = EMPTY_BYTES + savedBytes + unsavedBytes;
+  }
+
+  private boolean tryHold(long bytes) {
+    if (bytes > heldBytes && !heapBudget.tryResize(heldBytes, bytes)) {
+      deniedBytes = bytes;
+      return false;
+    }
+    heldBytes = Math.max(heldBytes, bytes);
+    deniedBytes = 0;
+    return true;
+  }
+
+  private void hold(long bytes) {
+    heapBudget.resize(heldBytes, bytes);
+    heldBytes = bytes;
+  }
+}

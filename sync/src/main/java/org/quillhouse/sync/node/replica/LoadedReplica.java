@@ -1,0 +1,76 @@
+package org.quillhouse.sync.node.replica;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.DiskLayout.Section;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
+
+/// A story as it comes off the disk, rebuilt off the node's thread.
+///
+/// The log does not say which of its edits were saved. Those that no other author has built on come
+/// back unsaved, and the homes find out again, which spares the disk a second write for each
+/// keystroke.
+public record LoadedReplica(
+    StoryReplica replica,
+    SnapshotPages pages,
+    HeapReservation reservation,
+    int logRecords,
+    int pledgeRecords) {
+  /// Gives up, and returns nothing, as soon as the story outgrows the memory that is free.
+  public static Optional<LoadedReplica> read(
+      Iterator<Disk.Entry> entries,
+      Checksum checksum,
+      HeapReservation reservation,
+      long nowMillis) {
+    var replica = new StoryReplica(checksum);
+    var pages = new SnapshotPages(replica);
+    int logRecords = 0;
+    int pledgeRecords = 0;
+    while (reservation.tryFollow(replica)) {
+      if (!entries.hasNext()) {
+        replica
+            .authorProgresses()
+            .forEach(authorProgress -> authorProgress.markDurable(authorProgress.applied()));
+        return Optional.of(
+            new LoadedReplica(replica, pages, reservation, logRecords, pledgeRecords));
+      }
+      Disk.Entry entry = entries.next();
+      Section section = DiskLayout.sectionOf(entry.key());
+      List<Edit> edits =
+          DiskLayout.holdsEdits(entry.key())
+              ? Batch.decode(entry.value(), Integer.MAX_VALUE)
+              : List.of();
+      // A disk has only whole transactions. Gathering one first would hold it in memory twice.
+      for (Edit edit : edits) {
+        boolean applied =
+            section == Section.LOG
+                ? replica.addLogged(edit, nowMillis)
+                : replica.addSavedPart(edit);
+        if (!applied) {
+          throw new IllegalStateException("a stored story has an edit that does not apply");
+        }
+      }
+      switch (section) {
+        case PAGE -> pages.add(SnapshotPages.Page.of(entry.value(), edits));
+        case TAIL -> {}
+        case LOG -> logRecords++;
+        case PLEDGED -> {
+          pledgeRecords++;
+          Version.read(new ByteReader(entry.value()))
+              .counts()
+              .forEach((author, count) -> replica.get(author).markPledgeDurable(count));
+        }
+        case BARRED -> DiskLayout.barred(List.of(entry)).forEach(replica::bar);
+      }
+    }
+    reservation.startOver();
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,45 @@
+package org.quillhouse.sync.node.replica;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+
+/// For each of the edits that another node has passed on, that node's checksum of the author's
+/// steps up to the edit's end.
+///
+/// An edit's number says how many steps come before it, but not which. A home takes the edit only
+/// if it then has the same checksum, so it never joins one laptop's steps to a clone's (R5).
+public final class SenderChecksums {
+  private final Map<Id, Long> byLastStep = new HashMap<>();
+
+  /// None, as for a laptop's edits: see `VerifiedSteps` for those.
+  public SenderChecksums() {}
+
+  public SenderChecksums(List<Edit> edits, List<Long> checksums) {
+    if (edits.size() != checksums.size()) {
+      throw new MalformedException("not one checksum for each edit");
+    }
+    for (int i = 0; i < edits.size(); i++) {
+      byLastStep.put(lastStepOf(edits.get(i)), checksums.get(i));
+    }
+  }
+
+  public void add(Vote content) {
+    byLastStep.put(new Id(content.author(), content.count() - 1), content.checksum());
+  }
+
+  /// Takes out what the sender has up to the end of `edit`, or returns null if that is not here.
+  public @Nullable Vote remove(Edit edit) {
+    Long checksum = byLastStep.remove(lastStepOf(edit));
+    return checksum == null ? null : new Vote(edit.author(), edit.end(), checksum);
+  }
+
+  private static Id lastStepOf(Edit edit) {
+    return new Id(edit.author(), edit.end() - 1);
+  }
+}

@@ -1,0 +1,240 @@
+package org.quillhouse.sync.node.replica;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.DiskLayout.Section;
+import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.ValueCodecs;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
+
+/// Keeps a home's disk up to date with its [StoryReplica] of one story (R4).
+///
+/// Each write holds all that has been applied since the last, so the disk always has a state that
+/// the copy once had. Usually that is one more log record, and one of the new pledges if there are
+/// any. Now and then it is a snapshot instead: the new pages, the tail, and only the unsaved edits
+/// with their pledges.
+public final class StoryLog implements GroupCommit.Writer {
+  private static final int MAX_RECORDS = 2048;
+
+  public interface Listener {
+    /// This node's disk now has these authors this far, and these pledges.
+    void onDurable(List<Vote> reached, List<Vote> pledged);
+  }
+
+  private final String story;
+  private final StoryReplica replica;
+  private final SnapshotPages pages;
+  private final ShardDigests digests;
+  private final NodeContext context;
+  private final GroupCommit commit;
+  private final Listener listener;
+  private final List<Edit> unwritten = new ArrayList<>();
+  private final Set<Author> authors = new LinkedHashSet<>();
+  private final Set<AuthorProgress> pledging = new LinkedHashSet<>();
+  private final List<Edit> aside = new ArrayList<>();
+  private int disputes;
+  private int disputesOnDisk;
+  private int records;
+  private int pledgeRecords;
+  private int pagesWritten;
+  private long durableDigest;
+  private long unwrittenBytes;
+  private boolean snapshotWanted;
+  private boolean queued;
+  private boolean writing;
+  private boolean abandoned;
+
+  /// @param digests those of the story's shard
+  public StoryLog(
+      String story,
+      LoadedReplica loaded,
+      ShardDigests digests,
+      NodeContext context,
+      GroupCommit commit,
+      Listener listener) {
+    this.story = story;
+    this.replica = loaded.replica();
+    this.pages = loaded.pages();
+    this.digests = digests;
+    this.context = context;
+    this.commit = commit;
+    this.listener = listener;
+    this.records = loaded.logRecords();
+    this.pledgeRecords = loaded.pledgeRecords();
+    this.pagesWritten = loaded.pages().size();
+    this.durableDigest = loaded.replica().digest();
+  }
+
+  public void append(Edit edit) {
+    unwritten.add(edit);
+    authors.add(edit.author());
+    unwrittenBytes += edit.weight();
+    context.meters().add(Meter.UNWRITTEN_BYTES, edit.weight());
+    enqueue();
+  }
+
+  public void setAside(List<Edit> edits) {
+    aside.addAll(edits);
+    bar();
+  }
+
+  public void pledge(AuthorProgress authorProgress) {
+    pledging.add(authorProgress);
+    enqueue();
+  }
+
+  public void bar() {
+    disputes++;
+    snapshot();
+  }
+
+  /// Whether a restart would find every bar, and nothing that has been set aside.
+  public boolean hasDisputesOnDisk() {
+    return disputesOnDisk == disputes;
+  }
+
+  public void snapshot() {
+    snapshotWanted = true;
+    enqueue();
+  }
+
+  /// Whether the story can leave memory. If not, starts on what will let it.
+  public boolean finish() {
+    if (records + pledgeRecords > 0 && replica.unsettled().isEmpty() && !writing) {
+      snapshot();
+    }
+    return !queued && !writing;
+  }
+
+  /// The node is no longer a home. What is not yet on its way to the disk was never voted for.
+  public void abandon() {
+    abandoned = true;
+    forgetUnwritten();
+  }
+
+  @Override
+  public void gather(List<Disk.Change> changes, List<Runnable> whenDurable) {
+    queued = false;
+    if (abandoned) {
+      return;
+    }
+
+    if (snapshotWanted || records + pledgeRecords >= MAX_RECORDS) {
+      gatherSnapshot(changes);
+    } else {
+      gatherRecord(changes, unwritten);
+      gatherPledges(changes, pledging);
+    }
+    long digest = replica.digest();
+    changes.add(DiskLayout.digest(story, digest));
+
+    var reached = new ArrayList<Vote>(authors.size());
+    for (Author author : authors) {
+      AuthorProgress authorProgress = replica.get(author);
+      reached.add(new Vote(author, authorProgress.applied(), authorProgress.appliedSum()));
+    }
+    var authorProgresses = List.copyOf(pledging);
+    // Steps that have been saved meanwhile are as good as pledged, and the asker may not know yet.
+    List<Vote> pledged =
+        authorProgresses.stream()
+            .map(authorProgress -> authorProgress.voteAt(authorProgress.bound()))
+            .toList();
+    pledging.clear();
+    forgetUnwritten();
+    writing = true;
+    int disputesWritten = disputes;
+    whenDurable.add(() -> {
+      writing = false;
+      disputesOnDisk = disputesWritten;
+      digests.change(story, durableDigest, digest);
+      durableDigest = digest;
+      if (!abandoned) {
+        // What was set aside during the write is not what the copy has now.
+        if (aside.isEmpty()) {
+          listener.onDurable(reached, pledged);
+        } else {
+          reached.forEach(vote -> authors.add(vote.author()));
+          pledging.addAll(authorProgresses);
+        }
+      }
+    });
+  }
+
+  private void gatherSnapshot(List<Disk.Change> changes) {
+    snapshotWanted = false;
+    for (; pagesWritten < pages.size(); pagesWritten++) {
+      changes.add(put(Section.PAGE, pagesWritten, pages.get(pagesWritten).batch()));
+    }
+    changes.add(put(Section.TAIL, 0, Batch.encode(pages.tail())));
+    while (records > 0) {
+      changes.add(new Disk.Delete(DiskLayout.batch(story, Section.LOG, --records)));
+    }
+    while (pledgeRecords > 0) {
+      changes.add(new Disk.Delete(DiskLayout.batch(story, Section.PLEDGED, --pledgeRecords)));
+    }
+    gatherRecord(changes, replica.unsaved(_ -> true));
+    gatherPledges(
+        changes, replica.unsettled().stream().filter(it -> it.pledged() > it.saved()).toList());
+    if (!replica.barred().isEmpty()) {
+      var out = new ByteWriter();
+      ValueCodecs.writeList(out, List.copyOf(replica.barred()), ByteWriter::writeAuthor);
+      changes.add(put(Section.BARRED, 0, out.toBytes()));
+    }
+    if (!aside.isEmpty()) {
+      byte[] key = DiskLayout.setAside(story, context.clock().epochMillis());
+      changes.add(new Disk.Put(key, Batch.encode(aside)));
+      aside.clear();
+    }
+  }
+
+  /// A large paste takes several records, so that a read can stop for memory between them.
+  private void gatherRecord(List<Disk.Change> changes, List<Edit> edits) {
+    for (List<Edit> some : EditLists.cut(edits)) {
+      changes.add(put(Section.LOG, records++, Batch.encode(some)));
+    }
+  }
+
+  private void gatherPledges(
+      List<Disk.Change> changes, Collection<AuthorProgress> authorProgresses) {
+    if (!authorProgresses.isEmpty()) {
+      var counts = new HashMap<Author, Integer>();
+      authorProgresses.forEach(
+          authorProgress -> counts.put(authorProgress.author, authorProgress.pledged()));
+      byte[] key = DiskLayout.batch(story, Section.PLEDGED, pledgeRecords++);
+      changes.add(DiskLayout.put(key, Version.of(counts)::write));
+    }
+  }
+
+  private Disk.Put put(Section section, int index, byte[] batch) {
+    return new Disk.Put(DiskLayout.batch(story, section, index), batch);
+  }
+
+  private void forgetUnwritten() {
+    unwritten.clear();
+    authors.clear();
+    context.meters().add(Meter.UNWRITTEN_BYTES, -unwrittenBytes);
+    unwrittenBytes = 0;
+  }
+
+  private void enqueue() {
+    if (!queued) {
+      queued = true;
+      commit.add(this);
+    }
+  }
+}

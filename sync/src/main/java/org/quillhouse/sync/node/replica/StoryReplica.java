@@ -1,0 +1,535 @@
+package org.quillhouse.sync.node.replica;
+
+import static java.util.Comparator.comparingLong;
+import static org.quillhouse.text.edit.Checks.checkState;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.replica.AuthorProgress.Unsaved;
+import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.KnownSteps;
+import org.quillhouse.text.edit.Prerequisites;
+import org.quillhouse.text.edit.Transactions;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.PartialTransaction;
+import org.quillhouse.text.history.TransactionAssembler;
+import org.quillhouse.text.history.Version;
+
+/// A node's copy of one story: a [History] of the saved edits, and on top of it the unsaved ones.
+///
+/// Keeping the two apart carries three rules. Readers are fed from the history, so they get only
+/// saved edits (R6). An edit enters the history after all that it refers to, so what is saved is
+/// complete. And only the top layer is ever taken back, when one id turns out to have two contents
+/// (R5).
+///
+/// Both layers hold only whole transactions: one is applied, saved and set aside in one go.
+///
+/// There is no text here, and no tree: a node never needs a position. A copy is built by whichever
+/// thread reads it from disk, and from then on belongs to the node's thread.
+public final class StoryReplica implements KnownSteps {
+  /// Hears of each change, in the middle of it, so it must not change the copy.
+  public interface Listener {
+    void onApplied(Edit edit);
+
+    /// @param was what the edit had been here, if it had been here unsaved
+    void onSaved(Edit edit, @Nullable Unsaved was);
+
+    void onSetAside(List<Edit> edits);
+
+    void onBarred();
+  }
+
+  /// Less than this takes no time worth allowing for.
+  private static final long LARGE_BYTES = 64 << 10;
+
+  private static final long BYTES_PER_GRACE_MILLI = 4 << 10;
+  private static final int MAX_GRACE_MILLIS = 2_000;
+
+  private final Checksum checksum;
+  private final History saved = new History();
+  private final StoryUsage usage = new StoryUsage(saved);
+  private final TransactionAssembler arriving = new TransactionAssembler(saved);
+  private final Map<Author, AuthorProgress> authorProgresses = new LinkedHashMap<>();
+  private final Set<AuthorProgress> unsettled = new LinkedHashSet<>();
+  private final Set<Author> barred = new LinkedHashSet<>();
+  private @Nullable Listener listener;
+  private long arrivals;
+  private long digest;
+
+  public StoryReplica(Checksum checksum) {
+    this.checksum = checksum;
+  }
+
+  public void listen(Listener listener) {
+    this.listener = listener;
+  }
+
+  public History saved() {
+    return saved;
+  }
+
+  public @Nullable AuthorProgress find(Author author) {
+    return authorProgresses.get(author);
+  }
+
+  /// The track of an author that this copy has had steps of.
+  public AuthorProgress get(Author author) {
+    return Objects.requireNonNull(authorProgresses.get(author));
+  }
+
+  Collection<AuthorProgress> authorProgresses() {
+    return authorProgresses.values();
+  }
+
+  /// The tracks that have unsaved edits.
+  public Collection<AuthorProgress> unsettled() {
+    return unsettled;
+  }
+
+  /// The authors of whom no more is taken unless another home has pledged or saved it. See
+  /// `Equivocations`.
+  public Set<Author> barred() {
+    return barred;
+  }
+
+  public void bar(Author author) {
+    if (!barred.add(author)) {
+      return;
+    }
+    usage.countBarred(author);
+    if (listener != null) {
+      listener.onBarred();
+    }
+  }
+
+  public long unsavedBytes() {
+    return usage.total().unsavedBytes();
+  }
+
+  public StoryUsage usage() {
+    return usage;
+  }
+
+  /// Equal for copies that have the same edits, whichever edits each knows to be saved.
+  public long digest() {
+    return digest;
+  }
+
+  @Override
+  public int count(Author author) {
+    AuthorProgress authorProgress = authorProgresses.get(author);
+    return authorProgress == null ? 0 : authorProgress.applied();
+  }
+
+  @Override
+  public boolean areCharacters(Author author, int from, int to) {
+    AuthorProgress authorProgress = authorProgresses.get(author);
+    if (authorProgress == null || to > authorProgress.applied()) {
+      return false;
+    }
+    int split = authorProgress.saved();
+    if (from < split && !saved.areCharacters(author, from, Math.min(to, split))) {
+      return false;
+    }
+    return to <= split || authorProgress.areInserts(Math.max(from, split), to);
+  }
+
+  /// What an unsaved edit by `writer` may build on: its own steps, and only the saved ones of other
+  /// authors. So a dispute never takes another author's edits with it.
+  private KnownSteps openTo(Author writer) {
+    return new KnownSteps() {
+      @Override
+      public int count(Author author) {
+        return author.equals(writer) ? StoryReplica.this.count(author) : saved.count(author);
+      }
+
+      @Override
+      public boolean areCharacters(Author author, int from, int to) {
+        return StoryReplica.this.areCharacters(author, from, to);
+      }
+    };
+  }
+
+  /// How much longer than a keystroke a transaction of this size may take to be saved.
+  public static int graceMillis(long bytes) {
+    return bytes < LARGE_BYTES ? 0 : Math.clamp(bytes / BYTES_PER_GRACE_MILLI, 0, MAX_GRACE_MILLIS);
+  }
+
+  public ApplyResult addUnsaved(Edit edit, long nowMillis, boolean fromLaptop) {
+    return addUnsaved(List.of(edit), nowMillis, fromLaptop);
+  }
+
+  /// Applies a whole transaction that nobody has said is saved, if all that it refers to is
+  /// [#openTo] its author, and otherwise none of it. Says what became of its last part.
+  public ApplyResult addUnsaved(List<Edit> parts, long nowMillis, boolean fromLaptop) {
+    Edit first = parts.getFirst();
+    if (!first.needsSequel()) {
+      return addPart(
+          first, nowMillis, fromLaptop, graceMillis(PartialTransaction.bytesToKeep(first)));
+    }
+    ApplyResult result = Transactions.obstacle(parts, openTo(first.author()));
+    if (result != null) {
+      return result;
+    }
+    int graceMillis = graceMillis(parts.stream().mapToLong(PartialTransaction::bytesToKeep).sum());
+    for (Edit part : parts.subList(0, parts.size() - 1)) {
+      addPart(part, nowMillis, fromLaptop, graceMillis);
+    }
+    return addPart(parts.getLast(), nowMillis, fromLaptop, graceMillis);
+  }
+
+  private ApplyResult addPart(Edit edit, long nowMillis, boolean fromLaptop, int graceMillis) {
+    ApplyResult result = Prerequisites.check(edit, openTo(edit.author()));
+    if (result instanceof ApplyResult.Applied(Edit fresh)) {
+      append(fresh, arrivals++, nowMillis, fromLaptop, graceMillis);
+      if (listener != null) {
+        listener.onApplied(fresh);
+      }
+    }
+    return result;
+  }
+
+  /// Applies an edit from this node's own log. It was taken when all that it needs of other authors
+  /// was saved, so it is proof of that.
+  ///
+  /// @return false if it cannot be applied, which means that the log is damaged
+  public boolean addLogged(Edit edit, long nowMillis) {
+    ApplyResult result = addPart(edit, nowMillis, false, 0);
+    while (result instanceof ApplyResult.Missing(Id needed) && saveThrough(needed)) {
+      result = addPart(edit, nowMillis, false, 0);
+    }
+    return result instanceof ApplyResult.Applied;
+  }
+
+  /// Applies an edit that a home says is saved. It wins over any other content that is unsaved
+  /// here. A part of a transaction is kept back until the rest has come, from whichever home.
+  ///
+  /// @return false if it cannot be applied, which an honest home's stream never causes
+  public boolean addSaved(Edit edit) {
+    List<Edit> parts = arriving.add(edit);
+    if (parts.size() > 1) {
+      // Before any is saved, since those that agree go with the one that does not.
+      int different = firstDifference(parts);
+      if (different >= 0) {
+        setAside(edit.author(), different);
+      }
+    }
+    for (Edit part : parts) {
+      if (!addSavedPart(part)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Where a download goes on from: what is saved, and the parts that [#addSaved] keeps back.
+  public Version received() {
+    return arriving.isEmpty() ? saved.version() : saved.version().union(arriving.reach());
+  }
+
+  /// What the parts take that [#addSaved] keeps back.
+  public long arrivingBytes() {
+    return arriving.sizeBytes();
+  }
+
+  /// The same with nothing kept back, for a copy that nobody sees before it has all the parts.
+  boolean addSavedPart(Edit edit) {
+    if (edit.end() <= saved.count(edit.author())) {
+      return true;
+    }
+    AuthorProgress authorProgress = track(edit.author());
+    if (edit.number() > authorProgress.saved()) {
+      return false;
+    }
+    Edit rest = from(edit, authorProgress.saved());
+    int different = firstDifference(rest);
+    if (different >= 0) {
+      setAside(edit.author(), different);
+    }
+    int shared = Math.min(rest.end(), authorProgress.applied());
+    if (!saveExactly(authorProgress, shared)) {
+      return false;
+    }
+    if (shared == rest.end()) {
+      return true;
+    }
+    if (!(saved.apply(from(rest, shared)) instanceof ApplyResult.Applied(Edit fresh))) {
+      return false;
+    }
+    digest -= authorProgress.appliedSum();
+    authorProgress.addSaved(fresh);
+    usage.recount(authorProgress);
+    digest += authorProgress.appliedSum();
+    if (listener != null) {
+      listener.onApplied(fresh);
+      listener.onSaved(fresh, null);
+    }
+    return true;
+  }
+
+  /// Moves the track's first `count` steps into the history, but for a transaction that they cut.
+  ///
+  /// @return false if it had to stop at an edit that refers to something not saved yet
+  public boolean save(AuthorProgress authorProgress, int count) {
+    return saveExactly(authorProgress, authorProgress.roundDown(count));
+  }
+
+  private boolean saveExactly(AuthorProgress authorProgress, int count) {
+    while (authorProgress.saved() < count) {
+      Unsaved next = authorProgress.next();
+      Edit edit = next.edit();
+      Edit part = edit.end() <= count ? edit : edit.slice(edit.number(), count);
+      if (!(saved.apply(part) instanceof ApplyResult.Applied)) {
+        return false;
+      }
+      authorProgress.saveNext(count);
+      usage.countUnsaved(next, -1);
+      if (authorProgress.saved() < edit.end()) {
+        usage.countUnsaved(authorProgress.next(), 1);
+      }
+      usage.recount(authorProgress);
+      if (authorProgress.saved() == authorProgress.applied()) {
+        unsettled.remove(authorProgress);
+      }
+      if (listener != null) {
+        listener.onSaved(part, next);
+      }
+    }
+    return true;
+  }
+
+  /// The first step at which `edit` and this copy have different contents, or -1. A difference
+  /// inside an unsaved transaction counts from its start, since no part of it is common ground.
+  public int firstDifference(Edit edit) {
+    int same = edit.number();
+    int shared = Math.min(edit.end(), count(edit.author()));
+    int different = same;
+    // A short delete can claim millions of steps, so look ever further and not at them all at once.
+    for (long reach = edit.weight(); different == same; reach *= 4) {
+      if (same >= shared) {
+        return -1;
+      }
+      different = (int) Math.min(shared, edit.number() + reach);
+      same = agreesUpTo(edit, different) ? different : same;
+    }
+    while (different - same > 1) {
+      int middle = (same + different) >>> 1;
+      if (agreesUpTo(edit, middle)) {
+        same = middle;
+      } else {
+        different = middle;
+      }
+    }
+    return get(edit.author()).roundDown(same);
+  }
+
+  /// The same for the parts of a transaction.
+  public int firstDifference(List<Edit> parts) {
+    for (Edit part : parts) {
+      int different = firstDifference(part);
+      if (different >= 0) {
+        return different;
+      }
+    }
+    return -1;
+  }
+
+  /// Takes back the author's unsaved steps from `from` on, with any transaction that it cuts. The
+  /// author is barred, or this node might go on to vote for other content in their place.
+  public void setAside(Author author, int from) {
+    List<Edit> aside = takeBack(track(author), from);
+    if (!aside.isEmpty()) {
+      bar(author);
+      if (listener != null) {
+        listener.onSetAside(aside);
+      }
+    }
+  }
+
+  /// Takes back the same steps and bars nobody, which only a node that casts no votes may do.
+  public List<Edit> takeBack(AuthorProgress authorProgress, int from) {
+    int number = authorProgress.roundDown(from);
+    if (number >= authorProgress.applied()) {
+      return List.of();
+    }
+    digest -= authorProgress.appliedSum();
+    authorProgress.unsaved().forEach(entry -> usage.countUnsaved(entry, -1));
+    List<Edit> taken = authorProgress.removeFrom(number);
+    digest += authorProgress.appliedSum();
+    authorProgress.unsaved().forEach(entry -> usage.countUnsaved(entry, 1));
+    usage.recount(authorProgress);
+    if (authorProgress.saved() == authorProgress.applied()) {
+      unsettled.remove(authorProgress);
+    }
+    return taken;
+  }
+
+  /// The unsaved edits that pass `test`, in an order in which they apply.
+  public List<Edit> unsaved(Predicate<Unsaved> test) {
+    return unsettled.stream()
+        .flatMap(authorProgress -> authorProgress.unsaved().stream())
+        .filter(test)
+        .sorted(comparingLong(Unsaved::order))
+        .map(Unsaved::edit)
+        .toList();
+  }
+
+  /// Whether the step with which `edit` ends is applied here, and not saved.
+  public boolean endsUnsaved(Edit edit) {
+    return saved.count(edit.author()) < edit.end() && edit.end() <= count(edit.author());
+  }
+
+  /// For each of `edits`, which must end unsaved, its author's checksum up to its end.
+  public List<Long> checksumsAfter(List<Edit> edits) {
+    return edits.stream().map(edit -> get(edit.author()).sumAt(edit.end())).toList();
+  }
+
+  /// How far each author is on this node's disk, where that is further than is known to be saved.
+  public List<Vote> openVotes() {
+    return votesAt(AuthorProgress::durable);
+  }
+
+  /// The same for how far each is pledged there.
+  public List<Vote> openPledges() {
+    return votesAt(AuthorProgress::pledgedOnDisk);
+  }
+
+  /// Whether this copy's steps, followed by `edits`, are the content that was voted for.
+  public boolean leadsTo(Vote vote, List<Edit> edits) {
+    AuthorProgress authorProgress = authorProgresses.get(vote.author());
+    int end = Math.max(edits.getFirst().number(), saved.count(vote.author()));
+    if (end > count(vote.author())) {
+      return false;
+    }
+    long sum = authorProgress == null ? 0 : authorProgress.sumAt(end);
+    for (Edit edit : edits) {
+      if (edit.end() > end) {
+        sum += checksum.of(from(edit, Math.max(end, edit.number())));
+        end = edit.end();
+      }
+    }
+    return end == vote.count() && sum == vote.checksum();
+  }
+
+  /// Whether this copy has the very content that was voted for, or has those steps saved.
+  public boolean has(Vote vote) {
+    AuthorProgress authorProgress = authorProgresses.get(vote.author());
+    return authorProgress != null
+        && vote.count() <= authorProgress.applied()
+        && (vote.count() <= authorProgress.saved()
+            || authorProgress.sumAt(vote.count()) == vote.checksum());
+  }
+
+  public boolean hasOnDisk(Vote vote) {
+    return has(vote) && track(vote.author()).durable() >= vote.count();
+  }
+
+  public boolean hasSaved(Vote vote) {
+    return saved.count(vote.author()) >= vote.count();
+  }
+
+  public boolean hasOnDisk(Map.Entry<Author, Integer> steps) {
+    AuthorProgress authorProgress = authorProgresses.get(steps.getKey());
+    return authorProgress != null
+        && authorProgress.durable() >= steps.getValue()
+        && authorProgress.isPledgeDurable(steps.getValue());
+  }
+
+  public boolean hasSaved(Map.Entry<Author, Integer> steps) {
+    return saved.count(steps.getKey()) >= steps.getValue();
+  }
+
+  /// Recomputes all that is kept up to date, in O(authors + unsaved edits). For tests.
+  public void checkInvariants() {
+    long sum = 0;
+    for (AuthorProgress authorProgress : authorProgresses.values()) {
+      authorProgress.checkInvariants();
+      checkState(
+          authorProgress.saved() == saved.count(authorProgress.author),
+          "the history has other steps saved");
+      checkState(
+          unsettled.contains(authorProgress) == authorProgress.saved() < authorProgress.applied(),
+          "an author is misfiled");
+      sum += authorProgress.appliedSum();
+    }
+    checkState(digest == sum, "the digest is not the sum of the authors' checksums");
+  }
+
+  /// Saves `step`, and first all that it builds on. Returns false if it has not been applied.
+  private boolean saveThrough(Id step) {
+    if (step.number() >= count(step.author())) {
+      return false;
+    }
+    var wanted = new ArrayDeque<>(List.of(step));
+    while (!wanted.isEmpty()) {
+      AuthorProgress authorProgress = track(wanted.element().author());
+      int end = authorProgress.roundUp(wanted.element().number() + 1);
+      if (save(authorProgress, end)) {
+        wanted.pop();
+      } else {
+        Edit next = authorProgress.next().edit();
+        Edit part = next.slice(next.number(), Math.min(end, next.end()));
+        wanted.push(((ApplyResult.Missing) Prerequisites.check(part, saved)).id());
+      }
+    }
+    return true;
+  }
+
+  private List<Vote> votesAt(ToIntFunction<AuthorProgress> reach) {
+    return unsettled.stream()
+        .filter(authorProgress -> reach.applyAsInt(authorProgress) > authorProgress.saved())
+        .map(authorProgress -> authorProgress.voteAt(reach.applyAsInt(authorProgress)))
+        .toList();
+  }
+
+  private AuthorProgress track(Author author) {
+    return authorProgresses.computeIfAbsent(author, _ -> new AuthorProgress(author, checksum));
+  }
+
+  private void append(
+      Edit edit, long order, long arrivedMillis, boolean fromLaptop, int graceMillis) {
+    AuthorProgress authorProgress = track(edit.author());
+    digest -= authorProgress.appliedSum();
+    usage.countUnsaved(
+        authorProgress.addUnsaved(edit, order, arrivedMillis, fromLaptop, graceMillis), 1);
+    usage.recount(authorProgress);
+    digest += authorProgress.appliedSum();
+    unsettled.add(authorProgress);
+  }
+
+  private boolean agreesUpTo(Edit edit, int to) {
+    AuthorProgress authorProgress = track(edit.author());
+    int from = edit.number();
+    int split = Math.clamp(authorProgress.saved(), from, to);
+    // One by one, since a delete of a few bytes can claim millions of edits, or long fields.
+    for (int step = from; step < split; ) {
+      Edit own = saved.firstEditOf(edit.author(), step, split);
+      if (own.getClass() != edit.getClass()
+          || checksum.of(own) != checksum.of(edit.slice(step, own.end()))) {
+        return false;
+      }
+      step = own.end();
+    }
+    return split == to
+        || authorProgress.sumAt(to) - authorProgress.sumAt(split)
+            == checksum.of(edit.slice(split, to));
+  }
+
+  private static Edit from(Edit edit, int number) {
+    return number == edit.number() ? edit : edit.slice(number, edit.end());
+  }
+}

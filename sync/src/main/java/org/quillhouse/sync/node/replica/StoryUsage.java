@@ -1,0 +1,128 @@
+package org.quillhouse.sync.node.replica;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.history.History;
+
+/// How much of one story each user has written, in bytes and in authors. It follows from the edits
+/// in a [StoryReplica], so it needs no place on disk, and copies with the same edits roughly agree
+/// on it. Counting is O(1).
+public final class StoryUsage {
+  /// The sums for one author, one user or the whole story.
+  public static final class Account {
+    private long savedBytes;
+    private long unsavedBytes;
+    private long smallPendingBytes;
+    private long largePendingBytes;
+    private int savedAuthors;
+    private int newAuthors;
+    private int barredAuthors;
+
+    /// About the memory that the saved edits take, in the history and in the pages.
+    public long savedBytes() {
+      return savedBytes;
+    }
+
+    /// As [AuthorProgress.Unsaved#bytes] counts them.
+    long unsavedBytes() {
+      return unsavedBytes;
+    }
+
+    /// The most that the unsaved edits can come to take once they are saved.
+    long pendingBytes(boolean withLargeTransactions) {
+      return smallPendingBytes + (withLargeTransactions ? largePendingBytes : 0);
+    }
+
+    /// Those with a saved step.
+    public int savedAuthors() {
+      return savedAuthors;
+    }
+
+    /// Those with only unsaved steps.
+    int newAuthors() {
+      return newAuthors;
+    }
+
+    /// Those that have given one id two contents. See `Equivocations`.
+    int barredAuthors() {
+      return barredAuthors;
+    }
+
+    private void addUnsaved(AuthorProgress.Unsaved entry, int mostBytes, int sign) {
+      unsavedBytes += sign * entry.bytes();
+      if (entry.graceMillis() > 0) {
+        largePendingBytes += (long) sign * mostBytes;
+      } else {
+        smallPendingBytes += (long) sign * mostBytes;
+      }
+    }
+
+    private void add(Account other, int sign) {
+      savedBytes += sign * other.savedBytes;
+      savedAuthors += sign * other.savedAuthors;
+      newAuthors += sign * other.newAuthors;
+    }
+  }
+
+  private static final int TRACK_BYTES = 400;
+  private static final Account EMPTY = new Account();
+
+  private final History saved;
+  private final Map<String, Account> users = new HashMap<>();
+  private final Account total = new Account();
+
+  StoryUsage(History saved) {
+    this.saved = saved;
+  }
+
+  public Account total() {
+    return total;
+  }
+
+  public Account of(String user) {
+    return users.getOrDefault(user, EMPTY);
+  }
+
+  /// Tells `each` the saved bytes of every user.
+  public void forEachUser(ObjLongConsumer<String> each) {
+    users.forEach((user, account) -> each.accept(user, account.savedBytes));
+  }
+
+  /// Counts `user`'s part of a page.
+  void addPacked(String user, long bytes) {
+    account(user).savedBytes += bytes;
+    total.savedBytes += bytes;
+  }
+
+  /// @param sign 1 for an edit that has become unsaved, and -1 for one that no longer is
+  void countUnsaved(AuthorProgress.Unsaved entry, int sign) {
+    int mostBytes = History.mostBytesFor(entry.edit());
+    account(entry.edit().author().user()).addUnsaved(entry, mostBytes, sign);
+    total.addUnsaved(entry, mostBytes, sign);
+  }
+
+  void countBarred(Author author) {
+    account(author.user()).barredAuthors++;
+    total.barredAuthors++;
+  }
+
+  /// Must follow every change to how far `authorProgress` is applied or saved.
+  void recount(AuthorProgress authorProgress) {
+    Account own = authorProgress.usage;
+    Account user = account(authorProgress.author.user());
+    user.add(own, -1);
+    total.add(own, -1);
+    own.savedBytes =
+        authorProgress.saved() == 0 ? 0 : TRACK_BYTES + saved.sizeBytes(authorProgress.author);
+    own.savedAuthors = authorProgress.saved() > 0 ? 1 : 0;
+    own.newAuthors = authorProgress.saved() == 0 && authorProgress.applied() > 0 ? 1 : 0;
+    user.add(own, 1);
+    total.add(own, 1);
+  }
+
+  private Account account(String user) {
+    return users.computeIfAbsent(user, _ -> new Account());
+  }
+}

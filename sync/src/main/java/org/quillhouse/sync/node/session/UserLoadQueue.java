@@ -1,0 +1,72 @@
+package org.quillhouse.sync.node.session;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.node.story.Subscriber;
+
+/// Lets each user bring only a few stories into memory at a time.
+///
+/// Most of the work of an open comes after its message has been handled: on the disk's threads and
+/// on the story's homes, in queues that everybody's keystrokes share. Thousands at once would fill
+/// those, however fairly the messages took turns. So the rest wait here, in a line for each user.
+final class UserLoadQueue {
+  private static final int AT_ONCE = 8;
+
+  /// A slower load, as of a story whose homes are far away or down, no longer holds up the next. So
+  /// a user always gets 500 a second, which is also the rate at which Opens may be sent.
+  private static final int LONGEST_TURN_MILLIS = 16;
+
+  private static final class Line {
+    final ArrayDeque<Subscriber> waiting = new ArrayDeque<>(1);
+    int loading;
+  }
+
+  private final Clock clock;
+  private final Map<String, Line> lines = new HashMap<>();
+
+  UserLoadQueue(Clock clock) {
+    this.clock = clock;
+  }
+
+  void add(Subscriber subscriber) {
+    Line line = lines.computeIfAbsent(subscriber.caller(), _ -> new Line());
+    line.waiting.add(subscriber);
+    advance(subscriber.caller(), line);
+  }
+
+  private void advance(String user, Line line) {
+    while (line.loading < AT_ONCE && !line.waiting.isEmpty()) {
+      Subscriber subscriber = line.waiting.remove();
+      if (subscriber.isOpen()) {
+        line.loading++;
+        var turn = new Turn(user, line);
+        clock.schedule(LONGEST_TURN_MILLIS, turn::end);
+        subscriber.load(() -> clock.schedule(0, turn::end));
+      }
+    }
+    if (line.loading == 0) {
+      lines.remove(user);
+    }
+  }
+
+  private final class Turn {
+    private final String user;
+    private final Line line;
+    private boolean ended;
+
+    Turn(String user, Line line) {
+      this.user = user;
+      this.line = line;
+    }
+
+    void end() {
+      if (!ended) {
+        ended = true;
+        line.loading--;
+        advance(user, line);
+      }
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package org.quillhouse.sync.node.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.protocol.DiskProgress;
+import org.quillhouse.sync.protocol.ValueCodecs;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.edit.Author;
+
+/// What is where on a node's [Disk].
+///
+/// ```text
+/// n FACT name                    what the node knows of itself and the cluster: see Fact
+/// d shard bucket story           the story's digest, for repair
+/// s shard story 0 SECTION index  the story's edits, as batches in an order in which they apply
+/// x shard story 0 time           edits that were set aside (R5), kept for an operator to read
+/// ```
+public final class DiskLayout {
+  /// The kinds of record that a node reads when it starts. Their order is part of the format.
+  public enum Fact {
+    PROGRESS,
+    LOST_DISK,
+    MEMBERS,
+    PEER_PROGRESS,
+    PLACEMENT,
+    FIT,
+    EARLIER_RUNS,
+    COPIED_FOLDER,
+    JOINING
+  }
+
+  /// The parts of a stored story. Pages and the tail are its snapshot, and hold only saved edits.
+  public enum Section {
+    PAGE,
+    TAIL,
+    LOG,
+
+    /// Not a batch, but the list of barred authors (R5). Only a story with a forgery has it.
+    BARRED,
+
+    /// Not a batch, but how far some authors are pledged (R5). The highest count for each holds.
+    PLEDGED
+  }
+
+  /// Is told what a write means for the stories.
+  public interface Observer {
+    /// The digest is the same as before if only the form of the story has changed.
+    void onStoryWritten(String story, long digest);
+
+    void onShardDeleted(int shard);
+  }
+
+  @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
+  public static final byte[] FACTS = {'n'};
+
+  @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
+  public static final byte[] DIGESTS = {'d'};
+
+  @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
+  public static final byte[] NOTHING = {};
+
+  /// The value of a fit mark that came in a copied folder. An ordinary one has no value.
+  @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
+  public static final byte[] COPIED_MARK = {1};
+
+  private DiskLayout() {}
+
+  /// What `init` puts on a founder's disk: with no stories yet, it is fit for all its shards (R11).
+  public static List<Disk.Change> firstMarks(String node, List<Member> founders) {
+    return Placement.first(founders).stream()
+        .filter(placement -> placement.hasHome(node))
+        .<Disk.Change>map(placement -> new Disk.Put(fitMark(placement.shard()), NOTHING))
+        .toList();
+  }
+
+  public static byte[] fitMark(int shard) {
+    return fact(Fact.FIT, shard);
+  }
+
+  /// A disk with no entries under this prefix claims nothing, so it cannot be too old.
+  public static byte[] factsPrefix() {
+    return FACTS.clone();
+  }
+
+  /// What to write to a copied folder before its node starts (R16).
+  public static Disk.Change copiedFolder() {
+    return new Disk.Put(fact(Fact.COPIED_FOLDER), NOTHING);
+  }
+
+  /// Takes away what an unfinished restore left.
+  public static List<Disk.Change> noStories() {
+    return List.of(
+        new Disk.DeleteRange(new byte[] {'d'}, new byte[] {'d' + 1}),
+        new Disk.DeleteRange(new byte[] {'s'}, new byte[] {'s' + 1}));
+  }
+
+  /// A disk has entries under this prefix from the first time that its node runs.
+  public static byte[] signOfLife() {
+    return fact(Fact.PROGRESS);
+  }
+
+  /// Whether a peer's disk remembers more of `node` than that node's own has. Each is given by its
+  /// entries under [#factsPrefix].
+  public static boolean remembersMore(List<Disk.Entry> peer, String node, List<Disk.Entry> own) {
+    DiskProgress remembered = NodeMetadata.read(peer.iterator()).peerProgress.get(node);
+    return remembered != null
+        && remembered.compareTo(NodeMetadata.read(own.iterator()).progress) > 0;
+  }
+
+  public static byte[] storyPrefix(String story) {
+    return keyOf('s', story, 0).array();
+  }
+
+  /// All of a story's edits, saved or not, from the entries under its [#storyPrefix].
+  public static List<byte[]> batches(Iterator<Disk.Entry> entries) {
+    var batches = new ArrayList<byte[]>();
+    entries.forEachRemaining(entry -> {
+      if (holdsEdits(entry.key())) {
+        batches.add(entry.value());
+      }
+    });
+    return batches;
+  }
+
+  /// The authors that are barred in a story, from the entries under its [#storyPrefix].
+  public static List<Author> barred(List<Disk.Entry> entries) {
+    return entries.stream()
+        .filter(entry -> sectionOf(entry.key()) == Section.BARRED)
+        .map(entry -> ValueCodecs.readList(new ByteReader(entry.value()), ByteReader::readAuthor))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /// Whether the value of this key, under a [#storyPrefix], is a batch.
+  public static boolean holdsEdits(byte[] key) {
+    return sectionOf(key).compareTo(Section.BARRED) < 0;
+  }
+
+  public static byte[] digestsPrefix(int shard) {
+    return new byte[] {'d', (byte) shard};
+  }
+
+  /// Each story's digest, from the entries under a [#digestsPrefix].
+  public static Map<String, Long> digests(Iterator<Disk.Entry> entries) {
+    var digests = new LinkedHashMap<String, Long>();
+    entries.forEachRemaining(entry -> digests.put(storyOf(entry), digestOf(entry)));
+    return digests;
+  }
+
+  public static void explain(List<Disk.Change> changes, Observer observer) {
+    for (Disk.Change change : changes) {
+      if (change instanceof Disk.Put(byte[] key, byte[] value) && key[0] == 'd') {
+        var entry = new Disk.Entry(key, value);
+        observer.onStoryWritten(storyOf(entry), digestOf(entry));
+      } else if (change instanceof Disk.DeleteRange(byte[] from, byte[] _) && from[0] == 'd') {
+        observer.onShardDeleted(Byte.toUnsignedInt(from[1]));
+      }
+    }
+  }
+
+  public static byte[] batch(String story, Section section, int index) {
+    return keyOf('s', story, 1 + Integer.BYTES).put((byte) section.ordinal()).putInt(index).array();
+  }
+
+  public static Section sectionOf(byte[] batchKey) {
+    return Section.values()[batchKey[batchKey.length - 1 - Integer.BYTES]];
+  }
+
+  public static byte[] setAside(String story, long epochMillis) {
+    return keyOf('x', story, Long.BYTES).putLong(epochMillis).array();
+  }
+
+  public static byte[] bucketPrefix(int shard, int bucket) {
+    return new byte[] {'d', (byte) shard, (byte) bucket};
+  }
+
+  public static Disk.Put digest(String story, long digest) {
+    byte[] key = join(bucketPrefix(Shards.of(story), Shards.bucketOf(story)), story);
+    return new Disk.Put(key, ByteBuffer.allocate(Long.BYTES).putLong(digest).array());
+  }
+
+  static int shardOf(Disk.Entry digest) {
+    return Byte.toUnsignedInt(digest.key()[1]);
+  }
+
+  static String storyOf(Disk.Entry digest) {
+    return new String(digest.key(), 3, digest.key().length - 3, UTF_8);
+  }
+
+  static long digestOf(Disk.Entry digest) {
+    return ByteBuffer.wrap(digest.value()).getLong();
+  }
+
+  public static List<Disk.Change> deleteShard(int shard) {
+    // The byte after the shard is a bucket or a story's first letter, so it is never 0xff.
+    return List.of(
+        new Disk.DeleteRange(new byte[] {'d', (byte) shard}, new byte[] {'d', (byte) shard, -1}),
+        new Disk.DeleteRange(new byte[] {'s', (byte) shard}, new byte[] {'s', (byte) shard, -1}));
+  }
+
+  public static byte[] fact(Fact fact) {
+    return fact(fact, "");
+  }
+
+  public static byte[] fact(Fact fact, int shard) {
+    return fact(fact, Integer.toString(shard));
+  }
+
+  public static byte[] fact(Fact fact, String name) {
+    return join(new byte[] {'n', (byte) fact.ordinal()}, name);
+  }
+
+  static Fact factOf(byte[] key) {
+    return Fact.values()[key[1]];
+  }
+
+  static String nameOf(byte[] factKey) {
+    return new String(factKey, 2, factKey.length - 2, UTF_8);
+  }
+
+  public static Disk.Put put(byte[] key, Consumer<ByteWriter> value) {
+    var out = new ByteWriter();
+    value.accept(out);
+    return new Disk.Put(key, out.toBytes());
+  }
+
+  private static ByteBuffer keyOf(char space, String story, int moreBytes) {
+    byte[] name = story.getBytes(UTF_8);
+    return ByteBuffer.allocate(3 + name.length + moreBytes)
+        .put((byte) space)
+        .put((byte) Shards.of(story))
+        .put(name)
+        .put((byte) 0);
+  }
+
+  private static byte[] join(byte[] prefix, String name) {
+    byte[] suffix = name.getBytes(UTF_8);
+    byte[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
+    System.arraycopy(suffix, 0, key, prefix.length, suffix.length);
+    return key;
+  }
+}

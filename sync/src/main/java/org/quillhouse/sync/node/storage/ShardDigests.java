@@ -1,0 +1,62 @@
+package org.quillhouse.sync.node.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.protocol.Reply.StoryDigest;
+
+/// What a node's disk has of one shard, summed by bucket and in all (R12).
+///
+/// Sums can be kept up to date by adding each change, so comparing two shards costs one number when
+/// they are equal, however many stories they have.
+public final class ShardDigests {
+  private final long[] buckets = new long[Shards.BUCKETS];
+  private long total;
+
+  public static List<StoryDigest> list(Iterator<Disk.Entry> entries) {
+    var stories = new ArrayList<StoryDigest>();
+    entries.forEachRemaining(
+        e -> stories.add(new StoryDigest(DiskLayout.storyOf(e), DiskLayout.digestOf(e))));
+    return stories;
+  }
+
+  /// Adds up every story's digest, for all shards.
+  public static List<ShardDigests> sum(Iterator<Disk.Entry> entries) {
+    var shards = new ArrayList<ShardDigests>();
+    while (shards.size() < Shards.COUNT) {
+      shards.add(new ShardDigests());
+    }
+    entries.forEachRemaining(entry -> {
+      ShardDigests shard = shards.get(DiskLayout.shardOf(entry));
+      shard.change(DiskLayout.storyOf(entry), 0, DiskLayout.digestOf(entry));
+    });
+    return shards;
+  }
+
+  public long total() {
+    return total;
+  }
+
+  public long bucket(int index) {
+    return buckets[index];
+  }
+
+  public List<Long> all() {
+    return Arrays.stream(buckets).boxed().toList();
+  }
+
+  public void change(String story, long from, long to) {
+    // Weighted by the id, or the same edits in two stories could stand in for each other.
+    long change = (to - from) * (Shards.hash(story) | 1);
+    buckets[Shards.bucketOf(story)] += change;
+    total += change;
+  }
+
+  public void clear() {
+    Arrays.fill(buckets, 0);
+    total = 0;
+  }
+}

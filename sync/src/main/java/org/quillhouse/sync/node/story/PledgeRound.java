@@ -1,0 +1,198 @@
+package org.quillhouse.sync.node.story;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.Meters;
+import org.quillhouse.sync.node.pacing.HedgeDelay;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Transactions;
+
+/// The second round of a save (R5), for steps that have two votes and whose third is late. It asks
+/// the homes to pledge them, and on a home it pledges what it is asked to.
+///
+/// Every home sees the same two votes, so only a node where somebody waits asks quickly. The others
+/// ask only for steps that are overdue, and then again until those are saved.
+final class PledgeRound {
+  /// A vote may be as late as this without anything being wrong.
+  private static final int OVERDUE_MILLIS = Connection.UNHURRIED_MILLIS + 150;
+
+  /// @param isTimed whether the steps came from a laptop on this node, so that the wait says
+  ///   something about how late third votes are
+  private record Wait(
+      AuthorProgress authorProgress, int count, long untilMillis, boolean isTimed) {}
+
+  private final HostedStory story;
+  private final StoryReplica replica;
+  private final Clock clock;
+  private final HedgeDelay delay;
+  private final Meters meters;
+  private final Queue<Wait> waits =
+      new PriorityQueue<>(1, Comparator.comparingLong(Wait::untilMillis));
+  private final CoalescingTimer timer;
+  private long repeatAtMillis = Long.MIN_VALUE;
+
+  PledgeRound(HostedStory story, Clock clock, HedgeDelay delay, Meters meters) {
+    this.story = story;
+    this.replica = story.replica;
+    this.clock = clock;
+    this.delay = delay;
+    this.meters = meters;
+    this.timer = new CoalescingTimer(clock, this::askForLate);
+  }
+
+  /// Somebody waits for all the steps that the track has now.
+  void hurry(AuthorProgress authorProgress) {
+    int seconded = story.writeQuorum.seconded(authorProgress.author);
+    if (Math.max(authorProgress.awaited(), authorProgress.saved()) < seconded) {
+      awaitThirdVote(authorProgress, seconded, false);
+    }
+    authorProgress.awaitAll();
+  }
+
+  /// The track's steps from `from` up to `to` have just got their second vote.
+  void onSeconded(AuthorProgress authorProgress, int from, int to) {
+    if (from < authorProgress.awaited()) {
+      AuthorProgress.Unsaved first = authorProgress.at(from);
+      if (first.isTimed()) {
+        delay.onTwoVotes(clock.nowMillis(), clock.nowMillis() - first.arrivedMillis());
+      }
+      awaitThirdVote(authorProgress, to, first.isTimed());
+    }
+  }
+
+  /// Asks for what is overdue. Says whether anything may still become so.
+  boolean tick() {
+    long now = clock.nowMillis();
+    boolean any = false;
+    var overdue = new ArrayList<Vote>();
+    for (AuthorProgress authorProgress : replica.unsettled()) {
+      int count =
+          Math.max(story.writeQuorum.seconded(authorProgress.author), authorProgress.pledged());
+      if (count > authorProgress.saved()) {
+        any = true;
+        AuthorProgress.Unsaved next = authorProgress.next();
+        long dueMillis = Math.max(repeatAtMillis, next.arrivedMillis() + OVERDUE_MILLIS);
+        if (now >= dueMillis + next.graceMillis()) {
+          overdue.add(authorProgress.voteAt(count));
+        }
+      }
+    }
+    if (!overdue.isEmpty()) {
+      repeatAtMillis = now + OVERDUE_MILLIS;
+      ask(overdue);
+      overdue.forEach(this::sendSteps);
+    }
+    return any;
+  }
+
+  /// Pledges those of `votes` for which this home has the very steps.
+  void pledge(List<Vote> votes) {
+    for (Vote vote : votes) {
+      if (replica.has(vote)
+          && !replica.hasSaved(vote)
+          && replica.get(vote.author()).isBoundary(vote.count())) {
+        story.pledge(replica.get(vote.author()), vote.count());
+      }
+    }
+  }
+
+  /// Takes steps that another home has pledged, in place of any that are neither pledged nor saved
+  /// here. Each is pledged as it is taken, so that it cannot get a plain vote.
+  ///
+  /// @param edits whole transactions, consecutive and ending where `vote` does
+  void adopt(Vote vote, List<Edit> edits) {
+    if (edits.isEmpty() || !replica.leadsTo(vote, edits)) {
+      return;
+    }
+    for (int from = 0, to; from < edits.size(); from = to) {
+      to = Transactions.endIndex(edits, from);
+      List<Edit> parts = edits.subList(from, to);
+      Edit edit = parts.getLast();
+      int different = replica.firstDifference(parts);
+      if (different >= 0) {
+        if (different < replica.get(edit.author()).bound()) {
+          return;
+        }
+        replica.setAside(edit.author(), different);
+      }
+      replica.addUnsaved(parts, clock.nowMillis(), false);
+      if (replica.count(edit.author()) < edit.end()) {
+        return;
+      }
+      story.pledge(replica.get(edit.author()), edit.end());
+    }
+  }
+
+  /// The votes that the waits were for no longer count.
+  void forget() {
+    waits.clear();
+  }
+
+  /// Some of the track's steps have been taken back.
+  void forget(AuthorProgress authorProgress) {
+    waits.removeIf(wait -> wait.authorProgress() == authorProgress);
+  }
+
+  private void awaitThirdVote(AuthorProgress authorProgress, int count, boolean isTimed) {
+    boolean mayCome = story.upstreams.soundHomes() == Placement.HOMES;
+    long waitMillis = mayCome ? delay.millis() : 0;
+    waits.add(new Wait(authorProgress, count, clock.nowMillis() + waitMillis, isTimed && mayCome));
+    timer.ringWithin(waitMillis);
+  }
+
+  private void askForLate() {
+    var late = new ArrayList<Vote>();
+    while (!waits.isEmpty() && waits.element().untilMillis() <= clock.nowMillis()) {
+      Wait wait = waits.remove();
+      boolean isLate = wait.count() > wait.authorProgress().saved();
+      if (wait.isTimed()) {
+        delay.onWaited(isLate);
+      }
+      if (isLate) {
+        late.add(wait.authorProgress().voteAt(wait.count()));
+      }
+    }
+    if (!waits.isEmpty()) {
+      timer.ringWithin(waits.element().untilMillis() - clock.nowMillis());
+    }
+    if (!late.isEmpty() && !story.isDropped()) {
+      ask(late);
+    }
+  }
+
+  private void ask(List<Vote> votes) {
+    meters.count(Meter.PLEDGE_ROUNDS_TOTAL);
+    pledge(votes);
+    story.upstreams.askToPledge(votes);
+  }
+
+  /// A home that has not voted for these steps may have others, and then needs to be given them.
+  /// One whose connection is backed up is left for a later [#tick].
+  private void sendSteps(Vote vote) {
+    List<Upstream> lacking =
+        story.upstreams.withoutVoteFor(vote).stream()
+            .filter(home -> !home.peer.isBackedUp())
+            .toList();
+    if (!lacking.isEmpty()) {
+      AuthorProgress authorProgress = replica.get(vote.author());
+      for (List<Edit> part : EditLists.cut(authorProgress.unsavedUpTo(vote.count()))) {
+        List<Vote> end = List.of(authorProgress.voteAt(part.getLast().end()));
+        byte[] batch = Batch.encode(part);
+        lacking.forEach(home -> home.askToPledge(end, batch));
+      }
+    }
+  }
+}

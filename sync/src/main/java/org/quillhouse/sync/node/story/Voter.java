@@ -1,0 +1,175 @@
+package org.quillhouse.sync.node.story;
+
+import static org.quillhouse.text.edit.Checks.checkState;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.quillhouse.sync.node.cluster.Shard;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.protocol.Reply.Report;
+import org.quillhouse.sync.protocol.Reply.Vote;
+
+/// What this node says about a story: its votes and pledges, which save edits (R5), and its
+/// reports, which let reads through (R10). None counts unless the node vouches for the story (R11),
+/// which is decided here.
+final class Voter {
+  private final HostedStory story;
+  private final Shard shard;
+
+  /// True when the shard is `ReplicaState.IN_SYNC`, or this one story has met the same conditions
+  /// ahead of it.
+  private boolean vouches;
+
+  Voter(HostedStory story) {
+    this.story = story;
+    this.shard = story.shard;
+    this.vouches = shard.vouches();
+  }
+
+  boolean vouches() {
+    return vouches;
+  }
+
+  /// Starts vouching if the shard, or this story alone, has now caught up.
+  void consider() {
+    if (vouches || !story.isHome() || !shard.isSettled()) {
+      return;
+    }
+    if (shard.isEnoughToVouch(story.upstreams.copiedFrom()) || shard.vouches()) {
+      vouches = true;
+      shard.onStoryVouched();
+      speakUp();
+    }
+  }
+
+  /// Whatever was true before the placement or the node's standing changed must be shown again.
+  void reconsider() {
+    vouches = shard.vouches();
+    speakUp();
+  }
+
+  /// Votes for how far this node's disk has these authors.
+  void vote(List<Vote> reached) {
+    if (vouches) {
+      announce(plainVotes(reached), false);
+    }
+  }
+
+  /// Announces pledges that are on this node's disk.
+  void pledge(List<Vote> pledged) {
+    if (vouches) {
+      announce(pledged, true);
+    }
+  }
+
+  /// A home that has just linked has missed the votes for what is still unsaved.
+  void repeatVotes(Subscriber subscriber) {
+    if (vouches) {
+      tell(subscriber, plainVotes(story.replica.openVotes()), false);
+      tell(subscriber, story.replica.openPledges(), true);
+    }
+  }
+
+  /// Answers at once for those of `asked` that need no write, since they are saved or pledged.
+  void repeatPledges(Subscriber subscriber, List<Vote> asked) {
+    var pledges = new ArrayList<Vote>();
+    for (Vote vote : asked) {
+      AuthorProgress authorProgress = story.replica.find(vote.author());
+      int count =
+          authorProgress == null
+              ? 0
+              : Math.max(authorProgress.saved(), authorProgress.pledgedOnDisk());
+      if (vouches && authorProgress != null && count >= vote.count()) {
+        pledges.add(authorProgress.voteAt(Math.max(authorProgress.saved(), vote.count())));
+      }
+    }
+    tell(subscriber, pledges, true);
+  }
+
+  /// The steps before a disputed one may be common ground, and the rest must not hold up reads.
+  void onDispute() {
+    vote(story.replica.openVotes());
+    reportToAll();
+  }
+
+  Report report(int link, long probe) {
+    var unsaved = new ArrayList<Vote>();
+    var disputed = new ArrayList<Vote>();
+    for (Vote vote : story.replica.openVotes()) {
+      AuthorProgress authorProgress = story.replica.get(vote.author());
+      int undisputed =
+          story.equivocations.partings(vote.author()).stream().reduce(vote.count(), Math::min);
+      if (undisputed > authorProgress.saved()) {
+        unsaved.add(authorProgress.voteAt(undisputed));
+      }
+      if (undisputed < vote.count()) {
+        disputed.add(vote);
+      }
+    }
+
+    return new Report(
+        link,
+        probe,
+        shard.fingerprint(),
+        shard.completeness(),
+        vouches,
+        story.audience.laptops().size(),
+        story.replica.saved().version(),
+        unsaved,
+        disputed,
+        story.replica.openPledges());
+  }
+
+  /// This node may be one of the two homes that it must hear.
+  void reportToSelf(long probe) {
+    if (vouches && !story.readQuorum.isEmpty()) {
+      story.readQuorum.hear(shard.seat(), report(0, probe));
+      story.readQuorum.check();
+    }
+  }
+
+  private void speakUp() {
+    vote(story.replica.openVotes());
+    pledge(story.replica.openPledges());
+    reportToAll();
+    story.settle();
+  }
+
+  private void reportToAll() {
+    story.audience.nodes().forEach(Subscriber::report);
+    if (!story.readQuorum.isEmpty()) {
+      story.upstreams.probeAll();
+    }
+  }
+
+  /// A vote is no use to a home with other content, but one for the steps before they part is.
+  private List<Vote> plainVotes(List<Vote> reached) {
+    var votes = new ArrayList<>(reached);
+    for (Vote vote : reached) {
+      for (int parting : story.equivocations.partings(vote.author())) {
+        AuthorProgress authorProgress = story.replica.find(vote.author());
+        if (authorProgress != null && authorProgress.saved() < parting && parting < vote.count()) {
+          votes.add(new Vote(vote.author(), parting, authorProgress.sumAt(parting)));
+        }
+      }
+    }
+    // A pledge may have taken the place of other content, and so must not pass for a first vote.
+    votes.removeIf(vote -> vote.count() <= story.replica.get(vote.author()).pledged());
+    return votes;
+  }
+
+  private void announce(List<Vote> votes, boolean pledged) {
+    checkState(vouches && story.isHome(), "only a home that is in sync votes");
+    if (!votes.isEmpty()) {
+      story.audience.nodes().forEach(subscriber -> tell(subscriber, votes, pledged));
+      votes.forEach(vote -> story.writeQuorum.vote(shard.seat(), vote, pledged));
+    }
+  }
+
+  private void tell(Subscriber subscriber, List<Vote> votes, boolean pledged) {
+    List<Vote> wanted = subscriber.isFromHome() ? votes : subscriber.takeAwaited(votes, pledged);
+    if (!wanted.isEmpty()) {
+      subscriber.tellVotes(shard.fingerprint(), wanted, pledged);
+    }
+  }
+}

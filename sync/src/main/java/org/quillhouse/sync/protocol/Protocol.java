@@ -1,0 +1,47 @@
+package org.quillhouse.sync.protocol;
+
+/// The protocol's fixed numbers, which laptops and nodes must agree on.
+public final class Protocol {
+  public static final int PROTOCOL = 1;
+
+  /// Where a node takes a laptop's WebSocket.
+  public static final String SOCKET_PATH = "/sync";
+
+  /// The largest message from a laptop.
+  public static final int MAX_REQUEST_BYTES = 1 << 20;
+
+  /// A laptop whose version is larger gives a part of it in Open, and is sent some edits again.
+  public static final int MAX_OPEN_VERSION_BYTES = 512 << 10;
+
+  /// The largest message from a node.
+  public static final int MAX_NODE_MESSAGE_BYTES = 16 << 20;
+
+  /// What a sender asks of its history for one offer, so that no offer holds up other people's
+  /// keys.
+  public static final int OFFER_WEIGHT = 16 << 10;
+
+  /// How much a laptop may have offered on one link and not yet seen acknowledged.
+  public static final int WINDOW_WEIGHT = 256 << 10;
+
+  /// A node that takes an offer in slices is not late with the next until this much has passed.
+  public static final int SLICE_MILLIS = 300;
+
+  /// One transaction may insert this many characters, and delete this many separate ranges.
+  public static final int MAX_TRANSACTION_CHARACTERS = 4_000_000;
+
+  public static final int MAX_TRANSACTION_RANGES = 300_000;
+
+  /// No batch may decode to more than this.
+  public static final int MAX_BATCH_WEIGHT = 1 << 20;
+
+  public static final int MAX_LINKS_PER_LAPTOP = 1024;
+  public static final int MAX_WHEREABOUTS_BYTES = 400;
+
+  /// A node is never silent to a laptop for longer than this.
+  public static final int HEARTBEAT_MILLIS = 400;
+
+  /// A node hangs up on a laptop that has been silent for this long.
+  public static final int LAPTOP_SILENCE_MILLIS = 120_000;
+
+  private Protocol() {}
+}

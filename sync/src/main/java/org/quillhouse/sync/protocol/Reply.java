@@ -1,0 +1,150 @@
+package org.quillhouse.sync.protocol;
+
+import java.util.List;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.history.Version;
+
+/// What the node that was dialled says. A field named `placement` is a [Placement#fingerprint].
+public sealed interface Reply {
+  /// A reply about one open story. One for a link that has been closed is ignored.
+  sealed interface OnLink extends Reply {
+    int link();
+  }
+
+  /// A reply that a laptop never gets.
+  sealed interface ToNode extends Reply {}
+
+  record Welcome(String node, String user, UserRole role, List<Member> members) implements Reply {}
+
+  /// The members are no longer those that the laptop was last told.
+  record Members(List<Member> members) implements Reply {}
+
+  /// The last message of a connection that the node will not keep.
+  record Rejected(boolean retryable, String reason) implements Reply {}
+
+  /// Answers a [Request.Ping]. With id 0 it answers nothing, and only shows that the node is alive.
+  record Pong(long id) implements Reply {}
+
+  /// Where a laptop had best go if this node fails it.
+  record Homes(int link, List<String> names) implements OnLink {}
+
+  /// Saved edits that the asker lacked, as a standalone batch. Each is answered with
+  /// [Request.More].
+  ///
+  /// @param remainingWeight roughly how much is still to come, for a progress bar
+  /// @param page whether `batch` is one of the sender's pages, which a node may keep as its own
+  record Chunk(int link, long remainingWeight, boolean page, byte[] batch) implements OnLink {}
+
+  /// The asker has caught up. From here on it gets [Edits], whose table starts as `authors`.
+  record Live(int link, List<Author> authors) implements OnLink {}
+
+  /// Edits that have just been saved.
+  record Edits(int link, byte[] batch) implements OnLink {}
+
+  /// The acknowledgement: how far authors of the laptop's own user are saved.
+  record Saved(int link, List<Ack> acks) implements OnLink {}
+
+  record Ack(long nonce, int count) {}
+
+  /// The node has an author's steps up to `count`, as parts of a transaction that is too large for
+  /// one offer. They are only in its memory, so this says where to go on, and nothing about saving.
+  ///
+  /// @param graceMillis how much longer than usual a transaction this large may take to be saved
+  record Receipt(int link, long nonce, int count, int graceMillis) implements OnLink {}
+
+  /// Some offered edits were not taken. The sender still has them.
+  record Refused(int link, boolean retryable, String reason) implements OnLink {}
+
+  /// The node has closed the link, and the asker should open another.
+  record Reopen(int link) implements OnLink {}
+
+  /// The node cannot reach two homes of the story. The link stays, but another node may do better.
+  record Elsewhere(int link) implements OnLink {}
+
+  /// The story's sign-offs have changed. It is only a hint: HTTP says what they are.
+  record SignedOff(int link) implements OnLink {}
+
+  /// The story would be saved and seen sooner, and at less cost, on this node. It is only advice.
+  record Nearer(int link, String node) implements OnLink {}
+
+  /// An operator has archived the story, and it takes no more edits. Unless it is `readable`, as it
+  /// is to admins, the link is gone.
+  record Archived(int link, String successor, boolean readable) implements OnLink {}
+
+  /// What the laptop has for this step of its user's author will never be saved, and nor will the
+  /// steps after it. Those before it are saved.
+  record Forked(int link, long nonce, int number) implements OnLink {}
+
+  /// Who has come, moved or gone.
+  record Company(int link, List<Presence> presences) implements OnLink {}
+
+  /// Answers a [Request.Greet].
+  ///
+  /// @param remembered how far the asker's disk had got when this node last heard
+  record Greeted(long run, DiskProgress remembered, List<Placement> placements) implements ToNode {}
+
+  /// Answers a node's [Request.Ping], unless this node's disk is stuck.
+  record Pulse(DiskProgress progress) implements ToNode {}
+
+  record Moved(List<Placement> placements) implements ToNode {}
+
+  /// The sender's disk says that `node` has started this run (R15). It goes to every node, `node`
+  /// included, ahead of any reply that may rest on what the new run has done.
+  record Started(String node, long run) implements ToNode {}
+
+  /// All that this node has saved or has on its disk of a story, and what its word is worth.
+  ///
+  /// @param probe the latest [Request.Probe] on the link. A report is also sent unasked when the
+  ///   node starts or stops vouching.
+  /// @param laptops how many have the story open on this node
+  /// @param unsaved the authors that it has further on its disk than it knows to be saved
+  /// @param disputed the same, for authors whose edits may never be saved
+  /// @param pledged how far it has pledged any of those
+  record Report(
+      int link,
+      long probe,
+      long placement,
+      Completeness standing,
+      boolean vouches,
+      int laptops,
+      Version saved,
+      List<Vote> unsaved,
+      List<Vote> disputed,
+      List<Vote> pledged)
+      implements OnLink, ToNode {}
+
+  /// A vouching home's word that its disk has these authors' edits (R5).
+  ///
+  /// @param pledged whether it will give them up for none but saved ones, or only votes for them
+  record Durable(int link, long placement, boolean pledged, List<Vote> votes)
+      implements OnLink, ToNode {}
+
+  /// A vouching home's answer to [Request.Bar]: it has `count` steps of the author, all saved, and
+  /// will vote for no more.
+  record Barred(int link, Author author, int count) implements OnLink, ToNode {}
+
+  record Vote(Author author, int count, long checksum) {}
+
+  /// This node has other content than was offered for the step `number` of `author`, or bars it.
+  record Differs(int link, Author author, int number) implements OnLink, ToNode {}
+
+  /// The steps of `author` from `number` on do not fit in their user's share of the story.
+  record OverLimit(int link, Author author, int number, String reason) implements OnLink, ToNode {}
+
+  record Summaries(List<Summary> shards) implements ToNode {}
+
+  /// How one shard stands.
+  ///
+  /// @param buckets the digest of each bucket, or none if the whole shard matches the asker's
+  record Summary(int shard, long placement, Completeness standing, List<Long> buckets) {}
+
+  record Listing(int shard, int bucket, List<StoryDigest> stories) implements ToNode {}
+
+  record StoryDigest(String story, long digest) {}
+
+  /// This fit home has on its disk all that the asker has of the shard.
+  record Holds(int shard, long placement) implements ToNode {}
+}

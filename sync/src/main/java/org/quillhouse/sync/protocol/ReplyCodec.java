@@ -1,0 +1,329 @@
+package org.quillhouse.sync.protocol;
+
+import static org.quillhouse.sync.protocol.RequestCodec.begin;
+import static org.quillhouse.sync.protocol.ValueCodecs.readEnum;
+import static org.quillhouse.sync.protocol.ValueCodecs.readList;
+import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
+import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
+
+import java.util.Arrays;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.protocol.Reply.Ack;
+import org.quillhouse.sync.protocol.Reply.Archived;
+import org.quillhouse.sync.protocol.Reply.Barred;
+import org.quillhouse.sync.protocol.Reply.Chunk;
+import org.quillhouse.sync.protocol.Reply.Company;
+import org.quillhouse.sync.protocol.Reply.Differs;
+import org.quillhouse.sync.protocol.Reply.Durable;
+import org.quillhouse.sync.protocol.Reply.Edits;
+import org.quillhouse.sync.protocol.Reply.Elsewhere;
+import org.quillhouse.sync.protocol.Reply.Forked;
+import org.quillhouse.sync.protocol.Reply.Greeted;
+import org.quillhouse.sync.protocol.Reply.Holds;
+import org.quillhouse.sync.protocol.Reply.Homes;
+import org.quillhouse.sync.protocol.Reply.Listing;
+import org.quillhouse.sync.protocol.Reply.Live;
+import org.quillhouse.sync.protocol.Reply.Members;
+import org.quillhouse.sync.protocol.Reply.Moved;
+import org.quillhouse.sync.protocol.Reply.Nearer;
+import org.quillhouse.sync.protocol.Reply.OverLimit;
+import org.quillhouse.sync.protocol.Reply.Pong;
+import org.quillhouse.sync.protocol.Reply.Pulse;
+import org.quillhouse.sync.protocol.Reply.Receipt;
+import org.quillhouse.sync.protocol.Reply.Refused;
+import org.quillhouse.sync.protocol.Reply.Rejected;
+import org.quillhouse.sync.protocol.Reply.Reopen;
+import org.quillhouse.sync.protocol.Reply.Report;
+import org.quillhouse.sync.protocol.Reply.Saved;
+import org.quillhouse.sync.protocol.Reply.SignedOff;
+import org.quillhouse.sync.protocol.Reply.Started;
+import org.quillhouse.sync.protocol.Reply.StoryDigest;
+import org.quillhouse.sync.protocol.Reply.Summaries;
+import org.quillhouse.sync.protocol.Reply.Summary;
+import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.Reply.Welcome;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.history.Version;
+
+/// The bytes of a [Reply]: one for its kind, then its fields in the order of its record.
+public final class ReplyCodec {
+  /// By their numbers. A wire token is never welcomed.
+  private static final UserRole[] WELCOME_ROLES = {
+    UserRole.READER, UserRole.REPORTER, UserRole.EDITOR, UserRole.ADMIN
+  };
+
+  private ReplyCodec() {}
+
+  /// The bytes of a reply that was encoded for link 0, for another link.
+  public static byte[] forLink(int link, byte[] reply) {
+    var out = new ByteWriter();
+    begin(out, reply[0], link);
+    byte[] head = out.toBytes();
+    byte[] whole = Arrays.copyOf(head, head.length + reply.length - 2);
+    System.arraycopy(reply, 2, whole, head.length, reply.length - 2);
+    return whole;
+  }
+
+  public static byte[] encode(Reply reply) {
+    var out = new ByteWriter();
+    switch (reply) {
+      case Edits(int link, byte[] batch) -> {
+        begin(out, 7, link);
+        out.writeBytes(batch);
+      }
+      case Saved(int link, var acks) -> {
+        begin(out, 8, link);
+        writeList(out, acks, ReplyCodec::writeAck);
+      }
+      case Welcome(String node, String user, UserRole role, var members) -> {
+        out.writeByte(1);
+        out.writeString(node);
+        out.writeString(user);
+        out.writeVarint(Arrays.asList(WELCOME_ROLES).indexOf(role));
+        writeList(out, members, ValueCodecs::writeMember);
+      }
+      case Members(var members) -> {
+        out.writeByte(14);
+        writeList(out, members, ValueCodecs::writeMember);
+      }
+      case Rejected(boolean retryable, String reason) -> {
+        out.writeByte(2);
+        out.writeBoolean(retryable);
+        out.writeString(reason);
+      }
+      case Pong(long id) -> begin(out, 3, id);
+      case Homes(int link, var names) -> {
+        begin(out, 4, link);
+        writeList(out, names, ByteWriter::writeString);
+      }
+      case Chunk(int link, long remainingWeight, boolean page, byte[] batch) -> {
+        begin(out, 5, link);
+        out.writeVarint(remainingWeight);
+        out.writeBoolean(page);
+        out.writeBytes(batch);
+      }
+      case Live(int link, var authors) -> {
+        begin(out, 6, link);
+        writeList(out, authors, ByteWriter::writeAuthor);
+      }
+      case Refused(int link, boolean retryable, String reason) -> {
+        begin(out, 9, link);
+        out.writeBoolean(retryable);
+        out.writeString(reason);
+      }
+      case Reopen(int link) -> begin(out, 10, link);
+      case Elsewhere(int link) -> begin(out, 11, link);
+      case SignedOff(int link) -> begin(out, 48, link);
+      case Archived(int link, String successor, boolean readable) -> {
+        begin(out, 19, link);
+        out.writeString(successor);
+        out.writeBoolean(readable);
+      }
+      case Nearer(int link, String node) -> {
+        begin(out, 13, link);
+        out.writeString(node);
+      }
+      case Receipt(int link, long nonce, int count, int graceMillis) -> {
+        begin(out, 16, link);
+        out.writeLong(nonce);
+        out.writeVarint(count);
+        out.writeVarint(graceMillis);
+      }
+      case Forked(int link, long nonce, int number) -> {
+        begin(out, 17, link);
+        out.writeLong(nonce);
+        out.writeVarint(number);
+      }
+      case Barred(int link, var author, int count) -> {
+        begin(out, 42, link);
+        out.writeAuthor(author);
+        out.writeVarint(count);
+      }
+      case Company(int link, var presences) -> {
+        begin(out, 12, link);
+        writeList(out, presences, ValueCodecs::writePresence);
+      }
+      case Greeted(long run, DiskProgress remembered, var placements) -> {
+        out.writeByte(32);
+        out.writeVarint(run);
+        ValueCodecs.writeProgress(out, remembered);
+        writeList(out, placements, ValueCodecs::writePlacement);
+      }
+      case Started(String node, long run) -> {
+        out.writeByte(41);
+        out.writeString(node);
+        out.writeVarint(run);
+      }
+      case Pulse(DiskProgress progress) -> {
+        out.writeByte(33);
+        ValueCodecs.writeProgress(out, progress);
+      }
+      case Moved(var placements) -> {
+        out.writeByte(34);
+        writeList(out, placements, ValueCodecs::writePlacement);
+      }
+      case Report report -> {
+        begin(out, 35, report.link());
+        out.writeVarint(report.probe());
+        out.writeLong(report.placement());
+        out.writeVarint(report.standing().ordinal());
+        out.writeBoolean(report.vouches());
+        out.writeVarint(report.laptops());
+        report.saved().write(out);
+        writeList(out, report.unsaved(), ReplyCodec::writeVote);
+        writeList(out, report.disputed(), ReplyCodec::writeVote);
+        writeList(out, report.pledged(), ReplyCodec::writeVote);
+      }
+      case Durable(int link, long placement, boolean pledged, var votes) -> {
+        begin(out, 36, link);
+        out.writeLong(placement);
+        out.writeBoolean(pledged);
+        writeList(out, votes, ReplyCodec::writeVote);
+      }
+      case Differs(int link, var author, int number) -> {
+        begin(out, 37, link);
+        out.writeAuthor(author);
+        out.writeVarint(number);
+      }
+      case OverLimit(int link, var author, int number, String reason) -> {
+        begin(out, 49, link);
+        out.writeAuthor(author);
+        out.writeVarint(number);
+        out.writeString(reason);
+      }
+      case Summaries(var shards) -> {
+        out.writeByte(38);
+        writeList(out, shards, ReplyCodec::writeSummary);
+      }
+      case Listing(int shard, int bucket, var stories) -> {
+        begin(out, 39, shard);
+        out.writeVarint(bucket);
+        writeList(out, stories, ReplyCodec::writeStoryDigest);
+      }
+      case Holds(int shard, long placement) -> {
+        begin(out, 40, shard);
+        out.writeLong(placement);
+      }
+    }
+    return out.toBytes();
+  }
+
+  /// Reads a whole message.
+  ///
+  /// @throws MalformedException if `bytes` are not exactly one reply
+  public static Reply decode(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    int kind = in.readByte();
+    Reply reply =
+        switch (kind) {
+          case 1 ->
+              new Welcome(
+                  in.readString(),
+                  in.readString(),
+                  readEnum(in, WELCOME_ROLES),
+                  readList(in, ValueCodecs::readMember));
+          case 2 -> new Rejected(in.readBoolean(), in.readString());
+          case 3 -> new Pong(in.readVarint());
+          case 4 -> new Homes(in.readInt(), readList(in, ByteReader::readString));
+          case 5 -> new Chunk(in.readInt(), in.readVarint(), in.readBoolean(), in.readBytes());
+          case 6 -> new Live(in.readInt(), readList(in, ByteReader::readAuthor));
+          case 7 -> new Edits(in.readInt(), in.readBytes());
+          case 8 -> new Saved(in.readInt(), readList(in, ReplyCodec::readAck));
+          case 9 -> new Refused(in.readInt(), in.readBoolean(), in.readString());
+          case 10 -> new Reopen(in.readInt());
+          case 11 -> new Elsewhere(in.readInt());
+          case 12 -> new Company(in.readInt(), readList(in, ValueCodecs::readPresence));
+          case 13 -> new Nearer(in.readInt(), in.readString());
+          case 14 -> new Members(readList(in, ValueCodecs::readMember));
+          case 16 -> new Receipt(in.readInt(), in.readLong(), in.readInt(), in.readInt());
+          case 19 -> new Archived(in.readInt(), in.readString(), in.readBoolean());
+          case 17 -> new Forked(in.readInt(), in.readLong(), in.readInt());
+          case 32 ->
+              new Greeted(
+                  in.readVarint(),
+                  ValueCodecs.readProgress(in),
+                  readList(in, ValueCodecs::readPlacement));
+          case 33 -> new Pulse(ValueCodecs.readProgress(in));
+          case 34 -> new Moved(readList(in, ValueCodecs::readPlacement));
+          case 35 ->
+              new Report(
+                  in.readInt(),
+                  in.readVarint(),
+                  in.readLong(),
+                  readEnum(in, Completeness.values()),
+                  in.readBoolean(),
+                  in.readInt(),
+                  Version.read(in),
+                  readList(in, ReplyCodec::readVote),
+                  readList(in, ReplyCodec::readVote),
+                  readList(in, ReplyCodec::readVote));
+          case 36 ->
+              new Durable(
+                  in.readInt(),
+                  in.readLong(),
+                  in.readBoolean(),
+                  readList(in, ReplyCodec::readVote));
+          case 37 -> new Differs(in.readInt(), in.readAuthor(), in.readInt());
+          case 49 -> new OverLimit(in.readInt(), in.readAuthor(), in.readInt(), in.readString());
+          case 38 -> new Summaries(readList(in, ReplyCodec::readSummary));
+          case 39 ->
+              new Listing(
+                  readShard(in),
+                  ValueCodecs.readBelow(in, Shards.BUCKETS),
+                  readList(in, ReplyCodec::readStoryDigest));
+          case 40 -> new Holds(readShard(in), in.readLong());
+          case 41 -> new Started(in.readString(), in.readVarint());
+          case 42 -> new Barred(in.readInt(), in.readAuthor(), in.readInt());
+          case 48 -> new SignedOff(in.readInt());
+          default -> throw new MalformedException("unknown kind of reply: " + kind);
+        };
+    in.expectEnd();
+    return reply;
+  }
+
+  private static void writeAck(ByteWriter out, Ack ack) {
+    out.writeLong(ack.nonce());
+    out.writeVarint(ack.count());
+  }
+
+  private static Ack readAck(ByteReader in) {
+    return new Ack(in.readLong(), in.readInt());
+  }
+
+  static void writeVote(ByteWriter out, Vote vote) {
+    out.writeAuthor(vote.author());
+    out.writeVarint(vote.count());
+    out.writeLong(vote.checksum());
+  }
+
+  static Vote readVote(ByteReader in) {
+    return new Vote(in.readAuthor(), in.readInt(), in.readLong());
+  }
+
+  private static void writeSummary(ByteWriter out, Summary summary) {
+    out.writeVarint(summary.shard());
+    out.writeLong(summary.placement());
+    out.writeVarint(summary.standing().ordinal());
+    writeList(out, summary.buckets(), ByteWriter::writeLong);
+  }
+
+  private static Summary readSummary(ByteReader in) {
+    return new Summary(
+        readShard(in),
+        in.readLong(),
+        readEnum(in, Completeness.values()),
+        readList(in, ByteReader::readLong));
+  }
+
+  private static void writeStoryDigest(ByteWriter out, StoryDigest story) {
+    out.writeString(story.story());
+    out.writeLong(story.digest());
+  }
+
+  private static StoryDigest readStoryDigest(ByteReader in) {
+    return new StoryDigest(in.readString(), in.readLong());
+  }
+}

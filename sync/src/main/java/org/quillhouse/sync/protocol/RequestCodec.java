@@ -1,0 +1,172 @@
+package org.quillhouse.sync.protocol;
+
+import static org.quillhouse.sync.protocol.ValueCodecs.readList;
+import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
+import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
+
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.protocol.Request.Announce;
+import org.quillhouse.sync.protocol.Request.Bar;
+import org.quillhouse.sync.protocol.Request.Close;
+import org.quillhouse.sync.protocol.Request.Compare;
+import org.quillhouse.sync.protocol.Request.Editor;
+import org.quillhouse.sync.protocol.Request.Forward;
+import org.quillhouse.sync.protocol.Request.Greet;
+import org.quillhouse.sync.protocol.Request.Handover;
+import org.quillhouse.sync.protocol.Request.Hello;
+import org.quillhouse.sync.protocol.Request.Here;
+import org.quillhouse.sync.protocol.Request.ListBucket;
+import org.quillhouse.sync.protocol.Request.More;
+import org.quillhouse.sync.protocol.Request.Offer;
+import org.quillhouse.sync.protocol.Request.Open;
+import org.quillhouse.sync.protocol.Request.Pace;
+import org.quillhouse.sync.protocol.Request.Ping;
+import org.quillhouse.sync.protocol.Request.Probe;
+import org.quillhouse.sync.protocol.Request.Second;
+import org.quillhouse.sync.protocol.Request.ShardDigest;
+import org.quillhouse.sync.protocol.Request.TellSignedOff;
+import org.quillhouse.sync.protocol.Request.Upload;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.history.Version;
+
+/// The bytes of a [Request]: one for its kind, then its fields in the order of its record.
+public final class RequestCodec {
+  private RequestCodec() {}
+
+  public static byte[] encode(Request request) {
+    var out = new ByteWriter();
+    switch (request) {
+      case Hello(int protocol, String token) -> {
+        begin(out, 1, protocol);
+        out.writeString(token);
+      }
+      case Ping(long id) -> begin(out, 2, id);
+      case Open(int link, String story, Version version) -> {
+        begin(out, 3, link);
+        out.writeString(story);
+        version.write(out);
+      }
+      case Close(int link) -> begin(out, 4, link);
+      case More(int link) -> begin(out, 5, link);
+      case Offer(int link, boolean standalone, byte[] batch) -> {
+        begin(out, standalone ? 7 : 6, link);
+        out.writeBytes(batch);
+      }
+      case Upload(int link, long fingerprint) -> {
+        begin(out, 12, link);
+        out.writeLong(fingerprint);
+      }
+      case Here(int link, byte[] whereabouts) -> {
+        begin(out, 8, link);
+        out.writeBytes(whereabouts);
+      }
+      case Second(int link, long placement, var votes, byte[] batch) -> {
+        begin(out, 39, link);
+        out.writeLong(placement);
+        writeList(out, votes, ReplyCodec::writeVote);
+        out.writeBytes(batch);
+      }
+      case Forward(int link, byte[] batch, var checksums) -> {
+        begin(out, 41, link);
+        out.writeBytes(batch);
+        writeList(out, checksums, ByteWriter::writeLong);
+      }
+      case Bar(int link, var author) -> {
+        begin(out, 40, link);
+        out.writeAuthor(author);
+      }
+      case Greet(int protocol, var from, long run, var remembered) -> {
+        begin(out, 32, protocol);
+        ValueCodecs.writeMember(out, from);
+        out.writeVarint(run);
+        ValueCodecs.writeProgress(out, remembered);
+      }
+      case Probe(int link, long id, boolean urgent) -> {
+        begin(out, 33, link);
+        out.writeVarint(id);
+        out.writeBoolean(urgent);
+      }
+      case Pace(int link, boolean hurried) -> {
+        begin(out, 38, link);
+        out.writeBoolean(hurried);
+      }
+      case Editor(int link, String user) -> {
+        begin(out, 49, link);
+        out.writeString(user);
+      }
+      case Announce(int link, var presences) -> {
+        begin(out, 34, link);
+        writeList(out, presences, ValueCodecs::writePresence);
+      }
+      case Compare(var shards) -> {
+        out.writeByte(35);
+        writeList(out, shards, RequestCodec::writeShardDigest);
+      }
+      case TellSignedOff(String story) -> {
+        out.writeByte(47);
+        out.writeString(story);
+      }
+      case ListBucket(int shard, int bucket) -> {
+        begin(out, 36, shard);
+        out.writeVarint(bucket);
+      }
+      case Handover(int shard, long placement) -> {
+        begin(out, 37, shard);
+        out.writeLong(placement);
+      }
+    }
+    return out.toBytes();
+  }
+
+  /// @throws MalformedException if `bytes` are not exactly one request
+  public static Request decode(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    int kind = in.readByte();
+    Request request =
+        switch (kind) {
+          case 1 -> new Hello(in.readInt(), in.readString());
+          case 2 -> new Ping(in.readVarint());
+          case 3 -> new Open(in.readInt(), in.readString(), Version.read(in));
+          case 4 -> new Close(in.readInt());
+          case 5 -> new More(in.readInt());
+          case 6, 7 -> new Offer(in.readInt(), kind == 7, in.readBytes());
+          case 8 -> new Here(in.readInt(), in.readBytes());
+          case 12 -> new Upload(in.readInt(), in.readLong());
+
+          case 32 ->
+              new Greet(
+                  in.readInt(),
+                  ValueCodecs.readMember(in),
+                  in.readVarint(),
+                  ValueCodecs.readProgress(in));
+          case 33 -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());
+          case 34 -> new Announce(in.readInt(), readList(in, ValueCodecs::readPresence));
+          case 35 -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
+          case 36 -> new ListBucket(readShard(in), ValueCodecs.readBelow(in, Shards.BUCKETS));
+          case 37 -> new Handover(readShard(in), in.readLong());
+          case 38 -> new Pace(in.readInt(), in.readBoolean());
+          case 39 ->
+              new Second(
+                  in.readInt(), in.readLong(), readList(in, ReplyCodec::readVote), in.readBytes());
+          case 40 -> new Bar(in.readInt(), in.readAuthor());
+          case 41 -> new Forward(in.readInt(), in.readBytes(), readList(in, ByteReader::readLong));
+          case 47 -> new TellSignedOff(in.readString());
+          case 49 -> new Editor(in.readInt(), in.readString());
+          default -> throw new MalformedException("unknown kind of request: " + kind);
+        };
+    in.expectEnd();
+    return request;
+  }
+
+  static void begin(ByteWriter out, int kind, long firstField) {
+    out.writeByte(kind);
+    out.writeVarint(firstField);
+  }
+
+  private static void writeShardDigest(ByteWriter out, ShardDigest shard) {
+    out.writeVarint(shard.shard());
+    out.writeLong(shard.digest());
+  }
+}

@@ -1,0 +1,101 @@
+package org.quillhouse.sync.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+
+/// The bytes of values that several messages, and a node's disk, have in common.
+public final class ValueCodecs {
+  private ValueCodecs() {}
+
+  public static <T> void writeList(ByteWriter out, List<T> items, BiConsumer<ByteWriter, T> each) {
+    out.writeVarint(items.size());
+    items.forEach(item -> each.accept(out, item));
+  }
+
+  public static <T> List<T> readList(ByteReader in, Function<ByteReader, T> each) {
+    var items = new ArrayList<T>();
+    for (int left = in.readCount(); left > 0; left--) {
+      items.add(each.apply(in));
+    }
+    return items;
+  }
+
+  public static void writeMember(ByteWriter out, Member member) {
+    out.writeString(member.name());
+    out.writeString(member.rack());
+    out.writeString(member.url());
+  }
+
+  public static Member readMember(ByteReader in) {
+    return new Member(in.readString(), in.readString(), in.readString());
+  }
+
+  public static void writePlacement(ByteWriter out, Placement placement) {
+    out.writeVarint(placement.shard());
+    out.writeVarint(placement.number());
+    for (Placement.Home home : placement.homes()) {
+      out.writeString(home.name());
+      out.writeVarint(home.since());
+    }
+    out.writeString(placement.replaced() == null ? "" : placement.replaced());
+  }
+
+  public static Placement readPlacement(ByteReader in) {
+    int shard = in.readInt();
+    int number = in.readInt();
+    var homes = new ArrayList<Placement.Home>();
+    while (homes.size() < Placement.HOMES) {
+      homes.add(new Placement.Home(in.readString(), in.readInt()));
+    }
+    String replaced = in.readString();
+    try {
+      return new Placement(shard, number, homes, replaced.isEmpty() ? null : replaced);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("bad placement: " + e.getMessage());
+    }
+  }
+
+  public static void writeProgress(ByteWriter out, DiskProgress progress) {
+    out.writeVarint(progress.run());
+    out.writeVarint(progress.writes());
+  }
+
+  public static DiskProgress readProgress(ByteReader in) {
+    return new DiskProgress(in.readVarint(), in.readVarint());
+  }
+
+  static void writePresence(ByteWriter out, Presence presence) {
+    out.writeLong(presence.key());
+    out.writeVarint(presence.revision());
+    out.writeString(presence.user());
+    out.writeBytes(presence.whereabouts());
+  }
+
+  static Presence readPresence(ByteReader in) {
+    return new Presence(in.readLong(), in.readInt(), in.readString(), in.readBytes());
+  }
+
+  static int readShard(ByteReader in) {
+    return readBelow(in, Shards.COUNT);
+  }
+
+  static int readBelow(ByteReader in, int limit) {
+    int value = in.readInt();
+    if (value >= limit) {
+      throw new MalformedException(value + " is not below " + limit);
+    }
+    return value;
+  }
+
+  static <E extends Enum<E>> E readEnum(ByteReader in, E[] values) {
+    return values[readBelow(in, values.length)];
+  }
+}

@@ -1,0 +1,84 @@
+package org.quillhouse.sync.laptop.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
+
+class RebaseTest {
+  private static final Author CLONED = new Author("ana", 1);
+  private static final Author SUCCESSOR = new Author("ana", 2);
+  private static final Author BEN = new Author("ben", 1);
+
+  private final Replica laptop = new Replica();
+
+  @Test
+  void aWordTypedInsideTheAuthorsOwnRunStaysThere() {
+    laptop.insert(CLONED, 0, "He is guilty.", 0);
+    Replica cluster = Replica.load(List.of(laptop.snapshot()));
+    laptop.insert(CLONED, 6, "not ", 0);
+
+    redoInto(cluster);
+
+    assertThat(cluster.text()).isEqualTo("He is not guilty.");
+  }
+
+  @Test
+  void theWordsThatATwinTypedUnderTheSameIdsAreNotDeleted() {
+    Replica cluster = new Replica();
+    laptop.insert(CLONED, 0, "exempt", 0);
+    laptop.delete(CLONED, 0, 3, 0);
+    List<Edit> redone = new Rebase(laptop, Map.of(CLONED, 0)).redoAs(SUCCESSOR, 0);
+    cluster.insert(CLONED, 0, "guilty", 0);
+
+    redone.forEach(cluster::apply);
+
+    assertThat(cluster.text()).isEqualTo("guiltympt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void whateverWasDoneTheClusterEndsWithTheLaptopsTextAndFields(int seed) {
+    var random = new SplittableRandom(seed);
+    for (int i = 0; i < 60; i++) {
+      edit(random.nextBoolean() ? CLONED : BEN, random);
+    }
+    Replica cluster = Replica.load(List.of(laptop.snapshot()));
+    for (int i = 0; i < 30; i++) {
+      edit(CLONED, random);
+    }
+
+    redoInto(cluster);
+
+    for (Section section : Section.values()) {
+      assertThat(cluster.text(section)).isEqualTo(laptop.text(section));
+    }
+    assertThat(cluster.history().fields()).isEqualTo(laptop.history().fields());
+  }
+
+  private void redoInto(Replica cluster) {
+    var rebase = new Rebase(laptop, Map.of(CLONED, cluster.history().count(CLONED)));
+    rebase.redoAs(SUCCESSOR, 0).forEach(cluster::apply);
+  }
+
+  private void edit(Author author, SplittableRandom random) {
+    Section section = Section.values()[random.nextInt(Section.values().length)];
+    int at = random.nextInt(laptop.length(section) + 1);
+    int choice = random.nextInt(10);
+    if (choice == 0) {
+      laptop.setField(author, "field" + random.nextInt(3), "take " + random.nextInt(), 0);
+    } else if (choice < 4 && at < laptop.length(section)) {
+      laptop.delete(author, section, at, Math.min(at + 3, laptop.length(section)), 0);
+    } else {
+      laptop.insert(author, section, at, "😀" + random.nextInt(1_000), 0);
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package org.quillhouse.sync.node.cluster;
+
+import static java.util.Comparator.comparingLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.node.storage.NodeMetadata;
+import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.protocol.Completeness;
+import org.quillhouse.sync.protocol.DiskProgress;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.protocol.RequestCodec;
+import org.quillhouse.text.Checksum;
+
+/// Node `a`'s real [Cluster], in a cluster of three. The test plays the other two nodes, and
+/// decides when time passes, when the disk finishes a write, and when a story has been copied.
+final class ClusterFixture implements Clock, Disk, Cluster.Owner {
+  static final String STORY = "verdict";
+  static final int SHARD = Shards.of(STORY);
+  static final long RUN = 100;
+
+  private static final List<Member> FOUNDERS =
+      List.of(new Member("a", "1", "a"), new Member("b", "2", "b"), new Member("c", "3", "c"));
+
+  record CopyOrder(List<String> stories, String peer, Consumer<Boolean> done) {}
+
+  private record Task(long atMillis, long order, Runnable work) {}
+
+  final ScriptedPeer b = new ScriptedPeer();
+  final ScriptedPeer c = new ScriptedPeer();
+  final List<CopyOrder> copyOrders = new ArrayList<>();
+
+  /// What the node finds on its disk when it starts.
+  final NodeMetadata metadata = new NodeMetadata();
+
+  private final NodeContext context =
+      new NodeContext(FOUNDERS.getFirst(), new Checksum(7), this, new SplittableRandom(1), this);
+  private final GroupCommit commit = new GroupCommit(context, _ -> {});
+  private final Cluster cluster = new Cluster(context, commit, this::dial, (_, _, _) -> {}, this);
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(comparingLong(Task::atMillis).thenComparingLong(Task::order));
+  private final List<Runnable> stalledWrites = new ArrayList<>();
+  private boolean diskStalls;
+  private long nowMillis;
+  private long scheduled;
+
+  /// One of the other homes, which answers only when the test says so.
+  final class ScriptedPeer implements Connection {
+    final List<Request> requests = new ArrayList<>();
+    private @Nullable Receiver receiver;
+    private boolean connected;
+
+    /// Answers the dial, and says that it has the node's present run on its disk.
+    void connect() {
+      connect(DiskProgress.NONE);
+      reply(new Reply.Started("a", commit.run()));
+    }
+
+    /// @param remembered how far it believes that the node's disk has got
+    void connect(DiskProgress remembered) {
+      connected = true;
+      reply(new Reply.Greeted(1, remembered, List.of()));
+      reply(new Reply.Pulse(new DiskProgress(1, 0)));
+    }
+
+    void disconnect() {
+      Objects.requireNonNull(receiver).onClosed();
+      close();
+    }
+
+    /// Says that its copy of [#SHARD] equals the node's.
+    void matches(Completeness completeness) {
+      summarize(completeness, List.of());
+    }
+
+    void summarize(Completeness completeness, List<Long> buckets) {
+      var summary = new Reply.Summary(SHARD, shard().fingerprint(), completeness, buckets);
+      reply(new Reply.Summaries(List.of(summary)));
+    }
+
+    void reply(Reply reply) {
+      Objects.requireNonNull(receiver).onMessage(ReplyCodec.encode(reply));
+      assertThat(context.meters().get(Meter.BAD_MESSAGES_TOTAL))
+          .as("%s is out of turn", reply)
+          .isZero();
+      runDue();
+    }
+
+    @Override
+    public void send(byte[] message) {
+      requests.add(RequestCodec.decode(message));
+    }
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {
+      connected = false;
+    }
+  }
+
+  /// Starts on a disk that an earlier run left with a whole copy of [#SHARD].
+  void restart() {
+    metadata.progress = new DiskProgress(RUN - 1, 5);
+    metadata.fit.add(SHARD);
+    start();
+  }
+
+  void start() {
+    commit.beginRun(RUN, context::markReady);
+    cluster
+        .shards()
+        .restore(
+            Placement.first(FOUNDERS), metadata, ShardDigests.sum(Collections.emptyIterator()));
+    cluster.peers().restore(FOUNDERS, metadata);
+    pass(NodeContext.TICK_MILLIS);
+  }
+
+  Cluster cluster() {
+    return cluster;
+  }
+
+  Shard shard() {
+    return cluster.shard(SHARD);
+  }
+
+  /// Ticks as a node does. Peers that are connected keep up their heartbeats.
+  void pass(long millis) {
+    for (long end = nowMillis + millis; nowMillis < end; ) {
+      runDue();
+      nowMillis += NodeContext.TICK_MILLIS;
+      cluster.shards().tick();
+      cluster.peers().tick(NodeContext.TICK_MILLIS);
+      for (ScriptedPeer peer : List.of(b, c)) {
+        if (peer.connected) {
+          peer.reply(new Reply.Pulse(new DiskProgress(1, 0)));
+        }
+      }
+    }
+    runDue();
+  }
+
+  void stallDisk() {
+    diskStalls = true;
+  }
+
+  void resumeDisk() {
+    diskStalls = false;
+    stalledWrites.forEach(done -> schedule(0, done));
+    stalledWrites.clear();
+    runDue();
+  }
+
+  @Override
+  public long nowMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long epochMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    tasks.add(new Task(nowMillis + delayMillis, scheduled++, task));
+  }
+
+  @Override
+  public void write(List<Change> changes, Runnable whenDurable) {
+    if (diskStalls) {
+      stalledWrites.add(whenDurable);
+    } else {
+      schedule(0, whenDurable);
+    }
+  }
+
+  /// The node has no stories of its own.
+  @Override
+  public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
+    schedule(0, () -> then.accept(decode.apply(Collections.emptyIterator())));
+  }
+
+  @Override
+  public void copy(
+      List<String> stories,
+      String peer,
+      boolean fit,
+      BooleanSupplier isWanted,
+      Consumer<Boolean> done) {
+    copyOrders.add(new CopyOrder(stories, peer, done));
+  }
+
+  @Override
+  public boolean isCopyingBehind() {
+    return false;
+  }
+
+  @Override
+  public void tellNodes(Reply reply) {}
+
+  @Override
+  public void tellLaptops(Reply reply) {}
+
+  @Override
+  public void closeNodes() {}
+
+  private Connection dial(String url, Receiver receiver) {
+    ScriptedPeer peer = Objects.requireNonNull(Map.of("b", b, "c", c).get(url));
+    peer.receiver = receiver;
+    return peer;
+  }
+
+  private void runDue() {
+    while (!tasks.isEmpty() && tasks.element().atMillis() <= nowMillis) {
+      tasks.remove().work().run();
+    }
+  }
+}

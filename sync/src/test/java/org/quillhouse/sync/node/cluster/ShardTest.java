@@ -1,0 +1,141 @@
+package org.quillhouse.sync.node.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.protocol.Completeness;
+import org.quillhouse.sync.protocol.DiskProgress;
+import org.quillhouse.sync.protocol.Reply;
+
+/// When a home may vote and answer (R11, R13, R15 and R16).
+class ShardTest {
+  private final ClusterFixture node = new ClusterFixture();
+
+  @Test
+  void aRestartedHomeWaitsForBothOtherHomes() {
+    node.restart();
+    node.b.connect();
+    node.c.connect();
+
+    node.b.matches(Completeness.FIT);
+    node.pass(5_000);
+    assertThat(node.shard().state()).isEqualTo(ReplicaState.CATCHING_UP);
+
+    node.c.matches(Completeness.FIT);
+    assertThat(node.shard().state()).isEqualTo(ReplicaState.IN_SYNC);
+  }
+
+  @Test
+  void aRestartedHomeGoesAheadWithOneWhenTheOtherHasBeenSilentForASecond() {
+    node.restart();
+    node.b.connect();
+    node.b.matches(Completeness.FIT);
+
+    node.pass(800);
+    assertThat(node.shard().vouches()).isFalse();
+
+    node.pass(300);
+    assertThat(node.shard().vouches()).isTrue();
+  }
+
+  @Test
+  void aProofEndsWithItsConnection() {
+    node.restart();
+    node.b.connect();
+    node.c.connect();
+    node.b.matches(Completeness.FIT);
+
+    node.b.disconnect();
+    node.c.matches(Completeness.FIT);
+
+    assertThat(node.shard().vouches()).isFalse();
+  }
+
+  @Test
+  void aCopiedFolderNeverTakesSilenceForAnAnswer() {
+    node.metadata.copiedFolder = true;
+    node.restart();
+    node.b.connect();
+    node.pass(200);
+    node.b.matches(Completeness.FIT);
+
+    node.pass(60_000);
+
+    assertThat(node.shard().state()).isEqualTo(ReplicaState.RESTORED);
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.COPIED);
+  }
+
+  @Test
+  void anEmptyDiskVotesOnlyOnceItsMarkIsDurable() {
+    startEmptyAndConnect();
+    node.stallDisk();
+
+    node.b.matches(Completeness.FIT);
+    node.c.matches(Completeness.FIT);
+    assertThat(node.shard().vouches()).isFalse();
+
+    node.resumeDisk();
+    assertThat(node.shard().vouches()).isTrue();
+  }
+
+  @Test
+  void anEmptyDiskWaitsUntilItsSourcesKnowOfThisRun() {
+    node.start();
+    node.b.connect();
+    node.c.connect(DiskProgress.NONE);
+    node.b.matches(Completeness.FIT);
+    node.c.matches(Completeness.FIT);
+    assertThat(node.shard().vouches()).isFalse();
+
+    node.c.reply(new Reply.Started("a", ClusterFixture.RUN));
+
+    assertThat(node.shard().vouches()).isTrue();
+  }
+
+  @Test
+  void twoLostDisksWaitForAnOperator() {
+    startEmptyAndConnect();
+    node.b.matches(Completeness.FIT);
+    node.c.matches(Completeness.UNFIT);
+    node.pass(60_000);
+    assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
+
+    node.shard().recover();
+    node.pass(100);
+
+    assertThat(node.shard().state()).isEqualTo(ReplicaState.IN_SYNC);
+  }
+
+  @Test
+  void aDiskThatIsBehindAPeersMemoryIsCopiedAgain() {
+    node.restart();
+
+    node.b.connect(new DiskProgress(ClusterFixture.RUN - 1, 6));
+
+    assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.UNFIT);
+  }
+
+  @Test
+  void aHomeClaimsNothingUnderANewPlacementUntilThatIsDurable() {
+    node.restart();
+    node.b.connect();
+    node.c.connect();
+    node.b.matches(Completeness.FIT);
+    node.c.matches(Completeness.FIT);
+    node.stallDisk();
+
+    node.cluster().learn(node.shard().placement().replace("c", "d"));
+    node.pass(500);
+    assertThat(node.shard().vouches()).isFalse();
+
+    node.resumeDisk();
+    assertThat(node.shard().vouches()).isTrue();
+  }
+
+  private void startEmptyAndConnect() {
+    node.start();
+    node.b.connect();
+    node.c.connect();
+  }
+}

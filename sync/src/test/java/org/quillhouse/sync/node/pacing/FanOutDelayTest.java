@@ -1,0 +1,52 @@
+package org.quillhouse.sync.node.pacing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.node.env.NodeContext;
+
+class FanOutDelayTest {
+  private static final int CROWD = 45;
+
+  private final SaveLatency saveLatency = new SaveLatency();
+  private final FanOutDelay fanOutDelay = new FanOutDelay(1, saveLatency);
+  private final long quickRest = fanOutDelay.restMillis(CROWD);
+
+  @Test
+  void aCrowdIsServedLessOftenWhileSavesAreSlow() {
+    saveEachMillisecond(20);
+    assertThat(fanOutDelay.restMillis(CROWD)).isEqualTo(20);
+
+    saveEachMillisecond(1);
+    assertThat(fanOutDelay.restMillis(CROWD)).isEqualTo(quickRest);
+  }
+
+  @Test
+  void aFewReadersNeverWait() {
+    saveEachMillisecond(20);
+    assertThat(fanOutDelay.restMillis(3)).isZero();
+  }
+
+  @Test
+  void oneReportersBacklogDoesNotSlowTheCrowd() {
+    for (int edit = 0; edit < 40_000; edit++) {
+      saveLatency.onSaved(1_000, 130);
+    }
+    assertThat(fanOutDelay.restMillis(CROWD)).isEqualTo(quickRest);
+  }
+
+  @Test
+  void aSlowSpellIsForgottenOnANodeWhereNobodyTypesAnyMore() {
+    saveEachMillisecond(20);
+    for (int tick = 0; tick < 30_000 / NodeContext.TICK_MILLIS; tick++) {
+      saveLatency.tick();
+    }
+    assertThat(fanOutDelay.restMillis(CROWD)).isEqualTo(quickRest);
+  }
+
+  private void saveEachMillisecond(int waitedMillis) {
+    for (int now = 1; now <= 1_000; now++) {
+      saveLatency.onSaved(now, waitedMillis);
+    }
+  }
+}

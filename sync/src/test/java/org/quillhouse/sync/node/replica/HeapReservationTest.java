@@ -1,0 +1,55 @@
+package org.quillhouse.sync.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// A paste takes memory from its first page on, and not only once it is whole.
+class HeapReservationTest {
+  private static final Checksum CHECKSUM = new Checksum(7);
+  private static final int HALF = 1_000_000;
+  private static final Edit PASTE =
+      new Replica().insert(new Author("ana", 1), 0, "文".repeat(2 * HALF), 0);
+
+  @ParameterizedTest
+  @EnumSource(names = {"PAGE", "LOG"})
+  void aReadFromDiskGivesUpInsideAPasteForWhichThereIsNoRoom(DiskLayout.Section section) {
+    var reservation = new HeapReservation(new HeapBudget(4 << 20));
+    Iterator<Disk.Entry> halves = List.of(half(section, 0), half(section, 1)).iterator();
+
+    assertThat(LoadedReplica.read(halves, CHECKSUM, reservation, 0)).isEmpty();
+    assertThat(halves).hasNext();
+  }
+
+  @Test
+  void aDownloadThatBreaksOffInsideAPasteStillCountsAndCanBePushedOut() {
+    var replica = new StoryReplica(CHECKSUM);
+    var heapBudget = new HeapBudget(96 << 20);
+    var reservation = new HeapReservation(heapBudget);
+    assertThat(reservation.tryExpect(PASTE.weight())).isTrue();
+
+    replica.addSaved(PASTE.slice(0, HALF));
+    reservation.follow(replica);
+    reservation.trim();
+
+    assertThat(heapBudget.storiesBytes()).isGreaterThan(2L * HALF);
+    assertThat(reservation.isBig()).isTrue();
+  }
+
+  private static Disk.Entry half(DiskLayout.Section section, int index) {
+    return new Disk.Entry(
+        DiskLayout.batch("archive", section, index),
+        Batch.encode(List.of(PASTE.slice(index * HALF, (index + 1) * HALF))));
+  }
+}

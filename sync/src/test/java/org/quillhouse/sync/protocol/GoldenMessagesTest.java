@@ -1,0 +1,85 @@
+package org.quillhouse.sync.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.history.Version;
+
+/// Holds the messages between a laptop and a node to the bytes that browsers already speak. A
+/// change that fails here needs a new protocol number, not new golden files.
+class GoldenMessagesTest {
+  private static final Path FOLDER =
+      Path.of(System.getProperty("quillhouse.root"), "sync/src/test/resources/golden");
+  private static final byte[] EMPTY_BATCH = {1, 0};
+
+  @Test
+  void requestsAreWrittenAndReadByteForByte() throws IOException {
+    Version version = Version.of(Map.of(new Author("ana", -1), 2, new Author("ana", 1), 128));
+    List<Request> requests =
+        List.of(
+            new Request.Hello(1, "a.b.c"),
+            new Request.Ping(300),
+            new Request.Open(1, "budget", version),
+            new Request.Close(128),
+            new Request.More(1),
+            new Request.Offer(1, false, EMPTY_BATCH),
+            new Request.Offer(1, true, EMPTY_BATCH),
+            new Request.Upload(1, 7),
+            new Request.Here(1, new byte[] {1, 2, 3}));
+    List<byte[]> golden = read("requests.hex");
+
+    assertThat(requests.stream().map(RequestCodec::encode)).containsExactlyElementsOf(golden);
+    assertThat(golden.stream().map(RequestCodec::decode).map(RequestCodec::encode))
+        .containsExactlyElementsOf(golden);
+  }
+
+  @Test
+  void repliesAreWrittenAndReadByteForByte() throws IOException {
+    List<Presence> company =
+        List.of(new Presence(7, 2, "ana", new byte[] {1}), new Presence(-2, 3, "ben", new byte[0]));
+    List<Reply> replies =
+        List.of(
+            new Reply.Welcome(
+                "n1", "zoë", UserRole.EDITOR, List.of(new Member("n1", "a", "http://h:1"))),
+            new Reply.Rejected(false, "expired"),
+            new Reply.Pong(0),
+            new Reply.Homes(1, List.of("n1", "n2")),
+            new Reply.Chunk(1, 1L << 33, true, EMPTY_BATCH),
+            new Reply.Live(1, List.of(new Author("ana", -1))),
+            new Reply.Edits(128, EMPTY_BATCH),
+            new Reply.Saved(1, List.of(new Reply.Ack(Long.MIN_VALUE + 1, 300))),
+            new Reply.Refused(1, true, "busy"),
+            new Reply.Reopen(1),
+            new Reply.Elsewhere(1),
+            new Reply.SignedOff(1),
+            new Reply.Company(1, company),
+            new Reply.Nearer(1, "n2"),
+            new Reply.Receipt(1, 7, 300, 2),
+            new Reply.Forked(1, 7, 300),
+            new Reply.Archived(1, "a.2", false),
+            new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))));
+    List<byte[]> golden = read("replies.hex");
+
+    assertThat(replies.stream().map(ReplyCodec::encode)).containsExactlyElementsOf(golden);
+    assertThat(golden.stream().map(ReplyCodec::decode).map(ReplyCodec::encode))
+        .containsExactlyElementsOf(golden);
+  }
+
+  /// One message a line, in hex. Spaces mean nothing, and `#` starts a comment.
+  private static List<byte[]> read(String file) throws IOException {
+    return Files.readAllLines(FOLDER.resolve(file)).stream()
+        .map(line -> line.replaceAll("#.*|\\s", ""))
+        .filter(line -> !line.isEmpty())
+        .map(HexFormat.of()::parseHex)
+        .toList();
+  }
+}

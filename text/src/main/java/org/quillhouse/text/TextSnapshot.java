@@ -1,0 +1,266 @@
+package org.quillhouse.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Checks;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.AuthorLog;
+import org.quillhouse.text.history.AuthorLog.Kind;
+import org.quillhouse.text.history.AuthorLogs;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Piece;
+import org.quillhouse.text.history.Version;
+import org.quillhouse.text.order.Tombstones;
+import org.quillhouse.text.order.TreeWalk;
+
+/// A story's texts and fields as they stood at one moment. It never changes, and any thread may
+/// read it while its [History] grows.
+///
+/// Logs are only ever appended to, so it shares their arrays and costs O(authors) to make. It keeps
+/// no order. Each read of the text is one [TreeWalk], in a fifth of the memory of a [Replica].
+public final class TextSnapshot {
+  private static final int WALK_BYTES_A_SPAN = 24;
+
+  /// For the text as bytes, and as the string and the JSON that a reader may make of them.
+  private static final int TEXT_BYTES_A_SLOT = 4;
+
+  private final AuthorLogs logs;
+  private final Version version;
+  private final Supplier<List<Edit.Field>> fieldChanges;
+  private final IntUnaryOperator transactionSteps;
+
+  /// The headline and the note by their names. Every read of the body passes them, and gives the
+  /// same.
+  private volatile @Nullable Map<String, String> shortTexts;
+
+  /// @param transactionSteps the size of the transaction that a burst begins
+  private TextSnapshot(
+      AuthorLogs frozenLogs,
+      Version version,
+      Supplier<List<Edit.Field>> fieldChanges,
+      IntUnaryOperator transactionSteps) {
+    this.transactionSteps = transactionSteps;
+    logs = frozenLogs;
+    this.version = version;
+    this.fieldChanges = fieldChanges;
+  }
+
+  /// The story as it stands, for any thread to read. O(authors and notes).
+  public static TextSnapshot of(History history) {
+    return new TextSnapshot(
+        history.logs.frozenAt(AuthorLog::count),
+        history.version(),
+        history.nonTextEdits.fieldChangesNow(),
+        history.causalIndex.transactionSteps());
+  }
+
+  public Version version() {
+    return version;
+  }
+
+  /// Every field change, in an order that all replicas agree on and that puts winners last.
+  public List<Edit.Field> fieldChanges() {
+    return fieldChanges.get().stream()
+        .filter(it -> it.end() <= version.count(it.author()))
+        .toList();
+  }
+
+  /// The story as it was at `earlier`, which this must cover. Empty if that lacks a character that
+  /// its edits refer to, or ends inside a transaction, as no version does that a replica has had.
+  /// O(spans).
+  public Optional<TextSnapshot> at(Version earlier) {
+    Checks.checkArgument(version.covers(earlier), "that version has not arrived");
+    AuthorLogs cut = logs.frozenAt(log -> earlier.count(log.author));
+    return Optional.of(new TextSnapshot(cut, earlier, fieldChanges, transactionSteps))
+        .filter(TextSnapshot::isSelfContained);
+  }
+
+  /// About the memory that reading the text takes.
+  public long bytesToRead() {
+    return logs.stream()
+        .mapToLong(log ->
+            (long) WALK_BYTES_A_SPAN * log.spanCount()
+                + (long) TEXT_BYTES_A_SLOT * log.slots.count())
+        .sum();
+  }
+
+  /// The body.
+  public String text() {
+    return text(0, Integer.MAX_VALUE);
+  }
+
+  /// As much of the body as lies from `from` up to `to`. O(story).
+  public String text(int from, int to) {
+    return read(from, to).body().text();
+  }
+
+  /// The identity of the character at each position of the body, or nothing for a position outside
+  /// it. O(story).
+  public List<Optional<Id>> charactersAt(int... positions) {
+    var found =
+        new ArrayList<Optional<Id>>(Collections.nCopies(positions.length, Optional.empty()));
+    TreeWalk.visit(
+        logs,
+        new Tombstones(logs),
+        new TreeWalk.Visitor() {
+          private boolean inBody;
+          private int passed;
+
+          @Override
+          public void begin(Section section) {
+            inBody = section == Section.BODY;
+          }
+
+          @Override
+          public void visit(long piece, int rightDepth, int leftDepth) {
+            int visible = inBody ? Piece.visible(piece) : 0;
+            for (int i = 0; i < positions.length; i++) {
+              int offset = positions[i] - passed;
+              if (0 <= offset && offset < visible) {
+                long key = Piece.first(piece) + offset;
+                AuthorLog log = logs.get(Piece.author(key));
+                found.set(i, Optional.of(new Id(log.author, log.step(key))));
+              }
+            }
+            passed += visible;
+          }
+        });
+    return found;
+  }
+
+  /// The body.
+  public byte[] utf8() {
+    return read(0, Integer.MAX_VALUE).body().out.toBytes();
+  }
+
+  /// The value of each field that is not empty, with the headline and the note among them. Those
+  /// two are cut after 16,384 characters, which is far more than can be sent. It costs a walk,
+  /// unless the body has been read.
+  public SortedMap<String, String> fields() {
+    var fields = new TreeMap<String, String>();
+    fieldChanges().forEach(change -> fields.put(change.name(), change.value()));
+    Map<String, String> known = shortTexts;
+    fields.putAll(known != null ? known : read(0, 0).shortTexts());
+    fields.values().removeIf(String::isEmpty);
+    return fields;
+  }
+
+  /// A section as it would read had each author stopped after `keptSteps`. What others typed among
+  /// the words that are left out stays where it is.
+  public String textKeeping(Section section, ToIntFunction<Author> keptSteps) {
+    var whole = new Excerpt(0, Integer.MAX_VALUE);
+    walk(Map.of(section, whole), new Tombstones(logs, log -> keptSteps.applyAsInt(log.author)));
+    return whole.text();
+  }
+
+  private record Reading(Excerpt body, Map<String, String> shortTexts) {}
+
+  private Reading read(int from, int to) {
+    var body = new Excerpt(from, to);
+    var headline = new Excerpt(0, Edit.Field.MAX_VALUE_BYTES);
+    var note = new Excerpt(0, Edit.Field.MAX_VALUE_BYTES);
+    walk(
+        Map.of(Section.BODY, body, Section.HEADLINE, headline, Section.NOTE, note),
+        new Tombstones(logs));
+    var texts =
+        Map.of(
+            Section.HEADLINE.fieldName(), headline.text(), Section.NOTE.fieldName(), note.text());
+    shortTexts = texts;
+    return new Reading(body, texts);
+  }
+
+  private void walk(Map<Section, Excerpt> wanted, Tombstones tombstones) {
+    TreeWalk.visit(
+        logs,
+        tombstones,
+        new TreeWalk.Visitor() {
+          private Excerpt excerpt = new Excerpt(0, 0);
+
+          @Override
+          public void begin(Section section) {
+            excerpt = wanted.getOrDefault(section, new Excerpt(0, 0));
+            if (section == Section.BODY) {
+              excerpt.reserve(tombstones.visibleCount());
+            }
+          }
+
+          @Override
+          public void visit(long piece, int rightDepth, int leftDepth) {
+            excerpt.take(piece);
+          }
+        });
+  }
+
+  /// Gathers a range of one section from its pieces.
+  private final class Excerpt {
+    private final ByteWriter out = new ByteWriter();
+    private final int from;
+    private final int to;
+    private int position;
+
+    Excerpt(int from, int to) {
+      this.from = from;
+      this.to = to;
+    }
+
+    void reserve(int atMost) {
+      out.resize(Math.clamp((long) to - from, 0, atMost));
+    }
+
+    void take(long piece) {
+      int start = Math.max(from, position);
+      int slot = Piece.slot(Piece.first(piece)) + start - position;
+      position += Piece.visible(piece);
+      int count = Math.clamp(to, 0, position) - start;
+      if (count > 0) {
+        logs.get(Piece.author(Piece.first(piece))).characters.writeUtf8(slot, slot + count, out);
+      }
+    }
+
+    String text() {
+      return new String(out.toBytes(), UTF_8);
+    }
+  }
+
+  private boolean isSelfContained() {
+    return logs.stream()
+        .allMatch(log -> refersOnlyToWhatIsHere(log) && endsBetweenTransactions(log));
+  }
+
+  private boolean endsBetweenTransactions(AuthorLog log) {
+    for (int span = 0; span < log.spanCount(); span++) {
+      if (log.opensBurst(span)
+          && log.start(span) + transactionSteps.applyAsInt(log.burst(span)) > log.count()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean refersOnlyToWhatIsHere(AuthorLog log) {
+    for (int span = 0; span < log.spanCount(); span++) {
+      int steps = log.end(span) - log.start(span);
+      int highest = log.targetStep(span) + (log.kind(span) == Kind.DELETE_FORWARD ? steps - 1 : 0);
+      int owner = log.targetAuthor(span);
+      if (owner != AuthorLog.NOBODY && highest >= logs.get(owner).count()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

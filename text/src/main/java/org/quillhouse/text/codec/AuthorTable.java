@@ -1,0 +1,68 @@
+package org.quillhouse.text.codec;
+
+import static org.quillhouse.text.edit.Checks.checkArgument;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.quillhouse.text.edit.Author;
+
+/// Small numbers for the authors on one stream of batches, in the order of their first mention.
+///
+/// The writer and each reader keep a table, and they stay equal as long as every batch is read in
+/// order. A table grows by what its batches spell out: its owner bounds it by watching `size`. For
+/// one thread.
+public final class AuthorTable {
+  /// Up to this many authors are searched in order. Most tables are those of one small batch.
+  private static final int FEW = 8;
+
+  private final List<Author> authors = new ArrayList<>(2);
+
+  /// The numbers of the authors after the first few.
+  private final Map<Author, Integer> numbers = new HashMap<>();
+
+  public AuthorTable() {}
+
+  /// A table for a reader who joins a stream late.
+  public AuthorTable(List<Author> authors) {
+    authors.forEach(this::add);
+  }
+
+  public List<Author> authors() {
+    return List.copyOf(authors);
+  }
+
+  public int size() {
+    return authors.size();
+  }
+
+  /// The author's number, or `size()` for a newcomer.
+  int numberOf(Author author) {
+    for (int number = 0; number < Math.min(FEW, size()); number++) {
+      if (authors.get(number).equals(author)) {
+        return number;
+      }
+    }
+    Integer number = size() > FEW ? numbers.get(author) : null;
+    return number == null ? size() : number;
+  }
+
+  public Author get(int number) {
+    return authors.get(number);
+  }
+
+  void add(Author author) {
+    checkArgument(numberOf(author) == size(), "an author is listed twice");
+    if (size() >= FEW) {
+      numbers.put(author, size());
+    }
+    authors.add(author);
+  }
+
+  void truncate(int size) {
+    while (authors.size() > size) {
+      numbers.remove(authors.removeLast());
+    }
+  }
+}

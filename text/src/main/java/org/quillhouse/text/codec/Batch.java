@@ -1,0 +1,209 @@
+package org.quillhouse.text.codec;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
+import org.quillhouse.text.edit.Edit;
+
+/// A list of edits as bytes, on the wire and on disk. `docs/encoding.md` is the specification.
+///
+/// The *row* form is for live typing, where a keystroke takes about seven bytes. The *packed* form
+/// is for pages and snapshots. Decoding gives back exactly the list that was encoded.
+public final class Batch {
+  private static final int ROWS = 1;
+  private static final int PACKED = 2;
+
+  /// Below this weight deflate's tables cost more than they save.
+  private static final int LEAST_PACKED_WEIGHT = 512;
+
+  /// A column this long pays for Huffman tables of its own.
+  private static final int OWN_BLOCK_BYTES = 256;
+
+  /// Deflate cannot shrink anything more than this.
+  private static final int BEST_DEFLATE_RATIO = 1032;
+
+  /// What a packed batch may inflate to, for each unit of its weight.
+  private static final int INFLATED_BYTES_PER_WEIGHT = 4;
+
+  private Batch() {}
+
+  /// The row form, standing alone.
+  public static byte[] encode(List<? extends Edit> edits) {
+    return encode(edits, new AuthorTable());
+  }
+
+  /// The row form. It spells out only the authors that are new to `table`, and adds them to it.
+  public static byte[] encode(List<? extends Edit> edits, AuthorTable table) {
+    var out = new ByteWriter();
+    out.writeByte(ROWS);
+    out.writeVarint(edits.size());
+    edits.forEach(new EditWriter(Columns.allIn(out), table)::write);
+    return out.toBytes();
+  }
+
+  /// The smallest form that stands alone.
+  public static byte[] pack(List<? extends Edit> edits) {
+    long weight = edits.stream().mapToLong(Edit::weight).sum();
+    if (weight < LEAST_PACKED_WEIGHT) {
+      return encode(edits);
+    }
+    var columns = Columns.from(ByteWriter::new);
+    edits.forEach(new EditWriter(columns, new AuthorTable())::write);
+    long inflatedBytes = columns.inOrder().stream().mapToLong(ByteWriter::size).sum();
+    if (inflatedBytes > INFLATED_BYTES_PER_WEIGHT * weight) {
+      // Mostly long names. A reader would take it for a bomb.
+      return encode(edits);
+    }
+    var out = new ByteWriter();
+    out.writeByte(PACKED);
+    out.writeVarint(edits.size());
+    columns.inOrder().forEach(column -> out.writeVarint(column.size()));
+    out.writeBytes(deflate(columns));
+    return out.toBytes();
+  }
+
+  /// Reads a batch that stands alone.
+  ///
+  /// @throws MalformedException if the bytes are bad, or the edits weigh more than `maxWeight`
+  public static List<Edit> decode(byte[] bytes, int maxWeight) {
+    return decode(bytes, new AuthorTable(), maxWeight);
+  }
+
+  /// Reads either form. The packed form does not use `table`, and an error leaves it unchanged.
+  ///
+  /// @throws MalformedException if the bytes are bad, or the edits weigh more than `maxWeight`
+  public static List<Edit> decode(byte[] bytes, AuthorTable table, int maxWeight) {
+    var edits = new ArrayList<Edit>(1);
+    decode(
+        bytes,
+        table,
+        maxWeight,
+        in -> {
+          Edit edit = in.edit();
+          edits.add(edit);
+          return edit.weight();
+        });
+    return edits;
+  }
+
+  public interface Taker {
+    /// Takes the edit that `in` has advanced to, and returns its weight.
+    int take(EditReader in);
+  }
+
+  /// Hands over each edit as it is read, so `each` may have had some when an error is found.
+  public static void decode(byte[] bytes, AuthorTable table, int maxWeight, Taker each) {
+    var in = new ByteReader(bytes);
+    int form = in.readByte();
+    if (form != ROWS && form != PACKED) {
+      throw new MalformedException("batch format " + form + " is unknown");
+    }
+    int count = in.readInt();
+    if (count > maxWeight / Edit.BASE_WEIGHT) {
+      throw tooHeavy(maxWeight);
+    }
+    int authorsBefore = table.size();
+    try {
+      if (form == ROWS) {
+        read(new EditReader(Columns.allIn(in), table), count, maxWeight, each);
+      } else {
+        Columns<ByteReader> columns = inflate(in, maxWeight);
+        read(new EditReader(columns, new AuthorTable()), count, maxWeight, each);
+        columns.inOrder().forEach(ByteReader::expectEnd);
+      }
+      in.expectEnd();
+    } catch (MalformedException | IllegalArgumentException e) {
+      table.truncate(authorsBefore);
+      throw new MalformedException("bad batch: " + e.getMessage(), e);
+    }
+  }
+
+  /// About the memory that it takes to make a batch's edits into a text, from its first bytes.
+  public static long bytesToBuild(byte[] batch) {
+    var in = new ByteReader(batch);
+    int form = in.readByte();
+    long edits = in.readInt();
+    long plainBytes =
+        form == PACKED
+            ? Columns.from(in::readInt).inOrder().stream().mapToLong(size -> size).sum()
+            : batch.length;
+    return 4 * plainBytes + 60 * edits;
+  }
+
+  private static void read(EditReader reader, int count, int maxWeight, Taker each) {
+    long weight = 0;
+    for (int done = 0; done < count; done++) {
+      reader.advance();
+      weight += each.take(reader);
+      if (weight > maxWeight) {
+        throw tooHeavy(maxWeight);
+      }
+    }
+  }
+
+  private static byte[] deflate(Columns<ByteWriter> columns) {
+    var out = new ByteWriter();
+    var chunk = new byte[16 * 1024];
+    try (var deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, true)) {
+      for (ByteWriter column : columns.inOrder()) {
+        boolean isLong = column.size() >= OWN_BLOCK_BYTES;
+        // Looking for repeats among scattered numbers takes time, and makes them larger.
+        boolean isScattered =
+            column == columns.heads() || column == columns.sawSteps() || column == columns.sizes();
+        deflater.setStrategy(
+            isLong && isScattered ? Deflater.HUFFMAN_ONLY : Deflater.DEFAULT_STRATEGY);
+        // A new strategy takes effect at the next call, which must bring no input.
+        drain(deflater, Deflater.NO_FLUSH, chunk, out);
+        deflater.setInput(column.toBytes());
+        drain(deflater, isLong ? Deflater.SYNC_FLUSH : Deflater.NO_FLUSH, chunk, out);
+      }
+      deflater.finish();
+      while (!deflater.finished()) {
+        out.writeRaw(chunk, deflater.deflate(chunk));
+      }
+    }
+    return out.toBytes();
+  }
+
+  private static void drain(Deflater deflater, int flush, byte[] chunk, ByteWriter out) {
+    int written;
+    do {
+      written = deflater.deflate(chunk, 0, chunk.length, flush);
+      out.writeRaw(chunk, written);
+    } while (written == chunk.length || !deflater.needsInput());
+  }
+
+  private static Columns<ByteReader> inflate(ByteReader in, int maxWeight) {
+    List<Integer> sizes = Columns.from(in::readInt).inOrder();
+    long total = sizes.stream().mapToLong(size -> size).sum();
+    ByteBuffer deflated = in.readView(in.readInt());
+    if (total > Math.min((long) INFLATED_BYTES_PER_WEIGHT * maxWeight, 1 << 30)) {
+      throw tooHeavy(maxWeight);
+    }
+    if (total > (long) BEST_DEFLATE_RATIO * deflated.remaining()) {
+      throw new MalformedException("the columns are shorter than stated");
+    }
+    // The spare byte shows a stream that runs on, and lets one that does not reach its end.
+    var inflated = new byte[(int) total + 1];
+    try (var inflater = new Inflater(true)) {
+      inflater.setInput(deflated);
+      if (inflater.inflate(inflated) != total
+          || !inflater.finished()
+          || inflater.getRemaining() > 0) {
+        throw new MalformedException("the columns are not as long as stated");
+      }
+    } catch (DataFormatException e) {
+      throw new MalformedException("the columns do not inflate", e);
+    }
+    var all = new ByteReader(inflated);
+    var size = sizes.iterator();
+    return Columns.from(() -> all.readSection(size.next()));
+  }
+
+  private static MalformedException tooHeavy(int maxWeight) {
+    return new MalformedException("the edits weigh more than " + maxWeight);
+  }
+}

@@ -1,0 +1,104 @@
+package org.quillhouse.text.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.quillhouse.text.edit.Checks.checkArgument;
+
+import java.util.Arrays;
+import org.quillhouse.text.edit.Author;
+
+/// Writes the primitives of `docs/encoding.md` into a growing array. For one thread.
+public final class ByteWriter {
+  private byte[] bytes = new byte[32];
+  private int size;
+
+  /// Writes the low eight bits of `value`.
+  public void writeByte(int value) {
+    makeRoom(1);
+    bytes[size++] = (byte) value;
+  }
+
+  /// Seven bits a byte, lowest first.
+  public void writeVarint(long value) {
+    checkArgument(value >= 0, "a varint is negative");
+    makeRoom(9);
+    long rest = value;
+    for (; rest >= 0x80; rest >>>= 7) {
+      bytes[size++] = (byte) (rest | 0x80);
+    }
+    bytes[size++] = (byte) rest;
+  }
+
+  /// A varint in which 0, -1, 1, -2 are 0, 1, 2, 3.
+  public void writeSigned(long value) {
+    writeVarint((value << 1) ^ (value >> 63));
+  }
+
+  /// Eight bytes, highest first.
+  public void writeLong(long value) {
+    makeRoom(8);
+    for (int shift = 56; shift >= 0; shift -= 8) {
+      bytes[size++] = (byte) (value >>> shift);
+    }
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeString(String value) {
+    writeBytes(value.getBytes(UTF_8));
+  }
+
+  /// The length, then the bytes.
+  public void writeBytes(byte[] value) {
+    writeVarint(value.length);
+    writeRaw(value, value.length);
+  }
+
+  public void writeAuthor(Author author) {
+    writeString(author.user());
+    writeLong(author.nonce());
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public byte[] toBytes() {
+    // A full array is never written to again.
+    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+  }
+
+  void writeRaw(byte[] value, int length) {
+    makeRoom(length);
+    System.arraycopy(value, 0, bytes, size, length);
+    size += length;
+  }
+
+  public int capacity() {
+    return bytes.length;
+  }
+
+  public void resize(int capacity) {
+    bytes = Arrays.copyOf(bytes, capacity);
+  }
+
+  /// Reads what has been written so far, without copying it.
+  public ByteReader readerAt(int offset) {
+    return new ByteReader(bytes, offset, size);
+  }
+
+  /// What has been written so far, in the same array, for reading only.
+  public ByteWriter frozen() {
+    var frozen = new ByteWriter();
+    frozen.bytes = bytes;
+    frozen.size = size;
+    return frozen;
+  }
+
+  private void makeRoom(int more) {
+    if (more > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2 + 32));
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package org.quillhouse.text.codec;
+
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.Author;
+
+/// Makes an author who is read again and again one object, so that reading allocates nothing, and
+/// comparing is mostly a matter of two addresses.
+///
+/// It is only a cache of values: a newcomer takes the place of whoever had its slot, and nothing
+/// depends on a hit. Any thread may call it, without a lock, since authors are immutable.
+final class DecodedAuthors {
+  private static final int SLOTS = 1 << 14;
+  private static final @Nullable Author[] BY_NONCE = new Author[SLOTS];
+
+  /// A hint that saves a stranger the visit to whoever has its slot.
+  private static final long[] NONCES = new long[SLOTS];
+
+  private DecodedAuthors() {}
+
+  /// The known author with this nonce, whose name the caller must still compare.
+  static @Nullable Author withNonce(long nonce) {
+    Author known = NONCES[slot(nonce)] == nonce ? BY_NONCE[slot(nonce)] : null;
+    return known != null && known.nonce() == nonce ? known : null;
+  }
+
+  static Author shared(Author author) {
+    Author known = withNonce(author.nonce());
+    if (known != null && known.equals(author)) {
+      return known;
+    }
+    BY_NONCE[slot(author.nonce())] = author;
+    NONCES[slot(author.nonce())] = author.nonce();
+    return author;
+  }
+
+  private static int slot(long nonce) {
+    return Long.hashCode(nonce) & (SLOTS - 1);
+  }
+}

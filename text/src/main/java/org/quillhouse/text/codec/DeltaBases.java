@@ -1,0 +1,48 @@
+package org.quillhouse.text.codec;
+
+/// Where each author's last edit in one batch ended, by the author's number in the table. Steps are
+/// encoded as distances from there.
+///
+/// It is a hash table so that a batch of one keystroke costs the same however many authors the
+/// stream has.
+final class DeltaBases {
+  /// Pairs of an author's number plus one, and a step; zero marks a free pair.
+  private int[] pairs = new int[8];
+
+  private int size;
+
+  /// Zero for an author with no edit in the batch so far.
+  int get(int author) {
+    return pairs[find(author) + 1];
+  }
+
+  void set(int author, int step) {
+    int i = find(author);
+    pairs[i + 1] = step;
+    if (pairs[i] == 0) {
+      pairs[i] = author + 1;
+      if (4 * ++size > pairs.length) {
+        grow();
+      }
+    }
+  }
+
+  private int find(int author) {
+    int mask = pairs.length - 1;
+    int i = ((author * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask)) & ~1;
+    while (pairs[i] != 0 && pairs[i] != author + 1) {
+      i = (i + 2) & mask;
+    }
+    return i;
+  }
+
+  private void grow() {
+    int[] old = pairs;
+    pairs = new int[4 * old.length];
+    for (int i = 0; i < old.length; i += 2) {
+      if (old[i] != 0) {
+        System.arraycopy(old, i, pairs, find(old[i] - 1), 2);
+      }
+    }
+  }
+}

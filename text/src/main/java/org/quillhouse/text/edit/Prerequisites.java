@@ -1,0 +1,58 @@
+package org.quillhouse.text.edit;
+
+import org.jspecify.annotations.Nullable;
+
+/// Rule R3: an edit applies after its author's earlier steps and all that it refers to, and it is
+/// valid if what it takes for characters are characters. Nothing else counts, so all replicas
+/// agree.
+public final class Prerequisites {
+  private static final ApplyResult DUPLICATE = new ApplyResult.Duplicate();
+
+  private Prerequisites() {}
+
+  /// Changes nothing: `Applied` means that its edit, which is the part not yet known, may be
+  /// applied.
+  public static ApplyResult check(Edit offered, KnownSteps known) {
+    int have = known.count(offered.author());
+    if (offered.number() > have) {
+      return new ApplyResult.Missing(new Id(offered.author(), offered.number() - 1));
+    }
+    if (offered.number() < have && offered.end() <= have) {
+      return DUPLICATE;
+    }
+    Edit edit = offered.number() == have ? offered : offered.slice(have, offered.end());
+    CausalStamp stamp = edit.stamp();
+    if (stamp != null) {
+      for (int i = 0; i < stamp.saw().size(); i++) {
+        Id seen = stamp.saw().get(i);
+        if (known.count(seen.author()) <= seen.number()) {
+          return new ApplyResult.Missing(seen);
+        }
+      }
+    }
+    ApplyResult obstacle =
+        switch (edit) {
+          case Edit.Insert insert -> {
+            Id parent = insert.parent();
+            yield parent == null
+                ? null
+                : obstacle(known, parent.author(), parent.number(), parent.number() + 1);
+          }
+          case Edit.Delete delete -> {
+            IdRange target = delete.target();
+            yield obstacle(known, target.author(), target.from(), target.to());
+          }
+          case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> null;
+        };
+    return obstacle != null ? obstacle : new ApplyResult.Applied(edit);
+  }
+
+  private static @Nullable ApplyResult obstacle(KnownSteps known, Author author, int from, int to) {
+    if (known.count(author) < to) {
+      return new ApplyResult.Missing(new Id(author, to - 1));
+    }
+    return known.areCharacters(author, from, to)
+        ? null
+        : new ApplyResult.Invalid("it refers to a step of " + author + " that is not a character");
+  }
+}

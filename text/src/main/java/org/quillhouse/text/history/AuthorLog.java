@@ -1,0 +1,248 @@
+package org.quillhouse.text.history;
+
+import java.util.Arrays;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.edit.Author;
+
+/// One author's steps, packed as *spans*: steps that could have been a single edit.
+///
+/// A span is five ints and the characters are bytes, so there is no object for an edit, let alone
+/// for a character. Other authors are named by their index in the [History] that owns this log.
+public final class AuthorLog {
+  /// The target author of a span at a root, or of one with no target.
+  public static final int NOBODY = -1;
+
+  /// What a span does to its target. Later steps of an insert each follow the one before.
+  public enum Kind {
+    INSERT_RIGHT,
+    INSERT_LEFT,
+    DELETE_FORWARD,
+    DELETE_BACKWARD,
+    /// An edit that is not text. Its target step is its place in the history's [NonTextEdits].
+    NOTE
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final int KIND_BITS = 3;
+  private static final int OBJECTS_BYTES = 400;
+  private static final int WORTH_RESERVING = 8;
+
+  private static final int START = 0;
+  private static final int TARGET_AUTHOR_AND_KIND = 1;
+  private static final int TARGET_STEP = 2;
+  private static final int ARRIVAL = 3;
+  private static final int BURST = 4;
+  private static final int STRIDE = 5;
+
+  public final Author author;
+  public final int index;
+  public final CharacterSlots slots;
+  public final Characters characters;
+
+  private int count;
+  private int[] spans = new int[STRIDE];
+  private int spanCount;
+
+  /// What this author's stamps and notes take, which are kept elsewhere.
+  private long bytesElsewhere;
+
+  AuthorLog(Author author, int index) {
+    this.author = author;
+    this.index = index;
+    slots = new CharacterSlots();
+    characters = new Characters();
+  }
+
+  /// The first `count` steps of `log`, in its own arrays. Nothing may be added to this one. What is
+  /// added to `log` changes none of these steps, so another thread may read them meanwhile.
+  AuthorLog(AuthorLog log, int count) {
+    author = log.author;
+    index = log.index;
+    slots = new CharacterSlots(log.slots);
+    characters = new Characters(log.characters);
+    this.count = count;
+    spans = log.spans;
+    spanCount = count == 0 ? 0 : log.spanOf(count - 1) + 1;
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public int spanCount() {
+    return spanCount;
+  }
+
+  long sizeBytes() {
+    return OBJECTS_BYTES
+        + author.user().length()
+        + characters.sizeBytes()
+        + (long) Integer.BYTES * spans.length
+        + slots.sizeBytes()
+        + bytesElsewhere;
+  }
+
+  void countBytesElsewhere(int bytes) {
+    bytesElsewhere += bytes;
+  }
+
+  /// Starts an empty span, which the caller extends at once.
+  void open(Kind kind, int targetAuthor, int targetStep, int arrival, int burst) {
+    int at = spanCount * STRIDE;
+    if (at == spans.length) {
+      spans = Arrays.copyOf(spans, (spanCount + spanCount / 4 + 2) * STRIDE);
+    }
+    spans[at + START] = count;
+    spans[at + TARGET_AUTHOR_AND_KIND] = (targetAuthor << KIND_BITS) | kind.ordinal();
+    spans[at + TARGET_STEP] = targetStep;
+    spans[at + ARRIVAL] = arrival;
+    spans[at + BURST] = burst;
+    spanCount++;
+  }
+
+  void extendWithText(String text, int length) {
+    characters.put(slots.add(count, length), text, length);
+    count += length;
+  }
+
+  void extendWithAscii(ByteReader text, int length) {
+    characters.put(slots.add(count, length), text, length);
+    count += length;
+  }
+
+  /// Makes room for `factor` times the present spans, in one step and not in many.
+  void reserve(double factor) {
+    if (spanCount >= WORTH_RESERVING && factor * spanCount * STRIDE > spans.length) {
+      spans = Arrays.copyOf(spans, STRIDE * (int) (factor * spanCount));
+    }
+  }
+
+  /// Gives back room that was reserved and not used, if it is more than growing would have left.
+  void trim() {
+    if (spans.length > (spanCount + spanCount / 4 + 2) * STRIDE) {
+      spans = Arrays.copyOf(spans, (spanCount + spanCount / 16) * STRIDE);
+    }
+  }
+
+  void extendWithHoles(int length) {
+    count += length;
+  }
+
+  /// A delete of one character has no direction until a second follows it.
+  void turnLastSpanBackward() {
+    int span = spanCount - 1;
+    spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] =
+        (targetAuthor(span) << KIND_BITS) | Kind.DELETE_BACKWARD.ordinal();
+  }
+
+  public boolean isCharacter(int step) {
+    return 0 <= step && slots.isCharacter(step);
+  }
+
+  boolean areCharacters(int from, int to) {
+    return slots.areCharacters(from, to);
+  }
+
+  /// The [Piece] key of the character that `step` inserted.
+  public long key(int step) {
+    return Piece.key(index, slots.slotOf(step));
+  }
+
+  /// The step that inserted the character with `key`, which must be this author's.
+  public int step(long key) {
+    return slots.stepOf(Piece.slot(key));
+  }
+
+  /// What the steps from `from` up to `to` inserted. They must all be characters.
+  public String text(int from, int to) {
+    int slot = slots.slotOf(from);
+    return characters.text(slot, slot + to - from);
+  }
+
+  /// The span that holds `step`, in O(log spans after it), since most steps asked about are recent.
+  int spanOf(int step) {
+    int high = spanCount;
+    int low = high - 1;
+    for (int leap = 1; low > 0 && start(low) > step; leap *= 2) {
+      high = low;
+      low = Math.max(0, low - leap);
+    }
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (start(middle) <= step) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  public int start(int span) {
+    return spans[span * STRIDE + START];
+  }
+
+  public int end(int span) {
+    return span + 1 == spanCount ? count : start(span + 1);
+  }
+
+  public Kind kind(int span) {
+    return KINDS[spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] & ((1 << KIND_BITS) - 1)];
+  }
+
+  public boolean isInsert(int span) {
+    return kind(span) == Kind.INSERT_RIGHT || kind(span) == Kind.INSERT_LEFT;
+  }
+
+  public boolean isDelete(int span) {
+    return kind(span) == Kind.DELETE_FORWARD || kind(span) == Kind.DELETE_BACKWARD;
+  }
+
+  public int targetAuthor(int span) {
+    return spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] >> KIND_BITS;
+  }
+
+  /// What the span's first step refers to. At a root, it is the number of the `Section`.
+  public int targetStep(int span) {
+    return spans[span * STRIDE + TARGET_STEP];
+  }
+
+  /// The lowest step that a delete span's steps from `from` up to `to` delete.
+  public int lowestDeleted(int span, int from, int to) {
+    return kind(span) == Kind.DELETE_FORWARD
+        ? targetStep(span) + (from - start(span))
+        : targetStep(span) - (to - 1 - start(span));
+  }
+
+  /// The span's place among all of the story's spans. Whatever it refers to came earlier.
+  int arrival(int span) {
+    return spans[span * STRIDE + ARRIVAL];
+  }
+
+  /// The burst that the span is part of, as [CausalIndex] names it.
+  public int burst(int span) {
+    return spans[span * STRIDE + BURST];
+  }
+
+  /// The span that opens `burst`, which must be this author's. Bursts rise from span to span.
+  int firstSpanOf(int burst) {
+    int low = 0;
+    for (int high = spanCount - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (burst(middle) < burst) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  int lastBurst() {
+    return spanCount == 0 ? CausalIndex.NONE : burst(spanCount - 1);
+  }
+
+  public boolean opensBurst(int span) {
+    return burst(span) != (span == 0 ? CausalIndex.NONE : burst(span - 1));
+  }
+}

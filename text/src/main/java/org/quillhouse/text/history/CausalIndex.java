@@ -1,0 +1,264 @@
+package org.quillhouse.text.history;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Id;
+
+/// One story's stamps, and what follows from them: Lamport times, and who had seen what.
+///
+/// A burst is named by the offset of its stamp, which is kept as about ten bytes of varints. Its
+/// Lamport time is one more than the highest among the bursts that it saw and its author's previous
+/// one. That is worked out here and never sent, so it cannot be forged.
+///
+/// The *frontier* is the authors whose latest burst no other burst has named, newest first. It is
+/// what the next stamp made here has to say. Adding a stamp costs O(its length).
+public final class CausalIndex {
+  /// The burst of steps that no stamp precedes. Its times are zero.
+  static final int NONE = -1;
+
+  /// A burst lasts no longer than this, so that the times shown to people are about right.
+  private static final int LONGEST_SECONDS = 10;
+
+  /// After this long, an edit in a new place is worth a new time even if nobody else has typed.
+  private static final int PAUSE_SECONDS = 3;
+
+  /// A frontier that is too long for a stamp cannot be told exactly, so it is told cheaply.
+  private static final int SAW_IN_A_CROWD = 4;
+
+  /// A stamp looks for steps that none has named among this many of the newest authors.
+  private static final int AUTHORS_SEARCHED = 1024;
+
+  // What is kept for each author: the latest burst, the links of the frontier, and how many steps
+  // stamps have named.
+  private static final int START = 0;
+  private static final int LAMPORT = 1;
+  private static final int OLDER = 2;
+  private static final int NEWER = 3;
+  private static final int NAMED = 4;
+  private static final int STRIDE = 5;
+  private static final int END = -1;
+  private static final int OUTSIDE = -2;
+
+  private final AuthorLogs logs;
+  private final ByteWriter stamps = new ByteWriter();
+  private long firstSeconds;
+  private int[] latest = {};
+  private long[] latestSeconds = {};
+  private int newest = END;
+
+  CausalIndex(AuthorLogs logs) {
+    this.logs = logs;
+  }
+
+  /// Opens a burst at `log`'s next step, and returns its name.
+  int open(AuthorLog log, CausalStamp stamp) {
+    var saw = new int[2 * stamp.saw().size()];
+    for (int i = 0; i < stamp.saw().size(); i++) {
+      saw[2 * i] = logs.of(stamp.saw().get(i).author()).index;
+      saw[2 * i + 1] = stamp.saw().get(i).number();
+    }
+    return open(log, stamp.epochSeconds(), saw, stamp.saw().size(), stamp.transactionSteps());
+  }
+
+  /// @param saw starts with `sawCount` pairs of a log's index and a step
+  int open(AuthorLog log, long epochSeconds, int[] saw, int sawCount, int transactionSteps) {
+    makeRoom();
+    int burst = stamps.size();
+    if (burst == 0) {
+      firstSeconds = epochSeconds;
+    }
+    int lamport = latest[log.index * STRIDE + LAMPORT];
+    for (int i = 0; i < sawCount; i++) {
+      lamport = Math.max(lamport, see(saw[2 * i], saw[2 * i + 1]));
+    }
+    stamps.writeVarint(lamport + 1L);
+    stamps.writeVarint(transactionSteps);
+    stamps.writeSigned(epochSeconds - firstSeconds);
+    stamps.writeByte(sawCount);
+    for (int i = 0; i < 2 * sawCount; i++) {
+      stamps.writeVarint(saw[i]);
+    }
+    // The array grows by half at a time.
+    log.countBytesElsewhere(3 * (stamps.size() - burst) / 2);
+    latest[log.index * STRIDE + START] = log.count();
+    latest[log.index * STRIDE + LAMPORT] = lamport + 1;
+    latestSeconds[log.index] = epochSeconds;
+    leaveFrontier(log.index);
+    joinFrontier(log.index);
+    return burst;
+  }
+
+  /// Makes room for `factor` times the present stamps, in one step and not in many.
+  void reserve(double factor) {
+    stamps.resize(Math.max(stamps.capacity(), (int) (factor * stamps.size())));
+  }
+
+  /// Gives back room that was reserved and not used, if it is more than growing would have left.
+  void trim() {
+    if (stamps.capacity() > stamps.size() + stamps.size() / 2 + 64) {
+      stamps.resize(stamps.size() + stamps.size() / 16);
+    }
+  }
+
+  CausalStamp stamp(int burst) {
+    ByteReader in = stamps.readerAt(burst);
+    in.readVarint();
+    int transactionSteps = in.readInt();
+    long seconds = firstSeconds + in.readSigned();
+    var saw = new Id[in.readByte()];
+    for (int i = 0; i < saw.length; i++) {
+      saw[i] = new Id(logs.get(in.readInt()).author, in.readInt());
+    }
+    return new CausalStamp(seconds, List.of(saw), transactionSteps);
+  }
+
+  /// The size of the transaction that each burst so far begins, or 0. Any thread may ask.
+  public IntUnaryOperator transactionSteps() {
+    ByteWriter frozen = stamps.frozen();
+    return burst -> {
+      ByteReader in = frozen.readerAt(burst);
+      in.readVarint();
+      return in.readInt();
+    };
+  }
+
+  int lamport(int burst) {
+    return burst == NONE ? 0 : stamps.readerAt(burst).readInt();
+  }
+
+  /// Whether the next edit in `log`, which is null for a new author, must open a new burst.
+  public boolean isStampDue(@Nullable AuthorLog log, long epochSeconds, boolean continuesLastEdit) {
+    if (log == null || log.lastBurst() == NONE) {
+      return true;
+    }
+    long age = Math.abs(epochSeconds - latestSeconds[log.index]);
+    boolean nothingSince = newest == log.index;
+    return continuesLastEdit ? age >= LONGEST_SECONDS : !nothingSince || age >= PAUSE_SECONDS;
+  }
+
+  /// A stamp that names `rival`'s latest burst, if there is a rival, then the frontier, and then
+  /// the ends of bursts that were named only in part.
+  public CausalStamp newStamp(Author author, long epochSeconds, @Nullable Author rival) {
+    var saw = new ArrayList<Id>(2);
+    if (rival != null && !rival.equals(author)) {
+      saw.add(new Id(rival, logs.of(rival).count() - 1));
+    }
+    for (int i = newest;
+        i != END && saw.size() <= CausalStamp.MAX_SAW;
+        i = latest[i * STRIDE + OLDER]) {
+      AuthorLog other = logs.get(i);
+      if (!other.author.equals(author) && !other.author.equals(rival)) {
+        saw.add(new Id(other.author, other.count() - 1));
+      }
+    }
+    if (saw.size() > CausalStamp.MAX_SAW) {
+      saw.subList(SAW_IN_A_CROWD, saw.size()).clear();
+    }
+    addUnnamedSteps(saw, author, epochSeconds);
+    return new CausalStamp(epochSeconds, saw);
+  }
+
+  /// A burst leaves the frontier once any of it is named, and may go on. Unless its end is named
+  /// too, the editor's review takes it for unseen. In a crowd that waits until the burst is over.
+  private void addUnnamedSteps(List<Id> saw, Author author, long epochSeconds) {
+    var recent = new ArrayList<Id>(0);
+    int end = Math.min(logs.size(), latestSeconds.length);
+    for (int i = Math.max(0, logs.size() - AUTHORS_SEARCHED); i < end; i++) {
+      AuthorLog other = logs.get(i);
+      boolean isOver = Math.abs(epochSeconds - latestSeconds[i]) >= LONGEST_SECONDS;
+      boolean hasRoom = isOver ? saw.size() < CausalStamp.MAX_SAW : recent.size() <= SAW_IN_A_CROWD;
+      if (hasRoom && latest[i * STRIDE + NAMED] < other.count() && other.lastBurst() != NONE) {
+        var last = new Id(other.author, other.count() - 1);
+        if (!other.author.equals(author) && !saw.contains(last)) {
+          (isOver ? saw : recent).add(last);
+        }
+      }
+    }
+    if (saw.size() + recent.size() <= SAW_IN_A_CROWD) {
+      saw.addAll(recent);
+    }
+  }
+
+  /// Whether stamps lead from the burst of `later` back to the burst of `earlier`. It costs O(spans
+  /// between the two), because nothing with a lower Lamport time can lead there.
+  boolean leadsTo(Id later, Id earlier) {
+    AuthorLog goal = logs.of(earlier.author());
+    int goalBurst = goal.burst(goal.spanOf(earlier.number()));
+    int floor = lamport(goalBurst);
+    var spansVisited = new int[logs.size()];
+    var pending = new ArrayDeque<>(List.of(later));
+    while (!pending.isEmpty()) {
+      Id id = pending.remove();
+      AuthorLog log = logs.of(id.author());
+      int top = log.spanOf(id.number());
+      if (log == goal && log.burst(top) >= goalBurst) {
+        return true;
+      }
+      for (int span = top;
+          span >= spansVisited[log.index] && lamport(log.burst(span)) > floor;
+          span--) {
+        if (log.opensBurst(span)) {
+          pending.addAll(stamp(log.burst(span)).saw());
+        }
+      }
+      spansVisited[log.index] = Math.max(spansVisited[log.index], top + 1);
+    }
+    return false;
+  }
+
+  /// A new stamp names `author`'s `step`. Returns the Lamport time of its burst.
+  private int see(int author, int step) {
+    latest[author * STRIDE + NAMED] = Math.max(latest[author * STRIDE + NAMED], step + 1);
+    if (latest[author * STRIDE + START] <= step) {
+      leaveFrontier(author);
+      return latest[author * STRIDE + LAMPORT];
+    }
+    AuthorLog log = logs.get(author);
+    return lamport(log.burst(log.spanOf(step)));
+  }
+
+  private void makeRoom() {
+    int before = latest.length;
+    if (before < logs.size() * STRIDE) {
+      latest = Arrays.copyOf(latest, Math.max(logs.size() * STRIDE, 2 * before));
+      latestSeconds = Arrays.copyOf(latestSeconds, latest.length / STRIDE);
+      for (int at = before; at < latest.length; at += STRIDE) {
+        latest[at + NEWER] = OUTSIDE;
+      }
+    }
+  }
+
+  private void joinFrontier(int author) {
+    latest[author * STRIDE + OLDER] = newest;
+    latest[author * STRIDE + NEWER] = END;
+    if (newest != END) {
+      latest[newest * STRIDE + NEWER] = author;
+    }
+    newest = author;
+  }
+
+  private void leaveFrontier(int author) {
+    int older = latest[author * STRIDE + OLDER];
+    int newer = latest[author * STRIDE + NEWER];
+    if (newer == OUTSIDE) {
+      return;
+    }
+    if (newer == END) {
+      newest = older;
+    } else {
+      latest[newer * STRIDE + OLDER] = older;
+    }
+    if (older != END) {
+      latest[older * STRIDE + NEWER] = newer;
+    }
+    latest[author * STRIDE + NEWER] = OUTSIDE;
+  }
+}

@@ -1,0 +1,86 @@
+package org.quillhouse.text.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.text.HostileHistory;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Edit;
+
+/// Reading a page straight into a history must be the same as decoding it and applying each edit.
+public class PageLoaderTest {
+  private static final int MAX_WEIGHT = 100_000;
+
+  @Test
+  void aPageWholeOrDamagedDoesWhatItsEditsWouldOneByOne() {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new Random(seed);
+      List<Edit> edits = HostileHistory.generate(random, 60);
+      List<Edit> known = edits.subList(0, 40);
+      // It may overlap what is known, or leave a gap.
+      List<Edit> next = HostileHistory.recut(random, edits.subList(random.nextInt(37, 42), 60));
+      checkAgainstEditByEdit(known, Batch.pack(next));
+      for (int damages = 0; damages < 100; damages++) {
+        byte[] page = Batch.encode(next);
+        int at = random.nextInt(page.length);
+        page[at] =
+            (byte) (random.nextBoolean() ? page[at] + 1 : page[at] ^ (1 << random.nextInt(8)));
+        checkAgainstEditByEdit(known, page);
+      }
+    }
+  }
+
+  @Test
+  void roomThatWasMadeForADownloadThatNeverCameIsGivenBack() {
+    var history = new History();
+    List<Edit> edits = HostileHistory.generate(new Random(1), 5_000);
+    edits.forEach(history::apply);
+    List<Edit> before = history.lacking(Version.EMPTY, Integer.MAX_VALUE);
+    long bytes = history.sizeBytes();
+
+    history.expect(Long.MAX_VALUE);
+    assertThat(history.sizeBytes()).isBetween(2 * bytes, 5 * bytes);
+
+    history.expect(0);
+    assertThat(history.sizeBytes()).isLessThan(bytes + bytes / 10);
+    assertThat(history.lacking(Version.EMPTY, Integer.MAX_VALUE)).isEqualTo(before);
+  }
+
+  public static void checkAgainstEditByEdit(List<Edit> known, byte[] page) {
+    var slow = new History();
+    var quick = new History();
+    known.forEach(slow::apply);
+    known.forEach(quick::apply);
+
+    boolean slowTook =
+        takes(() -> Batch.decode(page, new AuthorTable(), MAX_WEIGHT, oneByOne(slow)));
+
+    assertThat(takes(() -> quick.applyPage(page, MAX_WEIGHT, new TransactionAssembler(quick))))
+        .isEqualTo(slowTook);
+    assertThat(quick.weight()).isEqualTo(slow.weight());
+    assertThat(quick.lacking(Version.EMPTY, Integer.MAX_VALUE))
+        .isEqualTo(slow.lacking(Version.EMPTY, Integer.MAX_VALUE));
+  }
+
+  private static Batch.Taker oneByOne(History history) {
+    var assembler = new TransactionAssembler(history);
+    return in -> {
+      Edit edit = in.edit();
+      assembler.add(edit).forEach(history::load);
+      return edit.weight();
+    };
+  }
+
+  private static boolean takes(Runnable reading) {
+    try {
+      reading.run();
+      return true;
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package org.quillhouse.trials;
+
+import org.quillhouse.trials.bench.AgedClusterBench;
+import org.quillhouse.trials.bench.BrowserBench;
+import org.quillhouse.trials.bench.CapacityBench;
+import org.quillhouse.trials.bench.DeskBench;
+import org.quillhouse.trials.bench.ElectionNightBench;
+import org.quillhouse.trials.bench.FailoverBench;
+import org.quillhouse.trials.bench.HotStoryBench;
+import org.quillhouse.trials.bench.InterferenceBench;
+import org.quillhouse.trials.bench.OpenBench;
+import org.quillhouse.trials.bench.OverloadBench;
+import org.quillhouse.trials.bench.ReconnectBench;
+import org.quillhouse.trials.bench.SearchBench;
+import org.quillhouse.trials.bench.SlowLinkBench;
+import org.quillhouse.trials.bench.text.TextBench;
+import picocli.CommandLine.Command;
+
+/// `quillhouse bench NAME`. Every benchmark takes a seed, checks its answers before it reports a
+/// time, gives the worst run beside the median, and prints a table or, with `--json`, one object.
+@Command(
+    name = "bench",
+    description = "Runs a benchmark.",
+    synopsisSubcommandLabel = "NAME",
+    subcommands = {
+      TextBench.class,
+      HotStoryBench.class,
+      DeskBench.class,
+      FailoverBench.class,
+      ReconnectBench.class,
+      OpenBench.class,
+      SlowLinkBench.class,
+      ElectionNightBench.class,
+      CapacityBench.class,
+      AgedClusterBench.class,
+      SearchBench.class,
+      InterferenceBench.class,
+      OverloadBench.class,
+      BrowserBench.class,
+    })
+final class BenchCommand {}

@@ -1,0 +1,83 @@
+package org.quillhouse.trials;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.random.RandomGenerator;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LaptopsDriver;
+
+/// The crowd in a [AotTraining]: a small desk that types as fast as its keys are saved, so that in
+/// a few seconds a node has run the paths of a keystroke often enough to compile them.
+final class TrainingLoad {
+  private static final int TYPISTS = 40;
+  private static final int BUSY_STORIES = 4;
+  private static final int QUIET_STORIES = 400;
+  private static final int BURST_KEYS = 12;
+
+  private final ClusterDirectory cluster;
+  private final LaptopsDriver laptops;
+
+  TrainingLoad(ClusterDirectory cluster, LaptopsDriver laptops) {
+    this.cluster = cluster;
+    this.laptops = laptops;
+  }
+
+  /// Half of them sit at the first of `nodes`.
+  void work(List<Node> nodes, Duration time) throws InterruptedException, ExecutionException {
+    long untilNanos = System.nanoTime() + time.toNanos();
+    var typists = new ArrayList<Callable<Boolean>>();
+    for (int i = 0; i < TYPISTS; i++) {
+      int number = i;
+      Node node = nodes.get(i < TYPISTS / 2 ? 0 : i % nodes.size());
+      typists.add(() -> typeUntil(untilNanos, number, node));
+    }
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> typist : threads.invokeAll(typists)) {
+        typist.get();
+      }
+    }
+  }
+
+  private boolean typeUntil(long untilNanos, int number, Node node) throws InterruptedException {
+    var random = new SplittableRandom(number);
+    String user = "extra-" + number;
+    String token = cluster.token(user, "reporter");
+    laptops.call(user, "start", "token", token, "servers", List.of(node.url()), "only", true);
+    while (System.nanoTime() - untilNanos < 0) {
+      boolean busy = number % 3 == 0;
+      String story =
+          busy ? "busy-" + random.nextInt(BUSY_STORIES) : "quiet-" + random.nextInt(QUIET_STORIES);
+      int length = laptops.call(user, "open", "story", story).get("length").asInt();
+      // Others may delete, but nobody takes back more than they have just typed.
+      int room = length / 2 + 1;
+      for (int bursts = busy ? 12 : 3; bursts > 0; bursts--) {
+        typeBurst(user, story, random.nextInt(room), random);
+      }
+      if (!busy) {
+        laptops.call(user, "close", "story", story);
+      }
+    }
+    laptops.call(user, "stop");
+    return true;
+  }
+
+  private void typeBurst(String user, String story, int at, RandomGenerator random)
+      throws InterruptedException {
+    laptops.call(user, "caret", "story", story, "at", at);
+    for (int key = 1; key <= BURST_KEYS; key++) {
+      String letter = Character.toString('a' + random.nextInt(26));
+      var reply =
+          key < BURST_KEYS
+              ? laptops.call(user, "type", "story", story, "text", letter)
+              : laptops.call(user, "backspace", "story", story, "count", 1);
+      laptops.awaitSaved(user, story, reply.get("edit").asLong());
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package org.quillhouse.trials.bench;
+
+import java.util.List;
+import java.util.Locale;
+import org.quillhouse.trials.bench.harness.ClusterBenchmark;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.LoadRun;
+import org.quillhouse.trials.bench.load.LoadShape;
+import org.quillhouse.trials.bench.load.RunLatencies;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/// `quillhouse bench hot`.
+@Command(name = "hot", description = "150 typists at 4.5 keys a second in the big story.")
+public final class HotStoryBench extends ClusterBenchmark {
+  enum Where {
+    SCATTERED,
+    TALLY
+  }
+
+  @Option(
+      names = "--where",
+      split = ",",
+      description = "scattered, tally (all on one line), or both (the default).")
+  List<Where> cases = List.of(Where.values());
+
+  @Override
+  public void run(Testbed testbed, Measurements measurements) {
+    for (Where where : cases) {
+      RunLatencies latencies =
+          LoadRun.run(testbed, LoadShape.hot(where == Where.TALLY).scaled(options.scale));
+      String label = where.name().toLowerCase(Locale.ROOT) + ": ";
+      latencies.addWaits(measurements, label, true, 20.0);
+      measurements.add(label + "refusals", "", latencies.refusals());
+      latencies.addCosts(measurements, label, null);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.quillhouse.trials.bench.harness;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// The options that every cluster benchmark takes.
+public final class BenchOptions {
+  static final int FULL_NODES = 30;
+
+  @Option(names = "--seed", description = "Decides who types what and when (default: 1).")
+  public long seed = 1;
+
+  @Option(names = "--runs", description = "Runs, each with new stories and laptops (default: 3).")
+  public int runs = 3;
+
+  @Option(names = "--seconds", description = "How long each run is measured (default: 30).")
+  public int seconds = 30;
+
+  @Option(names = "--warm-up", description = "Seconds of typing before that (default: 15).")
+  public int warmUpSeconds = 15;
+
+  @Option(names = "--scale", description = "Multiplies the laptops and the stories (default: 1).")
+  public double scale = 1;
+
+  @Option(names = "--json", description = "Prints one JSON object, with a timeline of each run.")
+  boolean json;
+
+  @Option(names = "--nodes", description = "The size of the cluster to start (default: 30).")
+  public int nodes = FULL_NODES;
+
+  @Option(names = "--tls", description = "Starts that cluster with TLS.")
+  boolean tls;
+
+  @Option(
+      names = "--node-options",
+      paramLabel = "OPTIONS",
+      description = "JVM options for that cluster's nodes, such as a flight recording.")
+  String nodeOptions = "";
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Drives the running cluster that init described in DIR, and starts none.")
+  public @Nullable Path dir;
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description = "Where laptops keep their files, on a real disk (default: the temp folder).")
+  public Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      description = "Runs the I-th of N shares of the laptops, from 1. Part 1 prints the result.")
+  String part = "1/1";
+
+  @Option(
+      names = "--meet",
+      paramLabel = "HOST:PORT",
+      description = "Where part 1 listens for the others, which send it their measurements.")
+  @Nullable String meet;
+
+  public int scaled(int count) {
+    return count == 0 ? 0 : (int) Math.max(1, Math.round(count * scale));
+  }
+}

@@ -1,0 +1,90 @@
+package org.quillhouse.trials.bench.harness;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/// What every cluster benchmark does around its runs. It exits with 1, and prints no time, if an
+/// answer was wrong. A missed target is a result, and exits with 0.
+public abstract class ClusterBenchmark implements Callable<Integer> {
+  @Mixin public BenchOptions options;
+  @Spec CommandSpec spec;
+
+  private int nodes;
+
+  /// Makes one run, of which only the leading part's figures count.
+  public abstract void run(Testbed testbed, Measurements measurements);
+
+  /// What a run that did not fail has shown.
+  public String checked() {
+    return "Every copy was equal, and nothing saved was lost.";
+  }
+
+  /// Makes all the runs.
+  public List<Measurements> runAll(Barrier barrier) throws IOException {
+    return onCluster(barrier, options.nodes, this::repeat);
+  }
+
+  public final List<Measurements> repeat(Testbed testbed) {
+    var runs = new ArrayList<Measurements>();
+    while (runs.size() < options.runs) {
+      runs.add(new Measurements());
+      testbed.say(spec.name() + ": run " + runs.size() + " of " + options.runs);
+      run(testbed, runs.getLast());
+    }
+    return runs;
+  }
+
+  public final <T> T onCluster(Barrier barrier, int size, Function<Testbed, T> work)
+      throws IOException {
+    var testbed = new Testbed(options, barrier, size);
+    nodes = testbed.cluster().nodes().size();
+    T result;
+    try {
+      result = work.apply(testbed);
+    } catch (RuntimeException e) {
+      testbed.abandon();
+      throw e;
+    }
+    testbed.close();
+    return result;
+  }
+
+  @Override
+  public final Integer call() throws IOException {
+    if (options.runs < 1
+        || options.seconds < 1
+        || options.warmUpSeconds < 0
+        || options.scale <= 0) {
+      throw new ParameterException(spec.commandLine(), "runs, seconds and scale must be positive");
+    }
+    try (var barrier = new Barrier(options.part, options.meet)) {
+      List<Measurements> runs = runAll(barrier);
+      if (barrier.isLeader()) {
+        var report = BenchReport.of(spec.name(), options, nodes, runs);
+        var out = spec.commandLine().getOut();
+        out.println(
+            options.json
+                ? JsonMapper.shared().writeValueAsString(report)
+                : report.table(checked()));
+        out.flush();
+      }
+      return 0;
+    } catch (BenchFailure | CompletionException e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      if (!(cause instanceof BenchFailure)) {
+        throw e;
+      }
+      System.err.println("quillhouse bench " + spec.name() + " failed: " + cause.getMessage());
+      return 1;
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.quillhouse.trials.bench.harness;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/// What the machines themselves took during a run, with no part of Quillhouse in the way.
+///
+/// A round trip is a TCP handshake with a node, which its kernel answers. An fsync is of a few
+/// bytes in a file that does not grow, on the load machine's disk.
+///
+/// @param save one round trip and one fsync: the least that any save could take
+/// @param slowestTrip the slowest of the round trips that all the parts make at one moment, which
+///   between them reach every node. The last screen waits for the slowest machine in the same way.
+public record HardwareBaseline(LatencyHistogram save, LatencyHistogram slowestTrip) {
+  private static final long EVERY_NANOS = 100_000_000;
+  private static final int CONNECT_MILLIS = 200;
+
+  /// One part's microseconds at each moment. A node that is down gives 0.
+  public record Samples(long[] saves, long[] slowestTrips) {}
+
+  public static HardwareBaseline of(List<Samples> parts) {
+    var baseline = new HardwareBaseline(new LatencyHistogram(), new LatencyHistogram());
+    for (Samples part : parts) {
+      Arrays.stream(part.saves()).filter(micros -> micros > 0).forEach(baseline.save::add);
+    }
+    for (int i = 0; parts.size() > 1 && i < parts.getFirst().saves().length; i++) {
+      int moment = i;
+      baseline.slowestTrip.add(
+          parts.stream().mapToLong(part -> part.slowestTrips()[moment]).max().orElseThrow());
+    }
+    return baseline;
+  }
+
+  public static CompletableFuture<Samples> measure(Testbed testbed, long fromNanos, int seconds) {
+    Path folder = testbed.newFolder();
+    int moments = (int) (seconds * 1_000_000_000L / EVERY_NANOS);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return sample(testbed, Files.createDirectories(folder), fromNanos, moments);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        task -> Thread.ofPlatform().daemon().name("floor").start(task));
+  }
+
+  private static Samples sample(Testbed testbed, Path folder, long fromNanos, int moments)
+      throws IOException {
+    var samples = new Samples(new long[moments], new long[moments]);
+    List<String> urls = testbed.cluster().urls();
+    int parts = testbed.barrier().parts();
+    int share = parts == 1 ? 1 : Math.ceilDiv(urls.size(), parts);
+    try (var file = FileChannel.open(folder.resolve("floor"), CREATE_NEW, WRITE)) {
+      file.write(ByteBuffer.allocate(4096));
+      file.force(true);
+      for (int i = 0; i < moments; i++) {
+        long due = fromNanos + i * EVERY_NANOS;
+        BoundedWaits.sleepUntil(due);
+        long trip = 0;
+        // A node that is cut off takes two moments to give up on, and those are left out.
+        for (int k = 0; k < share && System.nanoTime() - due < EVERY_NANOS; k++) {
+          trip =
+              roundTripMicros(urls.get((i + testbed.barrier().index() + k * parts) % urls.size()));
+          samples.slowestTrips()[i] = Math.max(samples.slowestTrips()[i], trip);
+        }
+        if (trip > 0) {
+          long began = System.nanoTime();
+          file.write(ByteBuffer.allocate(64).putInt(0, i), 0);
+          file.force(false);
+          samples.saves()[i] = trip + (System.nanoTime() - began) / 1000;
+        }
+      }
+    }
+    return samples;
+  }
+
+  private static long roundTripMicros(String node) {
+    var url = URI.create(node);
+    var address = new InetSocketAddress(url.getHost(), url.getPort());
+    try (var socket = new Socket()) {
+      long began = System.nanoTime();
+      socket.connect(address, CONNECT_MILLIS);
+      return 1 + (System.nanoTime() - began) / 1000;
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package org.quillhouse.trials.bench.load;
+
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+
+/// When something happened to each of one author's keys, by this machine's `System.nanoTime`. For
+/// one thread.
+final class KeyTimes {
+  /// Stands for a key to which it did not happen.
+  static final long NEVER = 0;
+
+  private long[] nanos = new long[16];
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  void add(long atNanos) {
+    set(size, size + 1, atNanos);
+  }
+
+  void set(int from, int to, long atNanos) {
+    if (to > nanos.length) {
+      nanos = Arrays.copyOf(nanos, 2 * to);
+    }
+    Arrays.fill(nanos, from, to, atNanos);
+    size = Math.max(size, to);
+  }
+
+  long[] export(LongUnaryOperator toSharedMicros) {
+    return Arrays.stream(nanos, 0, size)
+        .map(at -> at == NEVER ? NEVER : toSharedMicros.applyAsLong(at))
+        .toArray();
+  }
+}

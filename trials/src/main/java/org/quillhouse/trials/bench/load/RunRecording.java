@@ -1,0 +1,35 @@
+package org.quillhouse.trials.bench.load;
+
+import java.util.Arrays;
+import java.util.List;
+
+/// What one part recorded in one [LoadRun]. Times are microseconds since the typing began, on the
+/// leading part's clock, and the arrays have an entry for each key.
+///
+/// @param cores how many this part's process kept busy
+public record RunRecording(
+    List<Typed> typed,
+    List<Seen> seen,
+    List<Move> moves,
+    int retryableRefusals,
+    int otherRefusals,
+    long clockErrorMicros,
+    double cores) {
+  /// One laptop in one story.
+  public record Writer(String story, String user) {}
+
+  public record Typed(Writer writer, boolean hot, long[] due, long[] pressed, long[] saved) {}
+
+  public record Seen(Writer writer, long[] last) {
+    Seen later(Seen other) {
+      long[] merged = Arrays.copyOf(last, Math.max(last.length, other.last.length));
+      for (int key = 0; key < other.last.length; key++) {
+        merged[key] = Math.max(merged[key], other.last[key]);
+      }
+      return new Seen(writer, merged);
+    }
+  }
+
+  /// A laptop that had been on `node` since `cameAt` lost it, and was live again at `liveAt`.
+  public record Move(String node, long cameAt, long liveAt) {}
+}

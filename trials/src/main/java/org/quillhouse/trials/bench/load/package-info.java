@@ -1,0 +1,2 @@
+/// The typists of a benchmark, and the times that they record. Start at [LoadRun].
+package org.quillhouse.trials.bench.load;

@@ -1,0 +1,271 @@
+package org.quillhouse.trials.faults.check;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.quillhouse.trials.faults.history.CallKind;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.history.HistoryEntry.Call;
+import org.quillhouse.trials.faults.history.RecordedEdit;
+import org.quillhouse.trials.faults.history.Sha256;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// Holds every sight of a sign-off against the request that made it, and the feed against every
+/// sign-off. A request is known by its `reason`, which the load never uses twice.
+///
+/// Other loads may share the feed, so stories that this record never signed off are passed over.
+final class FeedCheck {
+  /// How far a node's clock may be from the record's.
+  private static final long CLOCKS_DIFFER_MICROS = 250_000;
+
+  private static final int LONGEST_VERSION_SHOWN = 2048;
+  private static final List<String> CHANGING = List.of("followedBy", "conflictsWith", "withdrawn");
+
+  /// A sign-off, less the parts that may change.
+  private static final class SignOff {
+    final JsonNode statement;
+    long knownMicros = RecordedEdit.NEVER;
+
+    /// When it was first acknowledged, or shown by its story.
+    long owedMicros = RecordedEdit.NEVER;
+
+    SignOff(JsonNode statement) {
+      this.statement = statement;
+    }
+  }
+
+  /// One reading to the end of the feed.
+  ///
+  /// @param delayed how many items its last page said were still to come
+  private record Poll(long beganMicros, long endedMicros, int delayed) {}
+
+  private static final class WireSystem {
+    final Map<String, Long> receivedMicros = new HashMap<>();
+
+    /// By when they began.
+    final NavigableMap<Long, Poll> polls = new TreeMap<>();
+
+    long pollBeganMicros = RecordedEdit.NEVER;
+    String cursor = "";
+  }
+
+  private final Findings findings;
+  private final List<Call> answers = new ArrayList<>();
+  private final Map<String, JsonNode> requests = new HashMap<>();
+  private final Set<String> stories = new HashSet<>();
+  private final Map<List<String>, JsonNode> fieldsAtVersion = new HashMap<>();
+  private final Map<String, WireSystem> systems = new TreeMap<>();
+  private final Map<String, SignOff> signOffs = new HashMap<>();
+  private final Map<String, String> idOfReason = new HashMap<>();
+  private long startEpochMicros;
+
+  FeedCheck(Findings findings) {
+    this.findings = findings;
+  }
+
+  void take(HistoryEntry.Start start) {
+    startEpochMicros = start.epochMicros();
+  }
+
+  void proofRead(String story, JsonNode proof) {
+    fieldsAtVersion.put(List.of(story, proof.path("version").asString()), proof.path("fields"));
+  }
+
+  void take(Call call) {
+    if (call.purpose() == CallKind.SIGN) {
+      requests.put(call.request().path("reason").asString(), call.request());
+      stories.add(call.subject());
+    }
+    if (call.status() == 200) {
+      answers.add(call);
+      if (call.purpose() == CallKind.FEED) {
+        system(call).cursor = call.json().path("cursor").asString();
+      }
+    } else if (!call.wasPutOff()) {
+      findings.broken(
+          call.purpose() == CallKind.FEED ? Guarantee.WHOLE_FEED : Guarantee.TRUE_SIGN_OFFS,
+          "an honest request was turned down: " + call);
+    }
+  }
+
+  Set<String> stories() {
+    return stories;
+  }
+
+  /// Where each wire system has got to.
+  Map<String, String> cursors() {
+    var cursors = new TreeMap<String, String>();
+    systems.forEach((name, system) -> cursors.put(name, system.cursor));
+    return cursors;
+  }
+
+  void run() {
+    answersTo(CallKind.SIGN).forEach(this::acknowledged);
+    for (Call call : answersTo(CallKind.SIGN_OFFS)) {
+      call.json().path("signOffs").forEach(item -> owe(saw(item, call), call));
+    }
+    answersTo(CallKind.FEED).forEach(this::fed);
+    answersTo(CallKind.WORDS).forEach(this::checkWords);
+    Map<String, List<SignOff>> byStory =
+        signOffs.values().stream().collect(Collectors.groupingBy(one -> text(one, "story")));
+    for (Call call : answersTo(CallKind.SIGN_OFFS)) {
+      checkListing(call, byStory.getOrDefault(call.subject(), List.of()));
+    }
+    systems.forEach(this::checkNoneMissed);
+    findings.checked(Guarantee.TRUE_SIGN_OFFS, signOffs.size());
+  }
+
+  private void acknowledged(Call call) {
+    SignOff signOff = saw(call.json(), call);
+    owe(signOff, call);
+    if (!text(signOff, "reason").equals(call.request().path("reason").asString())) {
+      findings.broken(Guarantee.TRUE_SIGN_OFFS, "the answer is to another request: " + call);
+    }
+  }
+
+  private static void owe(SignOff signOff, Call call) {
+    signOff.owedMicros = Math.min(signOff.owedMicros, call.answeredMicros());
+  }
+
+  private SignOff saw(JsonNode item, Call call) {
+    JsonNode statement = ((ObjectNode) item.deepCopy()).without(CHANGING);
+    String id = item.path("id").asString();
+    if (!signOffs.containsKey(id)) {
+      checkAgainstRequest(id, statement);
+    }
+    SignOff signOff = signOffs.computeIfAbsent(id, _ -> new SignOff(statement));
+    if (!signOff.statement.equals(statement)) {
+      findings.broken(Guarantee.TRUE_SIGN_OFFS, signOff.statement + " became " + statement);
+    }
+    signOff.knownMicros = Math.min(signOff.knownMicros, call.answeredMicros());
+    return signOff;
+  }
+
+  private void checkAgainstRequest(String id, JsonNode statement) {
+    String reason = statement.path("reason").asString("");
+    JsonNode request = requests.get(reason);
+    if (request == null || idOfReason.putIfAbsent(reason, id) != null) {
+      findings.broken(
+          Guarantee.TRUE_SIGN_OFFS, "nobody asked for, or asked twice for, " + statement);
+      return;
+    }
+    String version = request.path("words").path("version").asString("");
+    JsonNode fields = fieldsAtVersion.get(List.of(statement.path("story").asString(), version));
+    ObjectNode asked = (ObjectNode) request.deepCopy();
+    if (version.length() > LONGEST_VERSION_SHOWN) {
+      asked.withObject("words").put("version", "sha256:" + Sha256.of(version));
+    }
+    boolean asAsked =
+        List.of("kind", "follows", "words").stream()
+            .allMatch(part -> !asked.has(part) || asked.path(part).equals(statement.path(part)));
+    if (!asAsked || (fields != null && !fields.equals(statement.path("fields")))) {
+      findings.broken(
+          Guarantee.TRUE_SIGN_OFFS, statement + " is not " + request + " with " + fields);
+    }
+  }
+
+  private void fed(Call call) {
+    WireSystem system = system(call);
+    JsonNode page = call.json();
+    for (JsonNode item : page.path("items")) {
+      if (stories.contains(item.path("story").asString())) {
+        SignOff signOff = saw(item, call);
+        system.receivedMicros.putIfAbsent(text(signOff, "id"), call.answeredMicros());
+        if (call.answeredMicros() < embargoMicros(signOff) - CLOCKS_DIFFER_MICROS) {
+          findings.broken(Guarantee.WHOLE_FEED, call.node() + " broke the embargo of " + item);
+        }
+      }
+    }
+    system.pollBeganMicros = Math.min(system.pollBeganMicros, call.sentMicros());
+    if (!page.path("more").asBoolean()) {
+      int delayed = page.path("delayed").asInt(0);
+      system.polls.put(
+          system.pollBeganMicros, new Poll(system.pollBeganMicros, call.answeredMicros(), delayed));
+      system.pollBeganMicros = RecordedEdit.NEVER;
+    }
+  }
+
+  private void checkWords(Call call) {
+    SignOff signOff = signOffs.get(call.request().path("id").asString());
+    if (signOff != null) {
+      String approved = signOff.statement.path("words").path("sha256").asString(Sha256.of(""));
+      if (!Sha256.of(call.body()).equals(approved)) {
+        findings.broken(Guarantee.TRUE_SIGN_OFFS, "these words were not approved: " + call);
+      }
+    }
+  }
+
+  private void checkListing(Call call, List<SignOff> ofStory) {
+    List<String> listed =
+        call.json().path("signOffs").valueStream().map(one -> one.path("id").asString()).toList();
+    for (SignOff signOff : ofStory) {
+      if (signOff.knownMicros < call.sentMicros() && !listed.contains(text(signOff, "id"))) {
+        findings.broken(
+            Guarantee.TRUE_SIGN_OFFS,
+            "at %s, %s left out %s"
+                .formatted(RecordedEdit.time(call.sentMicros()), call.node(), signOff.statement));
+      }
+    }
+  }
+
+  /// A poll may lack only as many of the items that were due as it says are delayed.
+  private void checkNoneMissed(String name, WireSystem system) {
+    Map<Poll, List<JsonNode>> missed = new LinkedHashMap<>();
+    signOffs.forEach((id, signOff) -> {
+      long dueMicros = Math.max(signOff.owedMicros, embargoMicros(signOff) + CLOCKS_DIFFER_MICROS);
+      long receivedMicros = system.receivedMicros.getOrDefault(id, RecordedEdit.NEVER);
+      Collection<Poll> polls = system.polls.tailMap(dueMicros, false).values();
+      findings.checked(Guarantee.WHOLE_FEED, polls.isEmpty() ? 0 : 1);
+      polls.stream()
+          .takeWhile(poll -> poll.endedMicros() < receivedMicros)
+          .forEach(
+              poll -> missed.computeIfAbsent(poll, _ -> new ArrayList<>()).add(signOff.statement));
+    });
+    missed.forEach((poll, items) -> {
+      if (items.size() > poll.delayed()) {
+        findings.broken(
+            Guarantee.WHOLE_FEED,
+            "%s polled at %s, was told of %d delayed items, and missed %d, such as %s"
+                .formatted(
+                    name,
+                    RecordedEdit.time(poll.beganMicros()),
+                    poll.delayed(),
+                    items.size(),
+                    items.getFirst()));
+      }
+    });
+  }
+
+  private long embargoMicros(SignOff signOff) {
+    JsonNode embargo = signOff.statement.path("fields").path("embargo");
+    return embargo.isString()
+        ? ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(embargo.asString()))
+            - startEpochMicros
+        : -CLOCKS_DIFFER_MICROS;
+  }
+
+  private List<Call> answersTo(CallKind purpose) {
+    return answers.stream().filter(call -> call.purpose() == purpose).toList();
+  }
+
+  private WireSystem system(Call call) {
+    return systems.computeIfAbsent(call.subject(), _ -> new WireSystem());
+  }
+
+  private static String text(SignOff signOff, String part) {
+    return signOff.statement.path(part).asString("");
+  }
+}

@@ -1,0 +1,135 @@
+package org.quillhouse.trials.faults.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.history.RecordedEdit;
+
+/// What each round cost in time: how long its edits waited to be saved, and its copies to match.
+///
+/// It counts the edits of laptops that were online and free to fail over, and lived to hear.
+final class RoundLatencies {
+  private static final String CALM = "none";
+  private static final String ATTACK = "attack";
+
+  private static final class Round {
+    final String fault;
+    final List<RecordedEdit> edits = new ArrayList<>();
+    long refusals;
+    long reads;
+    long readsAnswered;
+    ConvergenceCheck.@Nullable Outcome quiet;
+
+    Round(String fault) {
+      this.fault = fault;
+    }
+
+    long[] sortedWaits() {
+      return edits.stream()
+          .filter(edit -> !edit.wentOffline && edit.savedMicros < edit.life.killedMicros)
+          .mapToLong(edit -> edit.savedMicros - edit.sentMicros)
+          .sorted()
+          .toArray();
+    }
+  }
+
+  private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+  private final Round setUp = new Round("setting up");
+
+  void begin(HistoryEntry.Round round) {
+    rounds.put(round.atMicros(), new Round(round.fault()));
+  }
+
+  String currentFault() {
+    return at(RecordedEdit.NEVER).fault;
+  }
+
+  boolean isUnderAttack(long atMicros) {
+    return at(atMicros).fault.equals(ATTACK);
+  }
+
+  void add(RecordedEdit edit) {
+    at(edit.sentMicros).edits.add(edit);
+  }
+
+  void refused(long atMicros) {
+    at(atMicros).refusals++;
+  }
+
+  void read(long atMicros, boolean answered) {
+    at(atMicros).reads++;
+    at(atMicros).readsAnswered += answered ? 1 : 0;
+  }
+
+  void settled(ConvergenceCheck.Outcome outcome) {
+    at(RecordedEdit.NEVER).quiet = outcome;
+  }
+
+  private Round at(long micros) {
+    var round = rounds.floorEntry(micros);
+    return round == null ? setUp : round.getValue();
+  }
+
+  @Override
+  public String toString() {
+    String layout = "%-18s %9s %8s %8s %9s %9s %15s  %s%n";
+    var table =
+        new StringBuilder(
+            layout.formatted(
+                "Fault",
+                "saved",
+                "p50 ms",
+                "p99 ms",
+                "worst ms",
+                "refusals",
+                "reads answered",
+                "copies matched, and the last"));
+    for (Round round : rounds.values()) {
+      long[] waits = round.sortedWaits();
+      table.append(
+          layout.formatted(
+              round.fault,
+              "%,d".formatted(waits.length),
+              millis(waits, 0.5),
+              millis(waits, 0.99),
+              millis(waits, 1),
+              round.refusals,
+              round.readsAnswered + "/" + round.reads,
+              round.quiet == null ? "-" : matched(round.quiet)));
+    }
+    waitsIn(ATTACK)
+        .ifPresent(attacked ->
+            table.append(
+                "Honest saves under attack: %s. In the calm round: %s.%n"
+                    .formatted(attacked, waitsIn(CALM).orElse("there was none"))));
+    return table.toString();
+  }
+
+  private Optional<String> waitsIn(String fault) {
+    return rounds.values().stream()
+        .filter(round -> round.fault.equals(fault))
+        .findFirst()
+        .map(Round::sortedWaits)
+        .map(waits -> "p50 %s ms, p99 %s ms".formatted(millis(waits, 0.5), millis(waits, 0.99)));
+  }
+
+  private static String matched(ConvergenceCheck.Outcome quiet) {
+    if (quiet.matchedMicros() == RecordedEdit.NEVER) {
+      return "never";
+    }
+    String time = "%.1f s %s".formatted(quiet.matchedMicros() / 1e6, quiet.lastHolder());
+    return quiet.lateStories() == 0
+        ? time
+        : time + " (%,d of %,d stories late)".formatted(quiet.lateStories(), quiet.stories());
+  }
+
+  private static String millis(long[] sortedMicros, double share) {
+    return sortedMicros.length == 0
+        ? "-"
+        : "%,.0f".formatted(sortedMicros[(int) (share * (sortedMicros.length - 1))] / 1e3);
+  }
+}

@@ -1,0 +1,98 @@
+package org.quillhouse.trials.faults.nemesis;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.rig.Machines;
+import org.quillhouse.trials.faults.workload.BulkLaptops;
+import org.quillhouse.trials.faults.workload.FaultContext;
+
+/// Overloads a node until it refuses, and kills it while it does.
+///
+/// A laptop has only a little unsaved on each story's link, so it takes hundreds of stories, and
+/// two frozen racks so that nothing is saved. The desk's own laptops on that node may be refused
+/// too.
+final class OverloadFault {
+  private static final int FEEDS = 10;
+  private static final int STORIES_A_FEED = 32;
+  private static final int PASTES = 18;
+  private static final int PASTE_CHARACTERS = 15_000;
+  private static final String NODE_IS_FULL = "too many edits are waiting to be saved";
+
+  private final FaultContext context;
+  private final Machines machines;
+  private final Map<String, String> feedOf = new LinkedHashMap<>();
+
+  OverloadFault(FaultContext context, Machines machines) {
+    this.context = context;
+    this.machines = machines;
+  }
+
+  /// @param racks the victim's first
+  void run(Node victim, List<List<Node>> racks) {
+    try (BulkLaptops bulkLaptops = context.desk().bulkLaptops()) {
+      openStories(bulkLaptops, List.of(victim, context.any(racks.get(1))));
+      List<Node> frozen = machines.allBut(racks.getFirst());
+      machines.pause(frozen);
+      try {
+        for (int i = 0; i < PASTES; i++) {
+          for (var story : feedOf.entrySet()) {
+            bulkLaptops.type(story.getValue(), story.getKey(), -1, paste(story.getKey(), i));
+          }
+          bulkLaptops.awaitReplies();
+        }
+        bulkLaptops.await(
+            Guarantee.NO_SILENT_LOSS,
+            "a refusal from a full node, without which the round shows nothing",
+            () -> bulkLaptops.refusals().containsKey(NODE_IS_FULL));
+        context.letRun(0.5);
+      } finally {
+        machines.resume(frozen);
+      }
+      context.recorder().sleep(0.5 * context.random().nextDouble());
+      machines.kill(List.of(victim));
+      context.letRun(0.5);
+      machines.startAndAwait(List.of(victim));
+      bulkLaptops.awaitSaved();
+      context
+          .recorder()
+          .note("the flood is saved, after these refusals: " + bulkLaptops.refusals());
+      bulkLaptops.check(
+          feedOf.keySet().stream().collect(Collectors.toMap(it -> it, OverloadFault::flawIn)));
+    }
+  }
+
+  private void openStories(BulkLaptops bulkLaptops, List<Node> nodes) {
+    for (int i = 0; i < FEEDS; i++) {
+      String feed = context.desk().stories().newId("feed");
+      bulkLaptops.start(feed, nodes);
+      for (int j = 0; j < STORIES_A_FEED; j++) {
+        String story = context.desk().stories().newId("results");
+        bulkLaptops.open(feed, story);
+        feedOf.put(story, feed);
+      }
+    }
+  }
+
+  private static String paste(String story, int number) {
+    String line = story + " " + number + "\n";
+    return line.repeat(PASTE_CHARACTERS / line.length());
+  }
+
+  private static Function<String, Optional<String>> flawIn(String story) {
+    return text -> {
+      String typed =
+          IntStream.range(0, PASTES).mapToObj(i -> paste(story, i)).collect(Collectors.joining());
+      return text.equals(typed)
+          ? Optional.empty()
+          : Optional.of(
+              "its %,d characters are not the %,d typed".formatted(text.length(), typed.length()));
+    };
+  }
+}

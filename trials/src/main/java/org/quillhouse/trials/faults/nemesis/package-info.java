@@ -1,0 +1,2 @@
+/// The faults that are done to nodes, disks and the network. Start at [Nemesis].
+package org.quillhouse.trials.faults.nemesis;

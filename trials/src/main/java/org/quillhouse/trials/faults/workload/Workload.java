@@ -1,0 +1,317 @@
+package org.quillhouse.trials.faults.workload;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Folders;
+import org.quillhouse.trials.cluster.LoadBalancer;
+import org.quillhouse.trials.faults.history.Guarantee;
+import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.rig.Parallel;
+import org.quillhouse.trials.faults.rig.Recorder;
+import org.quillhouse.trials.faults.rig.StoryPool;
+import org.quillhouse.trials.faults.rig.Volumes;
+import org.quillhouse.trials.faults.workload.Journalist.Job;
+import org.quillhouse.trials.faults.workload.Journalist.Seat;
+
+/// The load: every journalist and their laptops, in groups that share a process, the robots that
+/// read stories over HTTP, and the [BackgroundJobs]. One thread directs it.
+public final class Workload implements AutoCloseable {
+  private static final int BURST_CHARACTERS = 20;
+  private static final int SEATING_TIMEOUT_SECONDS = 180;
+  private static final int PINNED_ONE_IN = 19;
+  private static final int BEHIND_BALANCER_ONE_IN = 5;
+  private static final int WATCHING_ONE_IN = 7;
+  private static final int HOT_WATCHING = 2;
+
+  private record Group(LaptopsProcess shift, List<Journalist> journalists) {}
+
+  private final ClusterDirectory cluster;
+  private final Optional<Node> balancer;
+  private final WorkloadShape shape;
+  private final Path dir;
+  private final Recorder recorder;
+  private final StoryPool stories;
+  private final SplittableRandom random;
+  private final List<Seat> seats;
+  private final Map<Integer, Group> groups = new TreeMap<>();
+  private final ReentrantReadWriteLock turns = new ReentrantReadWriteLock(true);
+  private final Journalist.Room room;
+  private final HttpReaders robots;
+  private final BackgroundJobs backgroundJobs;
+  private final Volumes volumes;
+
+  public Workload(
+      ClusterDirectory cluster,
+      @Nullable LoadBalancer balancer,
+      WorkloadShape shape,
+      Path dir,
+      Volumes volumes,
+      Recorder recorder) {
+    this.balancer = Optional.ofNullable(balancer).map(LoadBalancer::asNode);
+    this.volumes = volumes;
+    this.cluster = cluster;
+    this.shape = shape;
+    this.dir = dir;
+    this.recorder = recorder;
+    random = new SplittableRandom(shape.seed);
+    stories = new StoryPool(recorder, shape.stories());
+    room = new Journalist.Room(stories, recorder, turns.readLock(), shape.pace);
+    seats = drawSeats();
+    robots = new HttpReaders(cluster, room, shape.readsPerSecond(), random.split());
+    backgroundJobs = new BackgroundJobs(cluster, room, robots, new Random(shape.seed));
+  }
+
+  public ClusterDirectory cluster() {
+    return cluster;
+  }
+
+  public Optional<Node> balancer() {
+    return balancer;
+  }
+
+  public WorkloadShape shape() {
+    return shape;
+  }
+
+  public StoryPool stories() {
+    return stories;
+  }
+
+  public HttpReaders robots() {
+    return robots;
+  }
+
+  public BulkLaptops bulkLaptops() {
+    return new BulkLaptops(cluster, recorder, dir.resolve(stories.newId("annex")));
+  }
+
+  public int groupCount() {
+    return shape.processes();
+  }
+
+  public List<Journalist> journalists() {
+    return groups.values().stream().flatMap(group -> group.journalists().stream()).toList();
+  }
+
+  public List<Journalist> hotWatchers() {
+    return journalists().stream().filter(one -> one.seat().job() == Job.HOT_WATCHER).toList();
+  }
+
+  public List<Journalist> journalistsOf(int group) {
+    Group running = groups.get(group);
+    return running == null ? List.of() : running.journalists();
+  }
+
+  /// Writes the hot story, and then sets everybody to work.
+  public void open() {
+    writeHotStory();
+    setToWork();
+  }
+
+  /// Goes on with the stories and the laptops of a record.
+  public void reopen(Path record) {
+    Recorder.replay(record, stories::recall);
+    setToWork();
+  }
+
+  private void setToWork() {
+    startAndAwait();
+    Thread.ofVirtual().start(robots);
+    backgroundJobs.start(shape.editors(), dir);
+    recorder.note(
+        "%,d laptops in %d processes are at work".formatted(seats.size(), shape.processes()));
+  }
+
+  public void startAndAwait() {
+    start();
+    awaitSeated();
+  }
+
+  /// Starts every group that is not running.
+  public void start() {
+    for (int index = 0; index < groupCount(); index++) {
+      if (!groups.containsKey(index)) {
+        volumes.attach(groupDir(index));
+        groups.put(index, startGroup(groupDir(index), seatsOf(index)));
+      }
+    }
+  }
+
+  /// Waits until everybody has a story open.
+  public void awaitSeated() {
+    awaitSeated(journalists());
+  }
+
+  public void kill(int group) {
+    Group killed = groups.remove(group);
+    if (killed != null) {
+      killed.shift().kill();
+    }
+  }
+
+  public void killAll() {
+    List<Group> killed = List.copyOf(groups.values());
+    groups.clear();
+    Parallel.forEach(killed, killed.size(), group -> group.shift().kill());
+  }
+
+  /// Kills a group whose disks have written nothing for this long.
+  public void killStalled(int group, double seconds) {
+    Group killed = groups.remove(group);
+    if (killed != null) {
+      killed.shift().killStalled(volumes, groupDir(group), seconds);
+    }
+  }
+
+  /// Drops what a killed group had not fsynced.
+  public void cutPower(int group) {
+    volumes.cutPower(groupDir(group));
+  }
+
+  /// Copies a killed group's disks.
+  public void backUp(int group) {
+    Folders.replace(dir.resolve("laptops-backup"), groupDir(group));
+  }
+
+  /// Gives a killed group the disks of the last backup.
+  public void restore(int group) {
+    Folders.replace(groupDir(group), dir.resolve("laptops-backup"));
+    volumes.flush(groupDir(group));
+    recorder.add(new HistoryEntry.LaptopsReplaced(names(seatsOf(group))));
+  }
+
+  /// Takes a killed group's disks away, so that it cannot make good what the servers lose.
+  public void wipe(int group) {
+    Folders.delete(groupDir(group));
+    recorder.add(new HistoryEntry.LaptopsReplaced(names(seatsOf(group))));
+  }
+
+  /// Returns once nobody is typing or reading, and keeps it so until [#resume].
+  public void hush() {
+    turns.writeLock().lock();
+  }
+
+  /// In a quiet, waits until no errand is under way either.
+  public void awaitErrands() {
+    backgroundJobs.awaitAnswers();
+  }
+
+  public void pollFeed() {
+    backgroundJobs.pollInQuiet();
+  }
+
+  public void resume() {
+    turns.writeLock().unlock();
+  }
+
+  @Override
+  public void close() {
+    robots.stop();
+    killAll();
+    if (turns.isWriteLockedByCurrentThread()) {
+      resume();
+    }
+    backgroundJobs.stop();
+    robots.awaitAnswers();
+  }
+
+  private void writeHotStory() {
+    String token = cluster.token("archive", "editor");
+    var seat = new Seat("archive", token, Job.HOT_WATCHER, cluster.urls(), false, false);
+    Group archive = startGroup(dir.resolve("laptops-archive"), List.of(seat));
+    try {
+      awaitSeated(archive.journalists());
+      archive
+          .journalists()
+          .getFirst()
+          .scatter(stories.hot(), shape.hotCharacters / BURST_CHARACTERS, BURST_CHARACTERS);
+      long deadlineMicros = recorder.after(SEATING_TIMEOUT_SECONDS);
+      while (!stories.hot().isSaved() && recorder.nowMicros() < deadlineMicros) {
+        recorder.sleep(0.05);
+      }
+      if (!stories.hot().isSaved()) {
+        throw new IllegalStateException("the hot story could not be saved, with no fault yet");
+      }
+    } finally {
+      archive.shift().kill();
+    }
+  }
+
+  private Group startGroup(Path groupDir, List<Seat> members) {
+    var laptopsProcess =
+        new LaptopsProcess(groupDir, cluster.ca(), names(members), stories, recorder);
+    List<Journalist> journalists =
+        members.stream()
+            .map(seat -> new Journalist(seat, room, laptopsProcess, random.split()))
+            .toList();
+    journalists.forEach(Thread.ofVirtual()::start);
+    return new Group(laptopsProcess, journalists);
+  }
+
+  private void awaitSeated(List<Journalist> journalists) {
+    CompletableFuture.allOf(
+            journalists.stream().map(Journalist::seated).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, SEATING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    long waiting = journalists.stream().filter(one -> !one.seated().isDone()).count();
+    if (waiting > 0) {
+      recorder.incident(Guarantee.STAYS_UP, waiting + " laptops could not open their first story");
+    }
+  }
+
+  private List<Seat> drawSeats() {
+    var jobs = new ArrayList<Job>();
+    jobs.addAll(Collections.nCopies(shape.hotTypists(), Job.HOT_TYPIST));
+    jobs.addAll(Collections.nCopies(shape.hotWatchers(), Job.HOT_WATCHER));
+    jobs.addAll(Collections.nCopies(shape.reporters(), Job.REPORTER));
+    jobs.addAll(Collections.nCopies(Math.max(0, shape.laptops - jobs.size()), Job.READER));
+    List<String> names = IntStream.range(0, shape.laptops).mapToObj(i -> "l" + i).toList();
+    List<String> tokens = names.stream().map(name -> cluster.token(name, "editor")).toList();
+    var drawn = new ArrayList<Seat>();
+    for (int i = 0; i < shape.laptops; i++) {
+      Job job = jobs.get(i);
+      var servers = new ArrayList<>(cluster.urls());
+      Collections.shuffle(servers, new Random(random.nextLong()));
+      boolean pinned = i % PINNED_ONE_IN == 1;
+      // An event for each change on each of the hot story's laptops would be a million a second.
+      boolean watches =
+          job.onHotStory ? i - jobs.indexOf(job) < HOT_WATCHING : i % WATCHING_ONE_IN == 0;
+      List<String> given = List.copyOf(servers.subList(0, pinned ? 1 : 3));
+      if (!pinned && i % BEHIND_BALANCER_ONE_IN == 2 && balancer.isPresent()) {
+        given = List.of(balancer.get().url());
+        pinned = true;
+      }
+      drawn.add(new Seat(names.get(i), tokens.get(i), job, given, pinned, watches));
+    }
+    return drawn;
+  }
+
+  private List<Seat> seatsOf(int group) {
+    return IntStream.range(0, seats.size())
+        .filter(i -> i % groupCount() == group)
+        .mapToObj(seats::get)
+        .toList();
+  }
+
+  private Path groupDir(int group) {
+    return dir.resolve("laptops-" + group);
+  }
+
+  private static List<String> names(List<Seat> seats) {
+    return seats.stream().map(Seat::laptop).toList();
+  }
+}

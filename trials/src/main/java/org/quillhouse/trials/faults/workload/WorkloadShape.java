@@ -1,0 +1,63 @@
+package org.quillhouse.trials.faults.workload;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// How big the desk is. The defaults are the agency's, and fewer laptops keep its proportions.
+public final class WorkloadShape {
+  private static final int FULL_SIZE = 4200;
+  private static final int LAPTOPS_A_PROCESS = 350;
+
+  @Option(names = "--seed", description = "Decides the faults and the typing (default: 1).")
+  public long seed = 1;
+
+  @Option(names = "--laptops", description = "How many laptops (default: 4200).")
+  public int laptops = FULL_SIZE;
+
+  @Option(
+      names = "--hot-characters",
+      description = "The hot story's length at the start (default: 500000, about 2 MB).")
+  public int hotCharacters = 500_000;
+
+  @Option(names = "--pace", description = "Multiplies everybody's typing speed (default: 1).")
+  double pace = 1;
+
+  @Option(
+      names = "--hot-typists",
+      description = "How many of them type in the hot story (default: 150 of 4200).")
+  private @Nullable Integer hotTypists;
+
+  /// By default never so few that they do not get in each other's way.
+  int hotTypists() {
+    return hotTypists != null ? hotTypists : Math.max(share(150), Math.min(12, laptops / 4));
+  }
+
+  int hotWatchers() {
+    return share(1200);
+  }
+
+  int reporters() {
+    return share(2000);
+  }
+
+  int editors() {
+    return Math.max(2, share(8));
+  }
+
+  int stories() {
+    return share(20_000);
+  }
+
+  int readsPerSecond() {
+    return Math.max(20, share(100));
+  }
+
+  /// At least two, so that one can be killed while another goes on.
+  int processes() {
+    return Math.max(2, Math.ceilDiv(laptops, LAPTOPS_A_PROCESS));
+  }
+
+  private int share(int atFullSize) {
+    return Math.max(1, (int) ((long) atFullSize * laptops / FULL_SIZE));
+  }
+}

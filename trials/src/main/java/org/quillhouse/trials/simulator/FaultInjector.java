@@ -1,0 +1,564 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.laptop.LaptopMachine;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.trials.simulator.actors.ClonedLaptop;
+import org.quillhouse.trials.simulator.actors.HostileClient;
+import org.quillhouse.trials.simulator.actors.SimCluster;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.actors.SimUser;
+import org.quillhouse.trials.simulator.actors.World;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.world.EventQueue;
+import org.quillhouse.trials.simulator.world.FaultKind;
+import org.quillhouse.trials.simulator.world.SeededRandom;
+import org.quillhouse.trials.simulator.world.SimHost;
+import org.quillhouse.trials.simulator.world.SimNetwork;
+import org.quillhouse.trials.simulator.world.SimProcess;
+import org.quillhouse.trials.simulator.world.SimSocket;
+
+/// Causes the troubles that the `RunShape` allows, any number at once, and in the end undoes them
+/// all. It aims mostly at the homes of the stories that people are working on.
+final class FaultInjector {
+  private static final int MAX_NODES = 30;
+  private static final int MAX_ADDED_NODES = 3;
+  private static final int MAX_CLONES = 12;
+
+  private final World world;
+  private final EventQueue time;
+  private final SimCluster cluster;
+  private final SeededRandom random;
+  private final List<SimUser> desk;
+  private final HostileClient hostileClient;
+  private final DiskLosses losses;
+  private final Set<Runnable> repairs = new LinkedHashSet<>();
+  private final boolean pesters;
+  private int addedNodes;
+  private boolean over;
+
+  FaultInjector(World world, List<SimUser> desk, HostileClient hostileClient) {
+    this.world = world;
+    this.desk = desk;
+    this.hostileClient = hostileClient;
+    time = world.time;
+    cluster = world.cluster;
+    random = world.random.fork();
+    losses = new DiskLosses(world);
+    pesters = world.shape.pasteCharacters() < 1_000 && random.nextBoolean();
+  }
+
+  void start() {
+    // Troubles come in clusters, since the second is most telling while the first is being handled.
+    int mostMicros = random.oneIn(3) ? 50_000 : world.shape.troubleGapMillis() * 3_000;
+    time.after(
+        random.nextInt(mostMicros),
+        () -> {
+          if (!over) {
+            cause(random.pick(world.shape.faults()));
+            start();
+          }
+        });
+  }
+
+  /// Causes no more, and leaves those that are under way as they are until [#heal].
+  void linger() {
+    over = true;
+  }
+
+  void heal() {
+    time.note(() -> "ALL IS HEALED");
+    over = true;
+    List.copyOf(repairs).forEach(this::repair);
+  }
+
+  private void cause(FaultKind fault) {
+    String story = random.pick(world.shape.stories());
+    SimServer server = aimAt(story);
+    SimUser person = random.pick(desk);
+    SimHost laptop = person.host;
+    String rack = server.member.rack();
+    time.note(() -> "TROUBLE " + fault + ", with " + story + ", " + server + " or " + laptop);
+    world.coverage.count("trouble: " + fault.name().toLowerCase(Locale.ROOT));
+    switch (fault) {
+      case PACKET_LOSS -> {
+        world.network.lose(random.scaled(3, 200));
+        later(() -> world.network.lose(0));
+      }
+      case RESET ->
+          List.copyOf(server.host.sockets).stream()
+              .filter(_ -> random.nextBoolean())
+              .forEach(SimSocket::reset);
+      case ISOLATED_NODE ->
+          separate(List.of(server.host), random.nextBoolean() ? nodes() : everyone());
+      case ISOLATED_RACK -> {
+        var inside =
+            cluster.servers().stream()
+                .filter(s -> s.member.rack().equals(rack))
+                .map(s -> s.host)
+                .toList();
+        separate(inside, nodes().stream().filter(host -> !inside.contains(host)).toList());
+      }
+      case PARTIAL_CUT -> separate(List.of(server.host), List.of(aimAt(story).host));
+      case ONE_WAY_CUT -> {
+        List<SimHost> one = List.of(server.host);
+        List<SimHost> others = random.nextBoolean() ? everyone() : List.of(aimAt(story).host);
+        cut(
+            random.nextBoolean()
+                ? new SimNetwork.Cut(one, others)
+                : new SimNetwork.Cut(others, one));
+      }
+      case FLAPPING_CUT ->
+          flap(new SimNetwork.Cut(List.of(server.host), nodes()), random.nextInt(2, 10));
+      case CLOGGED_LINE -> {
+        SimHost host = random.nextBoolean() ? laptop : server.host;
+        host.clogBytes = random.scaled(1 << 20, host.isLaptop ? 6 << 20 : 80 << 20);
+        later(() -> host.clogBytes = 0);
+      }
+      case NODE_CRASH -> crash(server);
+      case CRASH_AFTER_WRITE -> server.afterNextWrite(() -> crash(server));
+      case BLACKOUT ->
+          cluster.servers().stream().filter(_ -> !random.oneIn(5)).forEach(this::crash);
+      case NODE_PAUSE -> server.process().ifPresent(this::pause);
+      case CLOCK_JUMP ->
+          (random.oneIn(4) ? laptop : server.host).clockErrorMillis +=
+              (random.nextBoolean() ? 1L : -1L) * random.scaled(100, 1_000_000_000);
+      case SLOW_DISK -> {
+        server.slowDiskMicros = random.scaled(20_000, 700_000);
+        later(() -> server.slowDiskMicros = 0);
+      }
+      case STUCK_DISK -> {
+        server.diskIsStuck = true;
+        later(() -> {
+          server.diskIsStuck = false;
+          server.start();
+        });
+      }
+      case FULL_DISK -> {
+        server.diskIsFull = true;
+        later(() -> {
+          server.diskIsFull = false;
+          server.start();
+        });
+      }
+      case CORRUPT_DISK -> {
+        if (losses.claim(server)) {
+          server.diskIsCorrupt = true;
+          later(() -> {
+            // Another trouble may have replaced the disk meanwhile.
+            if (server.diskIsCorrupt) {
+              losses.wipe(server);
+              server.start();
+            }
+          });
+        }
+      }
+      case WIPED_DISK -> {
+        if (losses.claim(server)) {
+          losses.wipe(server);
+          later(server::start);
+        }
+      }
+      case OLD_DISK -> {
+        DurableState backup = server.durableState().copy();
+        later(() -> {
+          if (!over && losses.claim(server)) {
+            losses.rollBack(server, backup);
+            later(server::start);
+          }
+        });
+      }
+      case ORIGINAL_DISK_RETURNS -> {
+        DurableState original = server.durableState();
+        if (loseDisk(server, original.copy())) {
+          later(() -> {
+            if (!over && losses.claim(server)) {
+              losses.putBack(server, original);
+              server.start();
+            }
+          });
+        }
+      }
+      case LOSS_UNSEEN -> {
+        // Somebody keeps a half-open connection to the lost disk, and hears the others late.
+        separate(List.of(random.pick(cluster.servers()).host), nodes());
+        DurableState backup = server.durableState().copy();
+        soon(() -> loseDisk(server, backup));
+      }
+      case LOSS_DURING_MOVE -> {
+        cluster.onNextGrant(Shards.of(story), placement -> forgetMove(story, placement));
+        move(story, rack);
+      }
+      case LONE_WITNESS -> leaveOneWitness(story);
+      case DEAD_NODE -> {
+        if (losses.claim(server)) {
+          losses.destroy(server);
+          later(() -> evacuate(server));
+        }
+      }
+      case NEW_NODE -> {
+        if (addedNodes < MAX_ADDED_NODES && cluster.servers().size() < MAX_NODES) {
+          add(rack);
+        }
+      }
+      case RETIRED_NODE -> {
+        if (addedNodes < MAX_ADDED_NODES) {
+          evacuate(server);
+        }
+      }
+      case MOVED_SHARD ->
+          (random.oneIn(3) ? SimCluster.RACKS : List.of(rack)).forEach(each -> move(story, each));
+      case REGISTER_DOWN -> {
+        cluster.placementStore.setDown(true);
+        later(() -> cluster.placementStore.setDown(false));
+      }
+      case REGISTER_WIPED -> {
+        cluster.placementStore.setForgetful(true);
+        later(() -> cluster.placementStore.setForgetful(false));
+      }
+      case REGISTER_OLD -> {
+        var backup = new TreeMap<>(cluster.placementStore.entries());
+        later(() -> cluster.placementStore.restore(backup));
+      }
+      case LAPTOP_CRASH -> crash(person);
+      case LAPTOP_CRASH_AFTER_SAVE -> person.afterNextSave(() -> crash(person));
+      case LAPTOP_RESTART -> person.restart();
+      case LAPTOP_PAUSE -> person.process().ifPresent(this::pause);
+      case LAPTOP_CUT -> separate(List.of(laptop), nodes());
+      case LAPTOP_OFFLINE -> {
+        person.tell(LaptopMachine::offline);
+        later(() -> person.tell(LaptopMachine::online));
+      }
+      case LAPTOP_LOST -> {
+        if (desk.stream().filter(each -> !each.isGone()).count() > 1) {
+          person.leaveForGood();
+        }
+      }
+      case LAPTOP_RESTORED -> {
+        SimUser.Backup backup = person.backUp();
+        later(() -> {
+          person.restore(backup);
+          person.start();
+        });
+      }
+      case TOKEN_REVOKED -> revoke(person.user);
+      case FORGERY -> {
+        if (random.oneIn(4)) {
+          hostileClient.forgeTransaction(story, forgeryTargets(story));
+        } else {
+          hostileClient.forge(story, forgeryTargets(story));
+        }
+      }
+      case SPLIT_VOTE -> splitVote(story);
+      case CLONED_LAPTOP -> {
+        if (world.clones.size() < MAX_CLONES) {
+          ClonedLaptop.startCopies(world, story, random);
+        }
+      }
+      case SIGN_OFF -> {
+        world.signOffs.signOff(story, server);
+        world.signOffs.check(story, aimAt(story), () -> {});
+      }
+      case FLOOD -> hostileClient.flood(story, server);
+      case COSTLY_EDITS ->
+          hostileClient.waste(story, List.of(server, aimAt(story), random.pick(cluster.servers())));
+      case DEAF_READER -> hostileClient.neverRead(story, server);
+    }
+  }
+
+  private SimServer aimAt(String story) {
+    SimServer home = cluster.server(random.pick(cluster.placementOf(story).names()));
+    return home.isGone() || random.oneIn(4) ? random.pick(cluster.servers()) : home;
+  }
+
+  private List<SimServer> forgeryTargets(String story) {
+    return random.nextBoolean()
+        ? cluster.placementOf(story).names().stream().map(cluster::server).toList()
+        : Stream.generate(() -> aimAt(story)).limit(random.nextInt(2, 5)).toList();
+  }
+
+  /// Gives a forgery one content on a home that is cut off, and another on the other two. Then one
+  /// of those two forgets that it was saved, and the other loses its disk or its seat.
+  private void splitVote(String story) {
+    var homes =
+        new ArrayList<>(cluster.placementOf(story).names().stream().map(cluster::server).toList());
+    Collections.shuffle(homes, random);
+    SimServer dissenter = homes.get(0);
+    SimServer supporter = homes.get(1);
+    SimServer decider = homes.get(2);
+    DurableState backup = decider.durableState().copy();
+    List<SimHost> one = List.of(dissenter.host);
+    List<SimHost> others = List.of(supporter.host, decider.host);
+    var cuts = List.of(new SimNetwork.Cut(one, others), new SimNetwork.Cut(others, one));
+    cuts.forEach(world.network::cut);
+    hostileClient.forge(story, List.of(decider, dissenter));
+    after(
+        100 + random.scaled(10, 600),
+        () -> {
+          cuts.forEach(world.network::mend);
+          if (!over && !decider.isGone()) {
+            crash(supporter);
+            silence(decider, story, backup);
+          }
+        });
+  }
+
+  private void silence(SimServer decider, String story, DurableState backup) {
+    if (random.oneIn(3) || !losses.claim(decider)) {
+      separate(List.of(decider.host), nodes());
+      move(story, decider.member.rack());
+    } else if (world.shape.allows(FaultKind.DEAD_NODE)) {
+      losses.destroy(decider);
+      later(() -> evacuate(decider));
+    } else {
+      if (random.oneIn(3)) {
+        losses.rollBack(decider, backup);
+      } else {
+        losses.wipe(decider);
+      }
+      later(decider::start);
+    }
+  }
+
+  /// The newcomer and the home that it replaces hear of a move, and nobody else. That home loses
+  /// its disk, and is refilled under the old placement. Then the newcomer meets one other home.
+  private void forgetMove(String story, Placement placement) {
+    SimServer newcomer = cluster.server(placement.newest().name());
+    SimServer leaving = cluster.server(Objects.requireNonNull(placement.replaced()));
+    var staying = new ArrayList<>(placement.names().stream().map(cluster::server).toList());
+    staying.remove(newcomer);
+    SimServer met = staying.remove(random.nextInt(staying.size()));
+    DurableState backup = leaving.durableState().copy();
+    cluster.placementStore.setDown(true);
+    inTurn(
+        List.of(
+            () -> split(List.of(newcomer, leaving)),
+            () -> {
+              loseDisk(leaving, backup);
+              return split(List.of(newcomer));
+            },
+            () -> {
+              // With one content only, so that something is saved whoever else is typing.
+              hostileClient.forge(story, staying);
+              return split(List.of(newcomer), List.of(met));
+            },
+            () -> {
+              readNowAndThen(story, List.of(newcomer, met));
+              return split(List.of(newcomer, met));
+            }),
+        () -> cluster.placementStore.setDown(false));
+  }
+
+  /// Two homes save edits that nobody else hears of. One of the two goes back to an earlier disk,
+  /// and meets the third home while the other is out of reach.
+  private void leaveOneWitness(String story) {
+    var homes =
+        new ArrayList<>(cluster.placementOf(story).names().stream().map(cluster::server).toList());
+    Collections.shuffle(homes, random);
+    SimServer forgetful = homes.get(0);
+    SimServer witness = homes.get(1);
+    DurableState backup = forgetful.durableState().copy();
+    inTurn(
+        List.of(
+            () -> split(List.of(forgetful, witness)),
+            () -> {
+              loseDisk(forgetful, backup);
+              readNowAndThen(story, homes);
+              return split(List.of(witness));
+            }),
+        () -> {});
+  }
+
+  /// If the limit allows, restarts the server at once with an empty disk or with `backup`.
+  private boolean loseDisk(SimServer server, DurableState backup) {
+    if (over || !losses.claim(server)) {
+      return false;
+    }
+    if (random.nextBoolean()) {
+      losses.wipe(server);
+    } else {
+      losses.rollBack(server, backup);
+    }
+    server.start();
+    return true;
+  }
+
+  /// Begins each step when the one before has been undone, by what that returned.
+  private void inTurn(List<Supplier<Runnable>> steps, Runnable atTheEnd) {
+    if (steps.isEmpty() || over) {
+      atTheEnd.run();
+      return;
+    }
+    Runnable undo = steps.getFirst().get();
+    soon(() -> {
+      undo.run();
+      inTurn(steps.subList(1, steps.size()), atTheEnd);
+    });
+  }
+
+  /// Cuts each group off from all other nodes, and returns what mends that.
+  @SafeVarargs
+  private Runnable split(List<SimServer>... groups) {
+    var cuts = new ArrayList<SimNetwork.Cut>();
+    for (List<SimServer> group : groups) {
+      List<SimHost> inside = group.stream().map(server -> server.host).toList();
+      List<SimHost> outside = nodes().stream().filter(host -> !inside.contains(host)).toList();
+      cuts.addAll(
+          List.of(new SimNetwork.Cut(inside, outside), new SimNetwork.Cut(outside, inside)));
+    }
+    cuts.forEach(world.network::cut);
+    return () -> cuts.forEach(world.network::mend);
+  }
+
+  private void readNowAndThen(String story, List<SimServer> servers) {
+    for (int i = 0; i < 4; i++) {
+      soon(() -> {
+        if (!over) {
+          random.pick(servers).read(story, _ -> {});
+        }
+      });
+    }
+  }
+
+  private void crash(SimServer server) {
+    if (!over) {
+      server.crash(random.nextBoolean());
+      later(server::start);
+    }
+  }
+
+  private void crash(SimUser person) {
+    if (!over) {
+      person.crash(!random.oneIn(3));
+      later(person::start);
+    }
+  }
+
+  private void pause(SimProcess process) {
+    process.pause();
+    later(process::resume);
+  }
+
+  private void add(String rack) {
+    addedNodes++;
+    cluster.add(rack);
+  }
+
+  private void move(String story, String rack) {
+    if (cluster.servingIn(rack).size() < 2 && addedNodes < MAX_ADDED_NODES) {
+      add(rack);
+    }
+    var others = new ArrayList<>(cluster.servingIn(rack));
+    others.removeAll(cluster.assignment(Shards.of(story)));
+    if (!others.isEmpty()) {
+      cluster.assign(Shards.of(story), random.pick(others));
+    }
+  }
+
+  /// A wrong answer is likeliest just after something has come back.
+  private void pester() {
+    String story = random.pick(world.shape.stories());
+    time.after(
+        random.scaled(5, 2_000) * EventQueue.MILLI,
+        () -> {
+          if (!over) {
+            aimAt(story).read(story, _ -> {});
+            aimAt(story).readLocal(story);
+          }
+        });
+  }
+
+  private void evacuate(SimServer server) {
+    if (cluster.servingIn(server.member.rack()).equals(List.of(server.member))) {
+      add(server.member.rack());
+    }
+    cluster.evacuate(server);
+  }
+
+  private void revoke(String user) {
+    cluster.revoked.add(user);
+    cluster.servers().forEach(server -> server.node().ifPresent(Node::recheckTokens));
+    later(() -> {
+      cluster.revoked.remove(user);
+      desk.stream().filter(each -> each.user.equals(user)).forEach(SimUser::renewToken);
+    });
+  }
+
+  private void separate(List<SimHost> one, List<SimHost> other) {
+    var there = new SimNetwork.Cut(one, other);
+    var back = new SimNetwork.Cut(other, one);
+    world.network.cut(there);
+    world.network.cut(back);
+    later(() -> {
+      world.network.mend(there);
+      world.network.mend(back);
+    });
+  }
+
+  private void cut(SimNetwork.Cut cut) {
+    world.network.cut(cut);
+    later(() -> world.network.mend(cut));
+  }
+
+  private void flap(SimNetwork.Cut cut, int times) {
+    if (times > 0 && !over) {
+      world.network.cut(cut);
+      after(
+          random.scaled(50, 1_500),
+          () -> {
+            world.network.mend(cut);
+            time.after(random.scaled(20, 1_000) * EventQueue.MILLI, () -> flap(cut, times - 1));
+          });
+    }
+  }
+
+  private List<SimHost> nodes() {
+    return cluster.servers().stream().map(server -> server.host).toList();
+  }
+
+  private List<SimHost> everyone() {
+    return Stream.concat(nodes().stream(), desk.stream().map(person -> person.host)).toList();
+  }
+
+  private void later(Runnable repair) {
+    int longest = world.shape.longestTroubleMillis();
+    after(random.oneIn(3) ? random.scaled(1, longest) : random.nextInt(longest), repair);
+  }
+
+  /// About as long as nodes take to give up on each other: sometimes less, sometimes more.
+  private void soon(Runnable repair) {
+    after(random.scaled(200, 2_500), repair);
+  }
+
+  private void after(int millis, Runnable repair) {
+    repairs.add(repair);
+    time.after(
+        millis * EventQueue.MILLI,
+        () -> {
+          if (!over) {
+            repair(repair);
+          }
+        });
+  }
+
+  private void repair(Runnable repair) {
+    if (repairs.remove(repair)) {
+      repair.run();
+      if (pesters) {
+        IntStream.range(0, 3).forEach(_ -> pester());
+      }
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package org.quillhouse.trials.simulator.actors;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.NodeSettings;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.quota.Limit;
+
+/// The servers, and what Helix and the operator would know of them: who is a member, and where each
+/// shard should be.
+public final class SimCluster {
+  public static final List<String> RACKS = List.of("a", "b", "c");
+
+  public final SimPlacementStore placementStore;
+
+  /// Users whose tokens are turned down for the time being.
+  public final Set<String> revoked = new HashSet<>();
+
+  private final World world;
+  private final long checksumKey;
+  private final List<Member> founders;
+  private final Map<String, SimServer> servers = new LinkedHashMap<>();
+
+  /// The members that are given shards. One that is retiring or known to be dead is not.
+  private final List<Member> serving = new ArrayList<>();
+
+  private final Map<Integer, List<Member>> assignments = new HashMap<>();
+  private final List<Placement> firstPlacements;
+
+  /// By shard, all that the register has ever granted.
+  private final Map<Integer, List<Placement>> granted = new HashMap<>();
+
+  private final Map<Integer, Consumer<Placement>> onNextGrant = new HashMap<>();
+  private List<Member> members;
+  private int revision;
+
+  SimCluster(World world) {
+    this.world = world;
+    placementStore = new SimPlacementStore(world.time, world.random.fork());
+    checksumKey = world.random.nextLong();
+    founders =
+        IntStream.range(0, world.shape.nodes()).mapToObj(i -> member(i, RACKS.get(i % 3))).toList();
+    firstPlacements = Placement.first(founders);
+    members = founders;
+    serving.addAll(founders);
+  }
+
+  /// @param marked whether `init` has put the first marks on the disks
+  public void found(boolean marked) {
+    for (Member founder : founders) {
+      SimServer server = build(founder);
+      if (marked) {
+        server.durableState().apply(DiskLayout.firstMarks(founder.name(), founders));
+      }
+    }
+    servers().forEach(SimServer::start);
+  }
+
+  public SimServer server(String name) {
+    return Objects.requireNonNull(servers.get(name), name);
+  }
+
+  /// Those that have not left for good.
+  public List<SimServer> servers() {
+    return servers.values().stream().filter(server -> !server.isGone()).toList();
+  }
+
+  List<Member> members() {
+    return members;
+  }
+
+  boolean isServing(SimServer server) {
+    return serving.contains(server.member);
+  }
+
+  public List<Member> servingIn(String rack) {
+    return serving.stream().filter(member -> member.rack().equals(rack)).toList();
+  }
+
+  /// How often the assignment has changed.
+  int revision() {
+    return revision;
+  }
+
+  public List<Member> assignment(int shard) {
+    return assignments.computeIfAbsent(shard, _ -> Placement.preferred(shard, serving));
+  }
+
+  /// The newest placement that any running node knows, or else the first.
+  public Placement placementOf(String story) {
+    return servers().stream()
+        .flatMap(server -> server.node().stream())
+        .map(node -> node.placementOf(story))
+        .max(Comparator.comparingInt(Placement::number))
+        .orElseGet(() -> firstPlacements.get(Shards.of(story)));
+  }
+
+  void onGranted(Placement placement) {
+    granted.computeIfAbsent(placement.shard(), _ -> new ArrayList<>()).add(placement);
+    Consumer<Placement> task = onNextGrant.remove(placement.shard());
+    if (task != null) {
+      task.accept(placement);
+    }
+  }
+
+  /// Runs `task` when the register next lets a node join the shard, before any node has heard so.
+  public void onNextGrant(int shard, Consumer<Placement> task) {
+    onNextGrant.put(shard, task);
+  }
+
+  public int highestGranted(int shard) {
+    return everyPlacement(shard).mapToInt(Placement::number).max().orElseThrow();
+  }
+
+  public boolean hasEverBeenHome(SimServer server, int shard) {
+    return everyPlacement(shard).anyMatch(placement -> placement.hasHome(server.name()));
+  }
+
+  public boolean hasDeadHome(String story) {
+    return placementOf(story).names().stream().map(this::server).anyMatch(SimServer::isGone);
+  }
+
+  public boolean hasThreeVouchingHomes(String story) {
+    return placementOf(story).names().stream()
+        .map(name -> server(name).node())
+        .allMatch(node -> node.isPresent() && node.get().shards().get(Shards.of(story)).vouches());
+  }
+
+  public SimServer add(String rack) {
+    Member member = member(servers.size(), rack);
+    members = Stream.concat(members.stream(), Stream.of(member)).toList();
+    serving.add(member);
+    reassign();
+    SimServer server = build(member);
+    server.start();
+    return server;
+  }
+
+  /// Moves its shards to others in its rack, of which there must be one.
+  public void evacuate(SimServer server) {
+    serving.remove(server.member);
+    reassign();
+  }
+
+  public void assign(int shard, Member member) {
+    revision++;
+    assignments.put(
+        shard,
+        assignment(shard).stream().map(m -> m.rack().equals(member.rack()) ? member : m).toList());
+  }
+
+  /// What keeps the shards from being where they should be, with three homes that agree and vouch.
+  public Optional<String> unrest() {
+    var views = new LinkedHashMap<String, List<ShardStatus>>();
+    servers()
+        .forEach(
+            server -> server.node().ifPresent(node -> views.put(server.name(), node.shards())));
+    if (views.size() < servers().size()) {
+      return Optional.of("a node is not running");
+    }
+    List<ShardStatus> first = views.values().iterator().next();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      Placement placement = first.get(shard).placement();
+      if (revision > 0
+          && !assignment(shard).stream().allMatch(member -> placement.hasHome(member.name()))) {
+        return Optional.of(placement + " should be on " + assignment(shard));
+      }
+      for (var view : views.entrySet()) {
+        ShardStatus status = view.getValue().get(shard);
+        boolean home = placement.hasHome(view.getKey());
+        if (!status.placement().equals(placement)
+            || status.vouches() != home
+            || status.stored() != home) {
+          return Optional.of(view.getKey() + " has " + status + ", and another " + placement);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// A token is its user's name.
+  Authenticator.Verdict checkToken(String token) {
+    return revoked.contains(token)
+        ? new Authenticator.TurnedDown("revoked")
+        : new Authenticator.Pass(token, UserRole.EDITOR, Long.MAX_VALUE);
+  }
+
+  private Stream<Placement> everyPlacement(int shard) {
+    return Stream.concat(
+        Stream.of(firstPlacements.get(shard)), granted.getOrDefault(shard, List.of()).stream());
+  }
+
+  private void reassign() {
+    revision++;
+    assignments.clear();
+  }
+
+  private SimServer build(Member member) {
+    var server =
+        new SimServer(
+            world,
+            new NodeSettings(
+                member,
+                founders,
+                members,
+                checksumKey,
+                512L << 20,
+                Map.of(Limit.AUTHORS_PER_STORY, (long) world.shape.authorsPerStory())));
+    servers.put(member.name(), server);
+    return server;
+  }
+
+  private static Member member(int index, String rack) {
+    String name = "n" + index + rack;
+    return new Member(name, rack, "http://" + name);
+  }
+}

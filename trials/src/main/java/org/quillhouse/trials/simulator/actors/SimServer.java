@@ -1,0 +1,314 @@
+package org.quillhouse.trials.simulator.actors;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.NodeListener;
+import org.quillhouse.sync.node.env.NodePorts;
+import org.quillhouse.sync.node.env.NodeSettings;
+import org.quillhouse.sync.node.env.PlacementStore;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.history.Version;
+import org.quillhouse.trials.simulator.oracle.DiskContents;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.oracle.MessageTap;
+import org.quillhouse.trials.simulator.oracle.Oracle;
+import org.quillhouse.trials.simulator.world.SeededRandom;
+import org.quillhouse.trials.simulator.world.SimHost;
+import org.quillhouse.trials.simulator.world.SimProcess;
+import org.quillhouse.trials.simulator.world.SimSocket;
+import org.quillhouse.trials.simulator.world.Violation;
+
+/// One machine of the cluster: its disk, and the [Node] that runs on it, one life after another.
+public final class SimServer {
+  private static final long HELD_BYTES_PER_LAPTOP = 4L << 20;
+  private static final long HELD_BYTES_FOR_ALL_LAPTOPS = 32L << 20;
+
+  /// More than all the honest people in a run can cause between them.
+  private static final long HONEST_BYTES = 8L << 20;
+
+  private record Running(SimProcess process, Node node, SimDisk disk) {}
+
+  public final Member member;
+  public final SimHost host;
+
+  /// The shards that it has joined, and has not been fit for since.
+  public final Set<Integer> neverFit = new HashSet<>();
+
+  /// The shards in which it was taken for lost, and so replaced without being heard.
+  public final Set<Integer> givenUp = new HashSet<>();
+
+  public boolean diskIsStuck;
+  public boolean diskIsFull;
+  public boolean diskIsCorrupt;
+  public int slowDiskMicros;
+
+  /// How many connections have flooded it with edits that must be held.
+  int floods;
+
+  private final World world;
+  private final SeededRandom random;
+  private final NodeSettings settings;
+  private DurableState durableState = new DurableState();
+  private @Nullable Running running;
+  private @Nullable Runnable afterNextWrite;
+  private boolean gone;
+
+  SimServer(World world, NodeSettings settings) {
+    this.world = world;
+    this.settings = settings;
+    random = world.random.fork();
+    member = settings.self();
+    host = new SimHost(member.name(), false, random.scaled(25, world.shape.nodeMicros()), 100_000);
+    world.network.add(member.url(), host);
+    world.oracle.addDisk(durableState);
+  }
+
+  public String name() {
+    return member.name();
+  }
+
+  public DurableState durableState() {
+    return durableState;
+  }
+
+  public boolean isGone() {
+    return gone;
+  }
+
+  /// The node, if it is ready and not paused.
+  public Optional<Node> node() {
+    return Optional.ofNullable(running)
+        .filter(now -> now.process().isRunning() && now.node().isReady())
+        .map(Running::node);
+  }
+
+  public Optional<SimProcess> process() {
+    return Optional.ofNullable(running).map(Running::process);
+  }
+
+  public void start() {
+    if (running != null || gone) {
+      return;
+    }
+    world.time.note(() -> this + " starts");
+    var process = new SimProcess(host, world.time, random);
+    var shell = new Shell(process);
+    var disk = new SimDisk(this, process, world, reason -> shell.node().onDiskFailure(reason));
+    PlacementStore placementStore =
+        world.cluster.placementStore.registerFor(process, this::onJoined);
+    var node =
+        new Node(
+            settings,
+            new NodePorts(
+                process,
+                random.fork(),
+                disk,
+                world.network.networkOf(process),
+                world.cluster::checkToken,
+                (expected, next, holds) -> {
+                  onProposed(next, shell.node());
+                  placementStore.compareAndSet(expected, next, holds);
+                },
+                shell));
+    running = new Running(process, node, disk);
+    host.powered = true;
+    host.listener = shell;
+    node.start();
+    new SimMembership(world, member, process, node).start();
+  }
+
+  public void crash(boolean powerCut) {
+    Running was = running;
+    if (was != null) {
+      world.time.note(() -> this + (powerCut ? " loses power" : " is killed"));
+      countMeters();
+      running = null;
+      was.process().end();
+      was.disk().interrupt();
+      host.onDeath(powerCut);
+    }
+  }
+
+  /// Takes the disk out, which the server must be down for, and puts in another.
+  public void replaceDisk(DurableState other) {
+    world.oracle.onDiskLost(durableState);
+    durableState = other;
+    diskIsCorrupt = false;
+    world.oracle.addDisk(other);
+  }
+
+  public void leaveForGood(boolean powerCut) {
+    crash(powerCut);
+    gone = true;
+  }
+
+  public void afterNextWrite(Runnable task) {
+    afterNextWrite = task;
+  }
+
+  void onWritten(List<Disk.Change> changes) {
+    Runnable task = afterNextWrite;
+    afterNextWrite = null;
+    if (task != null) {
+      world.time.after(random.scaled(1, 4 * world.shape.diskMicros()), task);
+    }
+    if (changes.stream().anyMatch(Disk.DeleteRange.class::isInstance)) {
+      world.coverage.count("disk: a shard is deleted");
+    }
+  }
+
+  /// Asks for the saved text, and checks the answer before passing it on.
+  public void read(String story, Consumer<ReadResult<List<byte[]>>> then) {
+    Oracle.Due due = world.oracle.due(story);
+    node()
+        .ifPresent(node ->
+            node.read(
+                story,
+                result -> {
+                  world.time.note(() ->
+                      this
+                          + " answers a read of "
+                          + story
+                          + ": "
+                          + result.getClass().getSimpleName());
+                  String what = "a read of " + story + " on " + this;
+                  switch (result) {
+                    case ReadResult.Found(var batches) -> {
+                      batches.forEach(batch ->
+                          world.oracle.onPublished(
+                              story, Batch.decode(batch, Integer.MAX_VALUE), name()));
+                      DiskContents.of(batches).checkWhole(world.oracle.script(story), what);
+                      Replica replica = Replica.load(batches);
+                      world.oracle.checkCurrent(replica.history().version(), due, what);
+                      world.oracle.script(story).check(replica, what);
+                    }
+                    case ReadResult.NoSuchStory<List<byte[]>> _ ->
+                        world.oracle.checkCurrent(Version.EMPTY, due, what);
+                    case ReadResult.NotNow<List<byte[]>> _ -> world.coverage.count("sent: not now");
+                  }
+                  then.accept(result);
+                }));
+  }
+
+  /// Checks this node's own copy, unsaved edits and all.
+  public void readLocal(String story) {
+    node()
+        .ifPresent(node ->
+            node.readLocal(
+                story,
+                result -> {
+                  if (result instanceof ReadResult.Found(var batches)) {
+                    DiskContents.of(batches)
+                        .checkWhole(world.oracle.script(story), this + "'s copy");
+                  }
+                }));
+  }
+
+  public void checkBounds() {
+    node()
+        .ifPresent(node -> {
+          long flooded = Math.min(floods * HELD_BYTES_PER_LAPTOP, HELD_BYTES_FOR_ALL_LAPTOPS);
+          checkBound(node, Meter.HELD_BYTES, flooded + HONEST_BYTES);
+          checkBound(node, Meter.UNSAVED_BYTES, HONEST_BYTES);
+          checkBound(node, Meter.UNWRITTEN_BYTES, HONEST_BYTES);
+          node.checkInvariants();
+        });
+  }
+
+  public void countMeters() {
+    if (running != null) {
+      for (Meter meter : Meter.values()) {
+        if (meter.name().endsWith("TOTAL")) {
+          world.coverage.add(
+              "meter: " + meter.name().toLowerCase(Locale.ROOT), running.node().meter(meter));
+        }
+      }
+      // Nobody here sends bytes that cannot be read, so this means that two honest ends fell out.
+      checkBound(running.node(), Meter.BAD_MESSAGES_TOTAL, 0);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+
+  private void onProposed(Placement placement, Node node) {
+    String replaced = Objects.requireNonNull(placement.replaced());
+    if (!node.isReachable(replaced)) {
+      world.cluster.server(replaced).givenUp.add(placement.shard());
+    }
+  }
+
+  private void onJoined(Placement placement) {
+    neverFit.add(placement.shard());
+    givenUp.remove(placement.shard());
+    world.cluster.onGranted(placement);
+  }
+
+  private void checkBound(Node node, Meter meter, long most) {
+    long value = node.meter(meter);
+    Violation.unless(0 <= value && value <= most, () -> this + " has " + meter + " at " + value);
+  }
+
+  /// What surrounds the node in one life.
+  private final class Shell implements SimHost.Listener, NodeListener {
+    private final SimProcess process;
+
+    Shell(SimProcess process) {
+      this.process = process;
+    }
+
+    Node node() {
+      return Objects.requireNonNull(running).node();
+    }
+
+    @Override
+    public SimProcess process() {
+      return process;
+    }
+
+    @Override
+    public Receiver accept(SimSocket socket) {
+      if (!socket.remote().isLaptop) {
+        return node().acceptNode(socket);
+      }
+      socket.listenIn(new MessageTap(world.oracle, world.coverage, name(), node()::members));
+      return node().acceptLaptop(socket);
+    }
+
+    @Override
+    public void onSaved(long waitedMillis) {}
+
+    @Override
+    public void onFailure(String reason) {
+      world.time.note(() -> SimServer.this + " stops: " + reason);
+      Violation.unless(
+          diskIsStuck || Objects.requireNonNull(running).disk().hasFailed(),
+          () -> SimServer.this + " gives up on a good disk: " + reason);
+      world.coverage.count("disk: a node stops for its disk");
+      process.after(
+          random.scaled(100, 200_000),
+          () -> {
+            crash(false);
+            if (!diskIsFull && !diskIsCorrupt && !diskIsStuck) {
+              start();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.quillhouse.trials.simulator.actors;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.quillhouse.trials.simulator.oracle.Oracle;
+import org.quillhouse.trials.simulator.world.Coverage;
+import org.quillhouse.trials.simulator.world.EventQueue;
+import org.quillhouse.trials.simulator.world.RunShape;
+import org.quillhouse.trials.simulator.world.SeededRandom;
+import org.quillhouse.trials.simulator.world.SimHost;
+import org.quillhouse.trials.simulator.world.SimNetwork;
+
+/// What all the parts of one run share.
+public final class World {
+  public final RunShape shape;
+  public final SeededRandom random;
+  public final EventQueue time;
+  public final SimNetwork network;
+  public final Coverage coverage = new Coverage();
+  public final List<ClonedLaptop> clones = new ArrayList<>();
+  public final SimSignOffClient signOffs = new SimSignOffClient(this);
+  public final Oracle oracle;
+  public final SimCluster cluster;
+
+  public World(RunShape shape, SeededRandom random, EventQueue time) {
+    this.shape = shape;
+    this.random = random;
+    this.time = time;
+    network = new SimNetwork(time, random.fork());
+    oracle = new Oracle(shape, coverage);
+    cluster = new SimCluster(this);
+  }
+
+  SimHost newLaptop(String name) {
+    int bytesPerMilli = random.scaled(shape.pasteCharacters() > 50_000 ? 5_000 : 500, 50_000);
+    return new SimHost(name, true, random.scaled(100, shape.laptopMicros()), bytesPerMilli);
+  }
+}

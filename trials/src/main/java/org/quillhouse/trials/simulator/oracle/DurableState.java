@@ -1,0 +1,99 @@
+package org.quillhouse.trials.simulator.oracle;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.codec.Batch;
+
+/// What is durable on one node's disk.
+public final class DurableState {
+  private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+
+  /// By the prefix of their story's keys. A change drops one, unless it only adds to its end.
+  private final NavigableMap<byte[], DiskContents> contents =
+      new TreeMap<>(Arrays::compareUnsigned);
+
+  public DurableState copy() {
+    var copy = new DurableState();
+    copy.entries.putAll(entries);
+    return copy;
+  }
+
+  /// Returns whether anything of a story may have been taken away or overwritten.
+  public boolean apply(List<Disk.Change> changes) {
+    boolean destructive = false;
+    for (Disk.Change change : changes) {
+      switch (change) {
+        case Disk.Put(byte[] key, byte[] value) -> {
+          boolean isNew = entries.put(key, value) == null;
+          var story = storyAt(key);
+          if (story != null
+              && isNew
+              && DiskLayout.holdsEdits(key)
+              && !hasPrefix(entries.higherKey(key), story.getKey())) {
+            story.getValue().add(Batch.decode(value, Integer.MAX_VALUE));
+          } else {
+            destructive |= forget(key);
+          }
+        }
+        case Disk.Delete(byte[] key) -> {
+          entries.remove(key);
+          destructive |= forget(key);
+        }
+        case Disk.DeleteRange(byte[] from, byte[] to) -> {
+          entries.subMap(from, to).clear();
+          contents.clear();
+          destructive = true;
+        }
+      }
+    }
+    return destructive;
+  }
+
+  /// What a node does to a folder whose seal is broken, before it starts.
+  public DurableState markedAsCopied() {
+    apply(List.of(DiskLayout.copiedFolder()));
+    return this;
+  }
+
+  public boolean has(byte[] key) {
+    return entries.containsKey(key);
+  }
+
+  public List<Disk.Entry> read(byte[] prefix) {
+    return entries.tailMap(prefix).entrySet().stream()
+        .takeWhile(entry -> hasPrefix(entry.getKey(), prefix))
+        .map(entry -> new Disk.Entry(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /// @param prefix the story's [DiskLayout#storyPrefix]
+  public DiskContents holding(byte[] prefix) {
+    return contents.computeIfAbsent(
+        prefix, _ -> DiskContents.of(DiskLayout.batches(read(prefix).iterator())));
+  }
+
+  private boolean forget(byte[] key) {
+    var story = storyAt(key);
+    if (story != null) {
+      contents.remove(story.getKey());
+    }
+    return story != null;
+  }
+
+  private Map.@Nullable Entry<byte[], DiskContents> storyAt(byte[] key) {
+    var story = contents.floorEntry(key);
+    return story != null && hasPrefix(key, story.getKey()) ? story : null;
+  }
+
+  private static boolean hasPrefix(byte @Nullable [] key, byte[] prefix) {
+    return key != null
+        && key.length >= prefix.length
+        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
+}

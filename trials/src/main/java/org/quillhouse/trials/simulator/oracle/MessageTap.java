@@ -1,0 +1,140 @@
+package org.quillhouse.trials.simulator.oracle;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.protocol.RequestCodec;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
+import org.quillhouse.trials.simulator.world.Coverage;
+import org.quillhouse.trials.simulator.world.SimSocket;
+import org.quillhouse.trials.simulator.world.Violation;
+
+/// Listens in at the node's end of a laptop's connection, and shows the [Oracle] each word at the
+/// moment at which the node says it.
+public final class MessageTap implements SimSocket.Observer {
+  private static final class Link {
+    final String story;
+    final Oracle.Due due;
+    Version has;
+    AuthorTable authors = new AuthorTable();
+    final AuthorTable offerAuthors = new AuthorTable();
+
+    /// What a forger or a clone has offered here, and has not had acknowledged.
+    final List<Edit> offered = new ArrayList<>();
+
+    Link(Request.Open open, Oracle.Due due) {
+      this.story = open.story();
+      this.due = due;
+      this.has = open.version();
+    }
+  }
+
+  private final Coverage coverage;
+  private final Oracle oracle;
+  private final String node;
+  private final Supplier<List<Member>> members;
+  private final Map<Integer, Link> links = new HashMap<>();
+  private String user = "";
+  private List<Member> toldMembers = List.of();
+
+  public MessageTap(Oracle oracle, Coverage coverage, String node, Supplier<List<Member>> members) {
+    this.coverage = coverage;
+    this.oracle = oracle;
+    this.node = node;
+    this.members = members;
+  }
+
+  @Override
+  public void onRequest(byte[] message) {
+    Request request = RequestCodec.decode(message);
+    if (request instanceof Request.Open open) {
+      links.put(open.link(), new Link(open, oracle.due(open.story())));
+    } else if (request instanceof Request.Offer offer && ReferenceText.isForger(user)) {
+      Link link = Objects.requireNonNull(links.get(offer.link()));
+      AuthorTable authors = offer.standalone() ? new AuthorTable() : link.offerAuthors;
+      link.offered.addAll(Batch.decode(offer.batch(), authors, Protocol.MAX_BATCH_WEIGHT));
+    }
+  }
+
+  @Override
+  public void onReply(byte[] message) {
+    Reply reply = ReplyCodec.decode(message);
+    if (reply instanceof Reply.Welcome welcome) {
+      user = welcome.user();
+      toldMembers = welcome.members();
+    } else if (reply instanceof Reply.Members(var latest)) {
+      toldMembers = latest;
+      coverage.count("sent: new members");
+    } else if (reply instanceof Reply.Pong) {
+      Violation.unless(
+          toldMembers.equals(members.get()), () -> node + " keeps new members from a laptop");
+    } else if (reply instanceof Reply.OnLink onLink) {
+      onReply(Objects.requireNonNull(links.get(onLink.link())), onLink);
+    }
+  }
+
+  /// An acknowledgement says that the very steps which this link offered are saved.
+  private void publishOffered(Link link, Author author, int count) {
+    List<Edit> acknowledged =
+        link.offered.stream()
+            .filter(edit -> edit.author().equals(author) && edit.number() < count)
+            .sorted(Comparator.comparingInt(Edit::number))
+            .map(edit -> edit.slice(edit.number(), Math.min(edit.end(), count)))
+            .toList();
+    link.offered.removeIf(edit -> edit.author().equals(author) && edit.end() <= count);
+    oracle.onPublished(link.story, acknowledged, node);
+  }
+
+  private void onReply(Link link, Reply.OnLink reply) {
+    switch (reply) {
+      case Reply.Saved saved -> {
+        for (Reply.Ack ack : saved.acks()) {
+          var author = new Author(user, ack.nonce());
+          publishOffered(link, author, ack.count());
+          oracle.script(link.story).checkWhole(author, ack.count(), node + "'s acknowledgement");
+          oracle.onAcknowledged(link.story, author, ack.count(), node);
+        }
+      }
+      case Reply.Chunk chunk -> {
+        List<Edit> edits = Batch.decode(chunk.batch(), Protocol.MAX_BATCH_WEIGHT);
+        oracle.onPublished(link.story, edits, node);
+        link.has = link.has.with(edits);
+        coverage.count(chunk.page() ? "sent: a page" : "sent: a chunk");
+      }
+      case Reply.Live live -> {
+        oracle.checkCurrent(link.has, link.due, "an open of " + link.story + " on " + node);
+        link.authors = new AuthorTable(live.authors());
+      }
+      case Reply.Edits edits ->
+          oracle.onPublished(
+              link.story,
+              Batch.decode(edits.batch(), link.authors, Protocol.MAX_BATCH_WEIGHT),
+              node);
+      case Reply.Refused refused ->
+          coverage.count(refused.retryable() ? "sent: try again" : "sent: a refusal for good");
+      case Reply.Reopen _ -> coverage.count("sent: reopen");
+      case Reply.Elsewhere _ -> coverage.count("sent: go elsewhere");
+      case Reply.Archived _ -> throw new IllegalStateException("no story is archived here");
+      case Reply.Nearer _ -> coverage.count("sent: a nearer node");
+      case Reply.Company _ -> coverage.count("sent: company");
+      case Reply.Receipt _ -> coverage.count("sent: a receipt for a part");
+      case Reply.Forked _ -> coverage.count("sent: forked");
+      case Reply.Homes _, Reply.SignedOff _ -> {}
+      case Reply.Report _, Reply.Durable _, Reply.Differs _, Reply.Barred _, Reply.OverLimit _ ->
+          throw new Violation(node + " tells a laptop " + reply);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package org.quillhouse.trials.simulator.oracle;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
+import org.quillhouse.trials.simulator.world.Coverage;
+import org.quillhouse.trials.simulator.world.MessageFormatter;
+import org.quillhouse.trials.simulator.world.RunShape;
+import org.quillhouse.trials.simulator.world.Violation;
+
+/// Knows what was typed and what is on every disk, and holds each word of a node against that.
+///
+/// A step is *published* once any node has acknowledged it, streamed it to a laptop or given it in
+/// a read. From that very moment it must be on two disks, and in every later open and read.
+public final class Oracle {
+  /// What an open or a read must hold: all that was published when it was asked for.
+  public record Due(Version published) {}
+
+  private final Map<String, ReferenceText> references = new LinkedHashMap<>();
+  private final Coverage coverage;
+  private final List<DurableState> disks = new ArrayList<>();
+
+  /// For each story, the disks that were lost, as they last were. One of them may count as one of
+  /// the two, until the story's shard is made good.
+  private final Map<String, List<DurableState>> lost = new HashMap<>();
+
+  private boolean twoDisksAreLost;
+
+  public Oracle(RunShape shape, Coverage coverage) {
+    this.coverage = coverage;
+    shape.stories().forEach(story -> references.put(story, new ReferenceText(story)));
+  }
+
+  public ReferenceText script(String story) {
+    return Objects.requireNonNull(references.get(story), story);
+  }
+
+  public void addDisk(DurableState disk) {
+    disks.add(disk);
+  }
+
+  public void onDiskLost(DurableState disk) {
+    disks.remove(disk);
+    references.values().forEach(reference -> lostDisks(reference).add(disk));
+  }
+
+  /// Until they are made good, one copy must do.
+  public void onTwoDisksLost() {
+    twoDisksAreLost = true;
+  }
+
+  /// From here on, two disks that still exist must have everything.
+  public void onDiskMadeGood() {
+    lost.clear();
+    twoDisksAreLost = false;
+    checkDisks();
+  }
+
+  /// The same for the stories of one shard.
+  public void onMadeGood(int shard) {
+    if (lost.keySet().removeIf(story -> Shards.of(story) == shard)) {
+      checkDisks();
+    }
+  }
+
+  public void checkDisks() {
+    for (ReferenceText reference : references.values()) {
+      reference.published.forEach((author, count) -> checkSaved(reference, author, count, "now"));
+    }
+  }
+
+  /// What `inspect`, a backup or the search index would find on `disk` has no part of an edit.
+  public void checkWhole(DurableState disk, String whose) {
+    references
+        .values()
+        .forEach(reference -> disk.holding(reference.prefix).checkWhole(reference, whose));
+  }
+
+  /// `node` says that `author` is saved this far.
+  void onAcknowledged(String story, Author author, int count, String node) {
+    ReferenceText reference = script(story);
+    Violation.unless(
+        count <= reference.count(author),
+        () -> node + " acknowledges steps of " + author + " that it was not offered");
+    if (count > reference.published.getOrDefault(author, 0)) {
+      checkSaved(reference, author, count, "when " + node + " calls it saved");
+      reference.published.put(author, count);
+    }
+  }
+
+  /// `node` gives these edits out as saved.
+  public void onPublished(String story, List<Edit> edits, String node) {
+    for (Edit edit : edits) {
+      if (ReferenceText.isForger(edit.author())
+          && edit.end() > script(story).count(edit.author())) {
+        // The first content to be given out is the only one from then on.
+        script(story).add(edit, null, null);
+      }
+      onAcknowledged(story, edit.author(), edit.end(), node);
+      Violation.unless(
+          script(story).agrees(edit, edit.end()),
+          () ->
+              node
+                  + " gives out other content than was saved for "
+                  + MessageFormatter.of(List.of(edit)));
+    }
+  }
+
+  /// What an open or a read that is asked for now must hold.
+  public Due due(String story) {
+    return new Due(Version.of(script(story).published));
+  }
+
+  public void checkCurrent(Version answer, Due due, String what) {
+    coverage.count("checked: an open or a read is current");
+    Violation.unless(
+        answer.covers(due.published()),
+        () -> what + " lacks what was saved before: it has " + answer + " of " + due.published());
+  }
+
+  public String describe(DurableState disk) {
+    return references.values().stream()
+        .map(s -> s.story + disk.holding(s.prefix).version())
+        .toList()
+        .toString();
+  }
+
+  private void checkSaved(ReferenceText reference, Author author, int count, String when) {
+    int copies = copies(reference, author, count);
+    int lostCopies =
+        lostDisks(reference).stream().anyMatch(disk -> holds(disk, reference, author, count))
+            ? 1
+            : 0;
+    boolean kept = copies + lostCopies >= 2 || (twoDisksAreLost && copies > 0);
+    Violation.unless(
+        kept,
+        () ->
+            "step "
+                + (count - 1)
+                + " of "
+                + author
+                + " in "
+                + reference.story
+                + " is on "
+                + copies
+                + " disks "
+                + when);
+  }
+
+  private List<DurableState> lostDisks(ReferenceText reference) {
+    return lost.computeIfAbsent(reference.story, _ -> new ArrayList<>());
+  }
+
+  private int copies(ReferenceText reference, Author author, int count) {
+    int copies = 0;
+    for (DurableState disk : disks) {
+      copies += holds(disk, reference, author, count) ? 1 : 0;
+    }
+    return copies;
+  }
+
+  /// An honest author's content is checked whenever it is given out, which is cheaper.
+  private static boolean holds(
+      DurableState disk, ReferenceText reference, Author author, int count) {
+    DiskContents contents = disk.holding(reference.prefix);
+    return contents.count(author) >= count
+        && (!ReferenceText.isForger(author)
+            || contents.editsOf(author).stream().allMatch(edit -> reference.agrees(edit, count)));
+  }
+}

@@ -1,0 +1,66 @@
+package org.quillhouse.trials.simulator.world;
+
+import java.util.List;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.protocol.RequestCodec;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+
+/// Puts a message into words for the trace, leaving out those that only say that all is well.
+public final class MessageFormatter {
+  private static final int MAX_LINE = 2_000;
+
+  private MessageFormatter() {}
+
+  static void note(EventQueue time, SimHost from, SimHost to, byte[] message, boolean isRequest) {
+    String words = isRequest ? of(RequestCodec.decode(message)) : of(ReplyCodec.decode(message));
+    if (!words.isEmpty()) {
+      time.note(
+          () -> from + " > " + to + " " + words.substring(0, Math.min(MAX_LINE, words.length())));
+    }
+  }
+
+  public static String of(List<Edit> edits) {
+    return edits.stream()
+        .map(e -> e.author() + ":" + e.number() + ".." + e.end())
+        .toList()
+        .toString();
+  }
+
+  private static String of(Request request) {
+    if (request instanceof Request.Offer offer) {
+      return "Offer[link=" + offer.link() + "] " + (offer.standalone() ? of(offer.batch()) : "");
+    }
+    if (request instanceof Request.Forward forward) {
+      return "Forward[link=" + forward.link() + "] " + of(forward.batch());
+    }
+    return request instanceof Request.Ping || request instanceof Request.Compare
+        ? ""
+        : request.toString();
+  }
+
+  private static String of(Reply reply) {
+    if (reply instanceof Reply.Chunk chunk) {
+      return "Chunk[link="
+          + chunk.link()
+          + ", remaining="
+          + chunk.remainingWeight()
+          + "] "
+          + of(chunk.batch());
+    }
+    if (reply instanceof Reply.Edits edits) {
+      return "Edits[link=" + edits.link() + "]";
+    }
+    boolean routine =
+        reply instanceof Reply.Pong
+            || reply instanceof Reply.Pulse
+            || reply instanceof Reply.Summaries;
+    return routine ? "" : reply.toString();
+  }
+
+  private static String of(byte[] batch) {
+    return of(Batch.decode(batch, Integer.MAX_VALUE));
+  }
+}

@@ -1,0 +1,137 @@
+package org.quillhouse.trials.simulator.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.quillhouse.sync.Shards;
+
+/// The shape of one run. Most are small and quick, so that many can be tried; a few are large.
+///
+/// @param keyGapMillis the mean time from one act of a journalist to the next
+/// @param pasteCharacters the longest paste
+/// @param troubleGapMillis the mean time from one trouble to the next
+/// @param nodeMicros the longest that a packet takes from a node to the switch
+/// @param diskMicros the longest that a healthy disk takes for half of a write
+public record RunShape(
+    int nodes,
+    int laptops,
+    List<String> stories,
+    int stormMillis,
+    int keyGapMillis,
+    int pasteCharacters,
+    List<FaultKind> faults,
+    int troubleGapMillis,
+    int longestTroubleMillis,
+    int nodeMicros,
+    int laptopMicros,
+    int diskMicros) {
+
+  private static final List<List<FaultKind>> THEMES =
+      List.of(
+          List.of(FaultKind.WIPED_DISK),
+          List.of(FaultKind.OLD_DISK),
+          List.of(FaultKind.ORIGINAL_DISK_RETURNS, FaultKind.LOSS_UNSEEN, FaultKind.LONE_WITNESS),
+          List.of(FaultKind.LOSS_DURING_MOVE, FaultKind.LOSS_DURING_MOVE),
+          List.of(FaultKind.MOVED_SHARD, FaultKind.MOVED_SHARD),
+          List.of(FaultKind.MOVED_SHARD, FaultKind.MOVED_SHARD, FaultKind.REGISTER_WIPED),
+          List.of(
+              FaultKind.MOVED_SHARD,
+              FaultKind.MOVED_SHARD,
+              FaultKind.WIPED_DISK,
+              FaultKind.OLD_DISK),
+          List.of(FaultKind.FORGERY, FaultKind.FORGERY),
+          List.of(FaultKind.FORGERY, FaultKind.MOVED_SHARD),
+          List.of(FaultKind.SPLIT_VOTE, FaultKind.SPLIT_VOTE, FaultKind.SIGN_OFF),
+          List.of(FaultKind.CLONED_LAPTOP, FaultKind.CLONED_LAPTOP),
+          List.of(
+              FaultKind.CLONED_LAPTOP,
+              FaultKind.SIGN_OFF,
+              FaultKind.WIPED_DISK,
+              FaultKind.MOVED_SHARD),
+          List.of(
+              FaultKind.LAPTOP_CRASH,
+              FaultKind.LAPTOP_CRASH_AFTER_SAVE,
+              FaultKind.LAPTOP_RESTORED,
+              FaultKind.LAPTOP_OFFLINE));
+
+  private static final List<FaultKind> HARDSHIPS =
+      List.of(
+          FaultKind.PACKET_LOSS,
+          FaultKind.ISOLATED_NODE,
+          FaultKind.PARTIAL_CUT,
+          FaultKind.ONE_WAY_CUT,
+          FaultKind.NODE_CRASH,
+          FaultKind.CRASH_AFTER_WRITE,
+          FaultKind.BLACKOUT,
+          FaultKind.NODE_PAUSE,
+          FaultKind.SLOW_DISK,
+          FaultKind.STUCK_DISK);
+
+  public static RunShape draw(SeededRandom random) {
+    boolean large = random.oneIn(300);
+    boolean lasting = !large && random.oneIn(25);
+    int nodes = large ? random.nextInt(12, 31) : random.pick(List.of(3, 3, 3, 4, 4, 4, 5, 6, 6, 9));
+    int laptops = large ? random.scaled(50, 300) : random.scaled(2, 8);
+    int stormMillis =
+        lasting ? random.nextInt(25_000, 70_000) : random.scaled(1_500, large ? 6_000 : 10_000);
+    int acts =
+        large ? random.scaled(500, 3_000) : random.scaled(20, random.oneIn(50) ? 5_000 : 400);
+
+    return new RunShape(
+        nodes,
+        laptops,
+        stories(random, large ? random.scaled(1, 40) : random.scaled(1, 4)),
+        stormMillis,
+        Math.max(1, stormMillis * laptops / acts),
+        !large && random.oneIn(16) ? random.scaled(20_000, 300_000) : random.scaled(5, 600),
+        troubles(random),
+        stormMillis / random.scaled(4, 60),
+        lasting ? stormMillis : random.scaled(300, 6_000),
+        random.scaled(50, 5_000),
+        random.scaled(200, 30_000),
+        random.scaled(100, 15_000));
+  }
+
+  public boolean allows(FaultKind fault) {
+    return faults.contains(fault);
+  }
+
+  /// Low enough for an intruder to reach, and the eighth that one user leaves is enough for the
+  /// rest.
+  public int authorsPerStory() {
+    return 8 * (128 + 2 * laptops);
+  }
+
+  public boolean hasForgers() {
+    return allows(FaultKind.FORGERY)
+        || allows(FaultKind.SPLIT_VOTE)
+        || allows(FaultKind.CLONED_LAPTOP);
+  }
+
+  /// Half of all runs take a theme, with a few of the troubles that make it hard.
+  private static List<FaultKind> troubles(SeededRandom random) {
+    var all = List.of(FaultKind.values());
+    if (random.oneIn(12)) {
+      return all;
+    }
+    var chosen = new ArrayList<FaultKind>();
+    boolean themed = random.nextBoolean();
+    if (themed) {
+      chosen.addAll(random.pick(THEMES));
+    }
+    for (int more = random.nextInt(2, themed ? 6 : 12); more > 0; more--) {
+      chosen.add(random.pick(themed && !random.oneIn(5) ? HARDSHIPS : all));
+    }
+    return chosen.stream().sorted().toList();
+  }
+
+  /// In some runs all the stories share one shard.
+  private static List<String> stories(SeededRandom random, int count) {
+    int shard = random.oneIn(3) ? random.nextInt(Shards.COUNT) : -1;
+    return IntStream.iterate(random.nextInt(10_000), number -> number + 1)
+        .mapToObj(number -> "s" + number)
+        .filter(story -> shard < 0 || Shards.of(story) == shard)
+        .limit(count)
+        .toList();
+  }
+}

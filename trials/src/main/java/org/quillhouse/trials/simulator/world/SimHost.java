@@ -1,0 +1,54 @@
+package org.quillhouse.trials.simulator.world;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Receiver;
+
+/// A machine on the network. It outlasts the processes that run on it.
+public final class SimHost {
+  /// A process that takes connections.
+  public interface Listener {
+    SimProcess process();
+
+    Receiver accept(SimSocket socket);
+  }
+
+  public final String name;
+  public final boolean isLaptop;
+
+  /// One way, to the nodes' switch.
+  final int latencyMicros;
+
+  final int bytesPerMilli;
+  public final Set<SimSocket> sockets = new LinkedHashSet<>();
+
+  public @Nullable Listener listener;
+  public long clockErrorMillis;
+
+  /// Without power, a machine does not even say that it knows nothing of a connection.
+  public boolean powered = true;
+
+  /// How much seems to be queued ahead on each connection to this machine.
+  public long clogBytes;
+
+  public SimHost(String name, boolean isLaptop, int latencyMicros, int bytesPerMilli) {
+    this.name = name;
+    this.isLaptop = isLaptop;
+    this.latencyMicros = latencyMicros;
+    this.bytesPerMilli = bytesPerMilli;
+  }
+
+  /// The process has died. The system closes its connections, unless the power went too.
+  public void onDeath(boolean powerCut) {
+    listener = null;
+    powered = !powerCut;
+    List.copyOf(sockets).forEach(socket -> socket.abandon(powerCut));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

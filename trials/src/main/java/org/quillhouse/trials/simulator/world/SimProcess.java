@@ -1,0 +1,77 @@
+package org.quillhouse.trials.simulator.world;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.quillhouse.sync.Clock;
+
+/// One process, from its start to its death, and the clock that it sees.
+///
+/// All that happens to a process passes through [#run]. While it is paused that waits, and after
+/// its death it is dropped.
+public final class SimProcess implements Clock {
+  private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+  public final SimHost host;
+  private final EventQueue time;
+  private final long originMillis;
+  private final Queue<Runnable> backlog = new ArrayDeque<>();
+  private boolean paused;
+  private boolean dead;
+
+  public SimProcess(SimHost host, EventQueue time, SeededRandom random) {
+    this.host = host;
+    this.time = time;
+    originMillis = random.scaled(1, 1_000_000_000) - 1 - time.nowMicros() / EventQueue.MILLI;
+  }
+
+  @Override
+  public long nowMillis() {
+    return originMillis + time.nowMicros() / EventQueue.MILLI;
+  }
+
+  @Override
+  public long epochMillis() {
+    return EPOCH_MILLIS + host.clockErrorMillis + time.nowMicros() / EventQueue.MILLI;
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    after(Math.max(0, delayMillis) * EventQueue.MILLI, task);
+  }
+
+  public void after(long delayMicros, Runnable task) {
+    time.after(delayMicros, () -> run(task));
+  }
+
+  public void run(Runnable task) {
+    if (isRunning()) {
+      task.run();
+    } else if (!dead) {
+      backlog.add(task);
+    }
+  }
+
+  public boolean isRunning() {
+    return !dead && !paused;
+  }
+
+  public boolean isDead() {
+    return dead;
+  }
+
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    while (isRunning() && !backlog.isEmpty()) {
+      backlog.remove().run();
+    }
+  }
+
+  public void end() {
+    dead = true;
+    backlog.clear();
+  }
+}

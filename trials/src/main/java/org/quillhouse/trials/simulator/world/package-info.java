@@ -1,0 +1,2 @@
+/// Simulated time, chance, processes and network. Start at [EventQueue].
+package org.quillhouse.trials.simulator.world;

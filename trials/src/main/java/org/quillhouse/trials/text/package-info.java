@@ -1,2 +1,0 @@
-/// `quillhouse bench text`, and the typing that other benchmarks share with it.
-package org.quillhouse.trials.text;

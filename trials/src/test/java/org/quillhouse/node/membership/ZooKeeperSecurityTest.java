@@ -1,0 +1,90 @@
+package org.quillhouse.node.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.membership.zookeeper.ZooKeeperSettings;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// ZooKeeper in a cluster with TLS. It serves the nodes, and nobody who lacks either a certificate
+/// or the cluster's secret. The secret is asked for in the same way without TLS.
+class ZooKeeperSecurityTest {
+  @Test
+  void zooKeeperServesOnlyTheClustersNodes() throws Exception {
+    try (var cluster = LocalCluster.brief(3).tls().start()) {
+      for (Node node : cluster.nodes()) {
+        ProcessWaits.until(
+            node.name() + " to join", () -> cluster.metric(node, "quillhouse_joined") == 1);
+      }
+      Node keeper = cluster.node("n1");
+      var client = new ZKClientConfig();
+      client.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+      client.setProperty(
+          ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+      assertTurnedAway(keeper, client, KeeperException.ConnectionLossException.class);
+
+      client.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+      client.setProperty("zookeeper.ssl.trustStore.location", "" + cluster.ca());
+      assertTurnedAway(keeper, client, KeeperException.ConnectionLossException.class);
+
+      Path keyStore = keeper.data().resolve("zookeeper.pem");
+      client.setProperty("zookeeper.ssl.keyStore.location", keyStore.toString());
+      assertTurnedAway(keeper, client, KeeperException.SessionClosedRequireAuthException.class);
+
+      assertOneAddressCannotTakeEveryFile(cluster, keeper);
+    }
+  }
+
+  private static void assertOneAddressCannotTakeEveryFile(LocalCluster cluster, Node keeper)
+      throws IOException, InterruptedException {
+    var address = ZooKeeperSettings.clientAddress(NodeConfig.read(keeper.config()).self());
+    var flooder = InetAddress.getByName("127.0.0.9");
+    var flood = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < 300; i++) {
+        flood.add(new Socket(address.host(), address.port(), flooder, 0));
+      }
+      // Well before a handshake that never comes would be given up.
+      Thread.sleep(5_000);
+      assertThat(flood.stream().filter(ZooKeeperSecurityTest::isOpen).count()).isBetween(1L, 256L);
+      assertThat(cluster.metric(keeper, "quillhouse_joined")).isOne();
+    } finally {
+      for (Socket socket : flood) {
+        socket.close();
+      }
+    }
+  }
+
+  private static boolean isOpen(Socket socket) {
+    try {
+      socket.setSoTimeout(1);
+      return socket.getInputStream().read() >= 0;
+    } catch (IOException e) {
+      return e instanceof SocketTimeoutException;
+    }
+  }
+
+  private static void assertTurnedAway(Node keeper, ZKClientConfig client, Class<?> refusal)
+      throws IOException, InterruptedException {
+    var address = ZooKeeperSettings.clientAddress(NodeConfig.read(keeper.config()).self());
+    var stranger = new ZooKeeper(address.toString(), 10_000, _ -> {}, client);
+    try {
+      assertThatThrownBy(() -> stranger.getData("/roster", false, null)).isInstanceOf(refusal);
+    } finally {
+      stranger.close();
+    }
+  }
+}

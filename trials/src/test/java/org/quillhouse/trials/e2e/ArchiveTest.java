@@ -1,0 +1,152 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
+
+/// An operator gets a story back with `quillhouse archive`.
+class ArchiveTest {
+  @TempDir Path dir;
+
+  @Test
+  void aVandalsEditsAreLeftOutAndEverybodyElsesGoOn() throws Exception {
+    try (var cluster = LocalCluster.brief(3).start();
+        var desk = new SignOffFixture(cluster, dir)) {
+      Node n1 = cluster.node("n1");
+      Story eves = desk.write("trial", "She is not guilty.", Map.of("slug", "TRIAL"));
+      String release = desk.sign(n1, "trial", SignOffFixture.release(eves));
+      Story mallorys = desk.laptopOf("mallory", "reporter").open("trial").join();
+      mallorys.insert(0, "LISBON. ");
+      mallorys.setField("slug", "JUNK");
+      mallorys.delete(15, 19);
+      mallorys.insert(mallorys.length(), " Junk junk.");
+      eventually(() -> assertThat(eves.text()).isEqualTo("LISBON. She is guilty. Junk junk."));
+      eves.insert(eves.length() - 6, " She wept.");
+      SignOffFixture.awaitSaved(eves);
+
+      assertThat(run(cluster, "history trial").orThrow()).containsPattern("19 +4  mallory");
+      String honest = versionThatBegins("LISBON", run(cluster, "history trial --user mallory"));
+      String archive = "archive trial --without mallory --after " + honest;
+      String expected = "LISBON. She is not guilty. She wept.";
+      assertThat(run(cluster, archive + " --dry-run").orThrow()).isEqualTo(expected);
+      assertThat(run(cluster, archive + "0").stderr()).contains("has no version");
+      assertThat(desk.get(n1, "/api/stories/trial/text").status()).isEqualTo(200);
+      String next = run(cluster, archive).orThrow().strip();
+
+      assertThat(run(cluster, archive).orThrow().strip()).as("run again").isEqualTo(next);
+      assertThat(run(cluster, "archive trial").stderr()).contains("--again");
+      Story carried = desk.laptop.open(next).join();
+      assertThat(carried.text()).isEqualTo(expected);
+      assertThat(carried.fields()).isEqualTo(Map.of("slug", "TRIAL"));
+      assertThat(cluster.text(n1, "trial").body()).contains("Junk");
+
+      JsonNode update = SignOffFixture.approval("update", carried, 0, 36).put("follows", release);
+      String updated = desk.sign(n1, next, update);
+      assertThat(SignOffFixture.ids(desk.poll(n1))).containsExactlyInAnyOrder(release, updated);
+      assertThat(desk.fetch(n1, "trial", updated, "text").body()).isEqualTo(expected);
+      assertThat(desk.post(n1, desk.editorToken, "trial", SignOffFixture.release(eves)).status())
+          .isEqualTo(403);
+    }
+  }
+
+  @Test
+  void bannedWordsAreForAdminsOnlyOnEveryNodeAndAfterARestore() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (var cluster = LocalCluster.brief(3).start();
+        var desk = new SignOffFixture(cluster, dir)) {
+      Story story = desk.write("trial", "Witness Zebedee spoke.", Map.of());
+      story.delete(8, 16);
+      SignOffFixture.awaitSaved(story);
+      Laptop onATrain = desk.laptopOf("rita", "reporter");
+      Story ritas = onATrain.open("trial").join();
+      onATrain.offline();
+      ritas.insert(ritas.length(), " Unsent.");
+      Node away = cluster.node("n3");
+      cluster.kill(away);
+
+      Launcher.Result archived = run(cluster, "archive trial");
+      assertThat(archived.stderr()).contains("when they are back: n3");
+      String next = archived.orThrow().strip();
+      cluster.start(away);
+      for (Node node : cluster.nodes().reversed()) {
+        for (String form : List.of("text", "proof")) {
+          var answer = desk.get(node, "/api/stories/trial/" + form, desk.editorToken);
+          assertThat(answer.status()).isEqualTo(403);
+          assertThat(answer.body()).contains(next);
+        }
+        eventually(() ->
+            assertThat(desk.get(node, "/api/stories?q=witness").body())
+                .contains('"' + next + '"')
+                .doesNotContain("\"trial\""));
+      }
+      assertThat(desk.laptopOf("ben", "editor").open("trial"))
+          .failsWithin(Duration.ofMinutes(1))
+          .withThrowableThat()
+          .withMessageContaining("carries on as " + next);
+      assertThat(desk.laptopOf("root", "admin").open("trial").join().text())
+          .isEqualTo("Witness spoke.");
+
+      onATrain.online();
+      eventually(() -> assertThat(ritas.whyClosed()).isPresent());
+      onATrain.stop().join();
+      Story kept = desk.laptopOf("rita", "reporter").open("trial").join();
+      assertThat(kept.text()).isEqualTo("Witness spoke. Unsent.");
+      assertThat(kept.unsaved()).isOne();
+      run(cluster, "backup " + backup).orThrow();
+    }
+    try (var restored = LocalCluster.brief(3).init();
+        var desk = new SignOffFixture(restored, dir.resolve("later"))) {
+      run(restored, "restore " + backup).orThrow();
+      restored.nodes().forEach(restored::start);
+
+      assertThat(desk.get(restored.node("n2"), "/api/stories/trial/text").status()).isEqualTo(403);
+    }
+  }
+
+  @Test
+  void aStoryThatNoNodeCanLoadIsReadFromTheDisks() throws Exception {
+    try (var cluster = LocalCluster.brief(3).start()) {
+      try (var desk = new SignOffFixture(cluster, dir)) {
+        desk.write("results", "Turnout 61%.", Map.of());
+        Story story = desk.laptopOf("mallory", "reporter").open("results").join();
+        for (int i = 0; i < 6; i++) {
+          story.insert(0, LaptopUsers.key(i).repeat(3_000_000));
+          SignOffFixture.awaitSaved(story);
+        }
+      }
+      cluster.kill(cluster.nodes());
+      cluster.nodes().forEach(node -> cluster.start(node, List.of("-Xmx80m")));
+      cluster.awaitReady();
+      assertThat(cluster.text(cluster.node("n1"), "results").status()).isEqualTo(503);
+
+      String next = run(cluster, "archive results --without mallory").orThrow().strip();
+
+      assertThat(cluster.text(cluster.node("n1"), next).body()).isEqualTo("Turnout 61%.");
+    }
+  }
+
+  private static String versionThatBegins(String words, Launcher.Result listing) {
+    String line =
+        listing.orThrow().lines().filter(it -> it.contains(words)).findFirst().orElseThrow();
+    return line.substring(0, line.indexOf(' '));
+  }
+
+  private static Launcher.Result run(LocalCluster cluster, String command) {
+    var arguments = new ArrayList<>(List.of(command.split(" ")));
+    arguments.add("--dir=" + cluster.dir());
+    return Launcher.run(arguments.toArray(String[]::new));
+  }
+}

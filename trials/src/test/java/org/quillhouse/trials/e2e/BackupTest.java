@@ -1,0 +1,139 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.Launcher.Result;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+@Timeout(400)
+class BackupTest {
+  private static final String LONG = "The court rose at four. 判決 😀\n".repeat(20_000);
+  private static final String DRAFT = " Notes.".repeat(400_000);
+  private static final List<String> BRIEFS =
+      IntStream.range(0, 40).mapToObj(i -> "brief-" + i).toList();
+
+  @TempDir Path scratch;
+
+  private String typedBefore = "";
+  private String typed = "";
+
+  @Test
+  void aNewClusterHasAllThatWasAcknowledgedAndTakesLaptopsUnsavedEdits() throws Exception {
+    Path file = scratch.resolve("desk.backup");
+    String signOff;
+    try (LocalCluster old = LocalCluster.brief(3).start();
+        var users = new LaptopUsers(old, scratch.resolve("laptops"))) {
+      try (var wire = new SignOffFixture(old, scratch.resolve("editor"))) {
+        wire.typeFromManyTabs("flash", 200);
+        Story flash = wire.write("flash", "Guilty." + DRAFT, Map.of("headline", "Verdict"));
+        signOff =
+            wire.sign(old.node("n1"), "flash", SignOffFixture.approval("release", flash, 200, 207));
+      }
+      writeStories(old, users);
+      backUpWhileBenTypes(old, users, file);
+      assertThat(run("restore", old, file).stderr()).contains("in use");
+
+      old.kill(old.node("n2"));
+      Result failed = run("backup", old, scratch.resolve("partial"), "--timeout", "1s");
+      assertThat(failed.stderr()).contains("no backup was made");
+      assertThat(scratch).isDirectoryNotContaining("glob:**partial*");
+      old.kill(old.nodes());
+      assertThat(run("restore", old, file).stderr()).contains("has run before");
+    }
+
+    try (LocalCluster fresh = LocalCluster.brief(4).init();
+        var users = new LaptopUsers(fresh, scratch.resolve("laptops"))) {
+      byte[] whole = Files.readAllBytes(file);
+      Path cut = Files.write(scratch.resolve("cut"), Arrays.copyOf(whole, whole.length - 1));
+      assertThat(run("restore", fresh, cut).status()).isEqualTo(1);
+      run("restore", fresh, file).orThrow();
+      fresh.nodes().forEach(fresh::start);
+      fresh.awaitReady();
+      Node node = fresh.node("n4");
+      readAndKillWithoutLoadingTheDraft(fresh, node, signOff);
+
+      assertThat(LaptopUsers.savedText(fresh, node, "long").equals(LONG)).isTrue();
+      BRIEFS.forEach(id -> assertThat(LaptopUsers.savedText(fresh, node, id)).isEqualTo(id));
+      String live = LaptopUsers.savedText(fresh, node, "live");
+      assertThat(live).startsWith(typedBefore);
+      assertThat(typed).startsWith(live);
+      fresh
+          .nodes()
+          .forEach(
+              it -> assertThat(fresh.metric(it, "quillhouse_stories_repaired_total")).isZero());
+
+      users.seat("ana", node, "verdict");
+      users.seat("ben", node, "live");
+      assertThat(users.agreedText("verdict", List.of("ana"))).isEqualTo("Found not guilty.");
+      assertThat(users.agreedText("live", List.of("ben"))).isEqualTo(typed);
+    }
+  }
+
+  private void readAndKillWithoutLoadingTheDraft(LocalCluster cluster, Node node, String signOff) {
+    try (var wire = new SignOffFixture(cluster, scratch.resolve("wire"))) {
+      assertThat(SignOffFixture.ids(wire.poll(node))).containsExactly(signOff);
+      assertThat(wire.fetch(node, "flash", signOff, "text").body()).isEqualTo("Guilty.");
+      String kill =
+          wire.sign(node, "flash", SignOffFixture.request("kill").put("follows", signOff));
+      assertThat(SignOffFixture.ids(wire.poll(node))).containsExactly(kill);
+      assertThat(SignOffFixture.ids(wire.signOffs(node, "flash"))).containsExactly(signOff, kill);
+    }
+    for (Node each : cluster.nodes()) {
+      assertThat(cluster.metric(each, "quillhouse_stories_bytes")).isLessThan(DRAFT.length() / 2.0);
+    }
+  }
+
+  /// The briefs are saved while n1 is away, and it is back when n3 goes.
+  private void writeStories(LocalCluster cluster, LaptopUsers users) throws InterruptedException {
+    Node node = cluster.node("n2");
+    users.seat("ana", node, "verdict");
+    users.seat("ben", node, "long", "live");
+    users.appendAndSave("ana", "verdict", "Found guilty.");
+    users.laptops.call("ana", "offline");
+    users.laptops.call("ana", "type", "story", "verdict", "after", "Found ", "text", "not ");
+    cluster.kill(cluster.node("n1"));
+    users.appendAndSave("ben", "long", LONG);
+    for (String id : BRIEFS) {
+      users.laptops.call("ben", "open", "story", id);
+      users.appendAndSave("ben", id, id);
+    }
+    cluster.kill(cluster.node("n3"));
+    cluster.start(cluster.node("n1"));
+  }
+
+  private void backUpWhileBenTypes(LocalCluster cluster, LaptopUsers users, Path file)
+      throws InterruptedException, IOException {
+    typedBefore = "Acknowledged.";
+    typed = typedBefore;
+    users.appendAndSave("ben", "live", typedBefore);
+    var backup = CompletableFuture.supplyAsync(() -> run("backup", cluster, file));
+    for (int key = 0; !backup.isDone() && key < 20_000; key++) {
+      users.appendAndSave("ben", "live", LaptopUsers.key(key));
+      typed += LaptopUsers.key(key);
+    }
+    backup.join().orThrow();
+    assertThat(Files.size(file)).isPositive();
+  }
+
+  private static Result run(String command, LocalCluster cluster, Path file, String... options) {
+    var arguments =
+        new ArrayList<>(List.of(command, file.toString(), "--dir", cluster.dir().toString()));
+    arguments.addAll(List.of(options));
+    return Launcher.run(arguments.toArray(String[]::new));
+  }
+}

@@ -1,0 +1,231 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.http.OpenApi;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.history.Sha256;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/// What integrators and Prometheus are told about a node is true of a running one.
+@Timeout(300)
+class OpenApiTest {
+  private static final JsonMapper JSON = JsonMapper.shared();
+  private static final LocalCluster cluster = LocalCluster.brief(3).start();
+  private static final Node node = cluster.node("n1");
+  private static final JsonNode api =
+      JSON.readTree(cluster.get(node, "/openapi.json").join().body());
+
+  @TempDir Path scratch;
+
+  private final Set<String> called = new TreeSet<>();
+  private String token = cluster.adminToken();
+  private String signOff = "none";
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void everyRouteIsDescribedInOpenapiYamlAndNothingElseIs() {
+    assertThat(operationsOf(OpenApi.source())).isEqualTo(operationsOf(api));
+    api.findValuesAsString("$ref")
+        .forEach(ref -> assertThat(api.at(ref.substring(1)).isObject()).as(ref).isTrue());
+  }
+
+  @Test
+  void everyOperationAnswersAsDescribed() throws InterruptedException {
+    try (var users = new LaptopUsers(cluster, scratch.resolve("laptops"))) {
+      users.seat("ana", node, "verdict");
+      users.appendAndSave("ana", "verdict", "Guilty.");
+    }
+    String version = call("get /api/stories/{story}/proof", "", 200).get("version").asString();
+    var words = Map.of("version", version, "from", 0, "to", 7, "sha256", Sha256.of("Guilty."));
+    var release = Map.of("kind", "release", "signedAt", Instant.now().toString(), "words", words);
+    signOff = call("post /api/stories/{story}/sign-offs", release, 200).get("id").asString();
+    eventually(() -> assertThat(call("get /api/stories", "", 200).get("stories")).isNotEmpty());
+    call("post /api/revocations", Map.of("user", "mallory"), 200);
+    call("post /api/archive", Map.of("story", "verdict", "successor", "verdict"), 400);
+    call("post /api/cluster/roster", call("get /api/cluster/roster", "", 200), 200);
+    call("post /api/cluster/recover", List.of(), 200);
+    call("post /api/cluster/trust-copy", Map.of(), 200);
+    call("post /api/backup/stories", List.of(), 200);
+    call("post /api/desk/part", Map.of(), 400);
+    String back = "https://desk.example/sign-in";
+    call("post /sign-in/begin", Map.of("redirectUri", back), 404);
+    call(
+        "post /sign-in/finish",
+        Map.of("redirectUri", back, "code", "c", "verifier", "v".repeat(43)),
+        404);
+    call("get /assets/{file}", "", 404);
+    for (String operation : operationsOf(api)) {
+      if (operation.startsWith("get ") && !called.contains(operation)) {
+        call(operation, "", 200);
+      }
+    }
+    assertThat(called).isEqualTo(operationsOf(api));
+  }
+
+  @Test
+  void everyOperationNeedsTheRoleThatItSays() {
+    List<String> roles = List.of("wire", "reader", "reporter", "editor", "admin");
+    for (String operation : operationsOf(api)) {
+      int least = roles.indexOf(roleFor(operation));
+      assertThat(least >= 0).as(operation).isEqualTo(operation.contains(" /api/"));
+      if (least >= 0) {
+        token = "";
+        send(operation, "", 401);
+        for (String role : roles) {
+          token = cluster.token("a-" + role, role);
+          int status = send(operation, "").statusCode();
+          assertThat(status).as("%s as %s", operation, role).isNotEqualTo(401);
+          assertThat(status == 403)
+              .as("%s is forbidden to %s", operation, role)
+              .isEqualTo(roles.indexOf(role) < least);
+        }
+      }
+    }
+  }
+
+  /// A new route has to be named here before a customer can reach it.
+  @Test
+  void aCustomerIsGivenTheFeedAndItsItemsAndNothingElse() {
+    assertThat(operationsOf(api).stream().filter(it -> roleFor(it).equals("wire")))
+        .containsExactlyInAnyOrder(
+            "get /api/wire",
+            "get /api/stories/{story}/sign-offs/{id}/text",
+            "get /api/stories/{story}/sign-offs/{id}/ninjs");
+  }
+
+  @Test
+  void everyAlertIsAboutMetricsThatANodeHasAndIsExplained() throws IOException {
+    String rules = Files.readString(Launcher.root().resolve("deploy/alerts.yml"));
+    String manual = Files.readString(Launcher.root().resolve("docs/operations.md"));
+    String metrics = cluster.get(node, "/metrics").join().body();
+
+    assertThat(matches("\\b((?:quillhouse|process|jvm)_\\w+)", rules))
+        .isNotEmpty()
+        .isSubsetOf(matches("(?m)^(\\w+)[ {]", metrics));
+    assertThat(matches("alert: (\\w+)", rules))
+        .isNotEmpty()
+        .isSubsetOf(matches("`(\\w+)`", manual));
+  }
+
+  private JsonNode call(String operation, Object body, int status) {
+    if (operation.startsWith("post ")) {
+      JsonNode schema = describe(operation).at("/requestBody/content/application~1json/schema");
+      check(operation, schema, JSON.valueToTree(body));
+    }
+    called.add(operation);
+    return send(operation, body, status);
+  }
+
+  private JsonNode send(String operation, Object body, int status) {
+    HttpResponse<String> answer = send(operation, body);
+    assertThat(answer.statusCode()).as("%s: %s", operation, answer.body()).isEqualTo(status);
+    return checkAnswer(operation, answer);
+  }
+
+  /// Asks until the answer is not "not now", and checks every answer against the description.
+  private HttpResponse<String> send(String operation, Object body) {
+    String[] parts = operation.split(" ", 2);
+    String path =
+        parts[1].replace("{story}", "verdict").replace("{id}", signOff).replaceAll("\\{.*}", "7");
+    var request =
+        cluster
+            .request(node, path)
+            .header("Authorization", "Bearer " + token)
+            .method(
+                parts[0].toUpperCase(Locale.ROOT),
+                parts[0].equals("get")
+                    ? BodyPublishers.noBody()
+                    : BodyPublishers.ofString(JSON.writeValueAsString(body)))
+            .build();
+    HttpResponse<String> answer;
+    do {
+      answer = cluster.http().sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+      checkAnswer(operation, answer);
+    } while (answer.statusCode() == 503 && !Thread.currentThread().isInterrupted());
+    return answer;
+  }
+
+  private static String roleFor(String operation) {
+    return describe(operation).at("/security/0/token/0").asString("");
+  }
+
+  private static JsonNode checkAnswer(String operation, HttpResponse<String> answer) {
+    JsonNode response = describe(operation).path("responses").path("" + answer.statusCode());
+    if (response.has("$ref")) {
+      response = api.at(response.get("$ref").asString().substring(1));
+    }
+    String type = answer.headers().firstValue("Content-Type").orElseThrow().replaceAll(";.*", "");
+    assertThat(response.path("content").propertyNames())
+        .as("%s answers %d: %s", operation, answer.statusCode(), answer.body())
+        .containsAnyOf(type, "*/*");
+    if (!type.endsWith("json")) {
+      return JSON.missingNode();
+    }
+    JsonNode json = JSON.readTree(answer.body());
+    check(operation, response.path("content").path(type).path("schema"), json);
+    return json;
+  }
+
+  /// Stricter than the description, which leaves room for new properties: none may go undescribed.
+  private static void check(String operation, JsonNode schema, JsonNode value) {
+    var whole = (ObjectNode) schema.deepCopy();
+    JsonNode components = api.get("components").deepCopy();
+    components
+        .findParents("properties")
+        .forEach(it -> ((ObjectNode) it).put("additionalProperties", false));
+    whole.set("components", components);
+    var registry = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+    assertThat(registry.getSchema(whole).validate(value)).as(operation).isEmpty();
+  }
+
+  private static JsonNode describe(String operation) {
+    String[] parts = operation.split(" ", 2);
+    return api.path("paths").path(parts[1]).path(parts[0]);
+  }
+
+  private static Set<String> operationsOf(JsonNode document) {
+    var operations = new TreeSet<String>();
+    document
+        .get("paths")
+        .forEachEntry(
+            (path, it) -> it.propertyNames().forEach(how -> operations.add(how + " " + path)));
+    return operations;
+  }
+
+  private static List<String> matches(String pattern, String text) {
+    return Pattern.compile(pattern)
+        .matcher(text)
+        .results()
+        .map(it -> it.group(1))
+        .distinct()
+        .toList();
+  }
+}

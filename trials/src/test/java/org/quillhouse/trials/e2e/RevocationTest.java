@@ -1,0 +1,155 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.ClusterSecret;
+import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(300)
+class RevocationTest {
+  private static final Duration CLOCK_ERROR = Duration.ofMillis(249);
+
+  @TempDir Path scratch;
+
+  /// ZooKeeper's members are n1 to n3, and two of them never start.
+  @Test
+  void aRevokedUserIsShutOutEverywhereWithNoZooKeeperAndStaysOut() throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(6).init();
+        var users = new LaptopUsers(cluster, scratch.resolve("laptops"))) {
+      List<Node> running = cluster.nodes().subList(2, 6);
+      running.forEach(cluster::start);
+      running.forEach(cluster::awaitReady);
+      Node away = cluster.node("n6");
+      Node elsewhere = cluster.node("n5");
+      String story = storyHomedOn(cluster, running.subList(0, 3));
+      String old = cluster.token("mallory", "reporter");
+      users.seat("mallory", elsewhere, story);
+      users.seat("ana", elsewhere, story);
+      users.appendAndSave("mallory", story, "Before. ");
+      cluster.kill(away);
+
+      String said = Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+
+      assertThat(said).contains("when they are back: n1, n2, n6");
+      eventually(() -> assertThat(cluster.metric(elsewhere, "quillhouse_laptops")).isEqualTo(1));
+      users.append("mallory", story, "After. ");
+      users.appendAndSave("ana", story, "Ana goes on.");
+      assertThat(LaptopUsers.savedText(cluster, elsewhere, story))
+          .isEqualTo("Before. Ana goes on.");
+      assertThat(firstAnswer(cluster, elsewhere, story, old)).isEqualTo(401);
+      assertThat(firstAnswer(cluster, elsewhere, story, cluster.token("mallory", "reader")))
+          .isEqualTo(200);
+
+      cluster.start(away);
+      assertThat(firstAnswer(cluster, away, story, old)).as("a node that was away").isEqualTo(401);
+
+      // A node acts on the news before it has written it down.
+      eventually(() -> assertThat(away.data().resolve("orders.json")).exists());
+      cluster.kill(running);
+      cluster.start(away);
+      assertThat(firstAnswer(cluster, away, story, old)).as("a node on its own").isEqualTo(401);
+    }
+  }
+
+  /// The node takes the requests before it can have heard, and learns as it reaches the others.
+  @Test
+  void aNodeThatWasAwayNeitherAnswersNorSignsForARevokedEditor() throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start();
+        var desk = new SignOffFixture(cluster, scratch.resolve("eve"))) {
+      Node away = cluster.node("n3");
+      List<Node> others = cluster.nodes().subList(0, 2);
+      JsonNode release = SignOffFixture.release(desk.write("verdict", "Guilty.", Map.of()));
+      cluster.kill(away);
+      Launcher.run("revoke", "eve", "--dir", cluster.dir().toString()).orThrow();
+      cluster.pause(others);
+      cluster.start(away);
+      cluster.awaitStarted(away);
+
+      var read = cluster.send(cluster.request(away, "/api/stories/none/text"), desk.editorToken);
+      var signing =
+          CompletableFuture.supplyAsync(
+              () -> desk.post(away, desk.editorToken, "verdict", release),
+              Thread::startVirtualThread);
+      Thread.sleep(300);
+      cluster.resume(others);
+
+      assertThat(List.of(read.join().status(), signing.join().status())).isSubsetOf(0, 401, 503);
+      assertThat(desk.signOffs(away, "verdict")).isEmpty();
+    }
+  }
+
+  /// A token tells only its second, so clocks matter when a revocation comes at the end of one.
+  @Test
+  void tokensFromBeforeARevocationAreVoidAndLaterOnesGoodThoughClocksDiffer()
+      throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      Node node = cluster.node("n1");
+      ClusterSecret secret = new ClusterFolder(cluster.dir()).secret();
+      var ahead = new Tokens(secret, InstantSource.offset(InstantSource.system(), CLOCK_ERROR));
+      var behind =
+          new Tokens(secret, InstantSource.offset(InstantSource.system(), CLOCK_ERROR.negated()));
+      for (String user : List.of("mallory", "trudy", "oscar")) {
+        Thread.sleep(Math.floorMod(780 - System.currentTimeMillis(), 1000));
+        String before = ahead.issue(user, UserRole.READER, Duration.ofHours(1));
+        var order = BodyPublishers.ofString("{\"user\":\"" + user + "\"}");
+        SignOffFixture.json(
+            SignOffFixture.firstAnswer(() ->
+                cluster
+                    .send(
+                        cluster.request(node, "/api/revocations").POST(order), cluster.adminToken())
+                    .join()));
+        String after = behind.issue(user, UserRole.READER, Duration.ofHours(1));
+
+        assertThat(firstAnswer(cluster, node, "none", before)).isEqualTo(401);
+        assertThat(firstAnswer(cluster, node, "none", after)).isEqualTo(404);
+      }
+    }
+  }
+
+  /// A story with two of its homes among `nodes`.
+  private static String storyHomedOn(LocalCluster cluster, List<Node> nodes) {
+    for (int number = 0; ; number++) {
+      if (cluster.homes("story" + number).stream().filter(nodes::contains).count() >= 2) {
+        return "story" + number;
+      }
+    }
+  }
+
+  /// The status of the first answer to a read that is not "not now".
+  private static int firstAnswer(LocalCluster cluster, Node node, String story, String token) {
+    var read =
+        cluster
+            .request(node, "/api/stories/" + story + "/text")
+            .header("Authorization", "Bearer " + token)
+            .build();
+    var status = new int[1];
+    eventually(() -> {
+      status[0] =
+          cluster
+              .http()
+              .sendAsync(read, BodyHandlers.discarding())
+              .handle((answer, _) -> answer == null ? 0 : answer.statusCode())
+              .join();
+      assertThat(status[0]).isNotIn(0, 503);
+    });
+    return status[0];
+  }
+}

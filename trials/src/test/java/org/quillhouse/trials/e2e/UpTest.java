@@ -1,0 +1,119 @@
+package org.quillhouse.trials.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.CommandsTest.assertFails;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.LaptopsDriver;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.PortBlock;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class UpTest {
+  @TempDir Path dir;
+
+  private final List<PortBlock> ports = PortBlock.claimAdjacent(3);
+  private final int port = ports.getFirst().first();
+  private final List<Process> started = new ArrayList<>();
+
+  @AfterEach
+  void cleanUp() {
+    started.forEach(Launcher::kill);
+    ports.forEach(PortBlock::close);
+  }
+
+  @Test
+  void oneCommandRunsAClusterThatOutlivesANodeAndKeepsItsStories() throws Exception {
+    Process up = up();
+    String link = up.inputReader(UTF_8).readLine();
+    assertThat(link).startsWith("http://127.0.0.1:" + port + "/#token=");
+    List<ProcessHandle> nodes = nodes();
+    assertFails(Launcher.run(arguments().toArray(String[]::new)), "is up already");
+
+    nodes.get(2).destroyForcibly();
+    try (var cluster = new ClusterDirectory(dir.resolve("cluster"));
+        var laptops = new LaptopsDriver(cluster, dir.resolve("laptops"))) {
+      assertThat(cluster.nodes()).map(ClusterDirectory.Node::rack).doesNotHaveDuplicates();
+      assertThat(cluster.urls()).endsWith("http://127.0.0.1:" + (port + 20));
+      String token = link.substring(link.indexOf('=') + 1);
+      laptops.call("ana", "start", "token", token, "servers", cluster.urls());
+      laptops.call("ana", "open", "story", "first");
+      laptops.call("ana", "type", "story", "first", "text", "Hello");
+      laptops.awaitSaved("ana", "first", 1);
+    }
+    eventually(() -> assertThat(dir.resolve("up.log")).content().contains("n3 has stopped"));
+
+    up.toHandle().destroy();
+    assertThat(up.waitFor()).isZero();
+    assertThat(up.inputReader(UTF_8).lines()).isEmpty();
+    assertThat(nodes).noneMatch(ProcessHandle::isAlive);
+
+    Process again = up();
+    assertThat(again.inputReader(UTF_8).readLine()).contains("#token=");
+    try (var cluster = new ClusterDirectory(dir.resolve("cluster"))) {
+      eventually(
+          () -> assertThat(cluster.text(cluster.node("n3"), "first").body()).isEqualTo("Hello"));
+
+      Launcher.kill(again);
+      eventually(() -> assertThat(cluster.nodes()).noneMatch(cluster::isReady));
+    }
+  }
+
+  @Test
+  void itStaysUntilItIsStoppedEvenIfEveryNodeIsKilled() throws Exception {
+    Process up = up();
+    assertThat(up.inputReader(UTF_8).readLine()).contains("#token=");
+
+    nodes().forEach(ProcessHandle::destroyForcibly);
+    eventually(() ->
+        assertThat(dir.resolve("up.log"))
+            .content()
+            .contains("n1 has stopped", "n2 has stopped", "n3 has stopped"));
+
+    assertThat(up.waitFor(1, TimeUnit.SECONDS)).isFalse();
+    up.toHandle().destroy();
+    assertThat(up.waitFor()).isZero();
+  }
+
+  @Test
+  void aTakenPortIsNamedBeforeAnythingIsWritten() throws IOException {
+    try (var _ = new ServerSocket(port + 10, 1, InetAddress.getLoopbackAddress())) {
+      assertFails(Launcher.run(arguments().toArray(String[]::new)), "port " + (port + 10));
+    }
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  private List<String> arguments() {
+    return List.of(
+        "up", "--dir", dir.resolve("cluster").toString(), "--port", String.valueOf(port));
+  }
+
+  private Process up() {
+    var builder = Launcher.quillhouse(List.of(Launcher.QUICK_START), arguments());
+    started.add(Launcher.start(builder.redirectError(dir.resolve("up.log").toFile())));
+    return started.getLast();
+  }
+
+  private List<ProcessHandle> nodes() throws IOException {
+    var nodes = new ArrayList<ProcessHandle>();
+    for (String name : List.of("n1", "n2", "n3")) {
+      String pid = Files.readString(dir.resolve("cluster").resolve(name + ".pid")).strip();
+      nodes.add(ProcessHandle.of(Long.parseLong(pid)).orElseThrow());
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,206 @@
+package org.quillhouse.trials.e2e;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LaptopsDriver;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// Limits that an operator has set very low, as a real laptop meets them; and what other accounts
+/// on the same machine can get.
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class UserLimitsTest {
+  private final LocalCluster cluster = LocalCluster.brief(3).init();
+  private final Node strict = cluster.node("n1");
+  private final Node slow = cluster.node("n2");
+  private final List<JsonNode> events = new CopyOnWriteArrayList<>();
+  private final Path laptopsDir = cluster.dir().resolve("laptops");
+  private final LaptopsDriver laptops =
+      new LaptopsDriver(laptopsDir, null, List.of(Launcher.QUICK_START), events::add);
+
+  @BeforeAll
+  void start() throws IOException {
+    setLimits(strict, Map.of("connections", 4, "links", 4, "written_bytes_per_day", 50_000));
+    setLimits(slow, Map.of("core_millis_per_second", 2));
+    cluster.nodes().forEach(cluster::start);
+    cluster.awaitReady();
+  }
+
+  @AfterAll
+  void stop() {
+    laptops.close();
+    cluster.close();
+  }
+
+  @Test
+  void aLaptopWithNoSeatSaysWhyAndSavesOnceThereIsOne() throws Exception {
+    String token = cluster.token("ana", "reporter");
+    long edit;
+    try (var _ = RawSocket.signedIn(strict, token);
+        var _ = RawSocket.signedIn(strict, token)) {
+      laptops.call(
+          "ana",
+          "start",
+          "token",
+          token,
+          "servers",
+          List.of(strict.url()),
+          "only",
+          true,
+          "offline",
+          true);
+      laptops.call("ana", "open", "story", "verdict");
+      edit = type("ana", "verdict", "Guilty");
+      laptops.call("ana", "online");
+      awaitRefusal("ana", "verdict", "this user has too many connections to this node");
+    }
+    laptops.awaitSaved("ana", "verdict", edit);
+    laptops.call("ana", "stop");
+    assertThat(cluster.log(strict)).content().contains("\"ana\" has reached the limit connections");
+  }
+
+  @Test
+  void aStoryTooManySaysWhyAndOpensOnceAnotherIsClosed() throws IOException {
+    seat("ben", "one");
+    CompletableFuture<JsonNode> third;
+    try (var _ = RawSocket.reading(strict, cluster.token("ben", "reporter"), "two")) {
+      third = laptops.send("ben", "open", "story", "three");
+      awaitRefusal("ben", "three", "this user has too many stories open on this node");
+      assertThat(third).isNotDone();
+    }
+
+    assertThat(third.join().has("length")).isTrue();
+    laptops.call("ben", "stop");
+  }
+
+  @Test
+  void pastADaysWritingEditsWaitOnTheLaptopAndOthersWriteOn() throws Exception {
+    seat("feed", "results");
+    seat("cleo", "results");
+    laptops.awaitSaved("feed", "results", type("feed", "results", "x".repeat(50_500)));
+
+    type("feed", "results", "more");
+
+    awaitRefusal("feed", "results", "this user has written more than a node allows in a day");
+    laptops.awaitSaved("cleo", "results", type("cleo", "results", "Final"));
+    assertThat(laptops.call("feed", "digest", "story", "results").get("unsaved").asLong()).isOne();
+    List.of("feed", "cleo").forEach(name -> laptops.call(name, "stop"));
+  }
+
+  @Test
+  void theCoresTimeIsChargedEvenForOffersThatWriteNothing() throws IOException {
+    var edit =
+        new Edit.Insert(new Author("mallory", 1), 0, null, null, Side.RIGHT, "x".repeat(100_000));
+    var offer = new Request.Offer(RawSocket.LINK, true, Batch.pack(List.of(edit)));
+    try (var _ = RawSocket.signedIn(slow, cluster.token("dara", "reader"));
+        var raw = RawSocket.reading(slow, cluster.token("mallory", "reporter"), "again")) {
+      raw.send(offer);
+      raw.await(Reply.Saved.class);
+      // Within what a user may send, by weight.
+      for (int i = 0; i < 70; i++) {
+        raw.send(offer);
+      }
+      String refusals = "quillhouse_quota_refusals_total{limit=\"core_millis_per_second\"";
+      eventually(() -> assertThat(cluster.metric(slow, refusals)).isPositive());
+    }
+  }
+
+  @Test
+  void foldersThatHoldStoriesAreForTheirOwnerAlone() throws IOException {
+    seat("eve");
+    laptops.call("eve", "stop");
+
+    for (Path folder : List.of(strict.data(), laptopsDir.resolve("eve"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+          .isEqualTo("rwx------");
+    }
+  }
+
+  @Test
+  void whoeverListensOnADeadNodesPortGetsNoAdminsToken() throws IOException {
+    Node dead = cluster.node("n3");
+    cluster.kill(dead);
+    String stolen;
+    try (var port =
+        new ServerSocket(URI.create(dead.url()).getPort(), 8, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> Launcher.run("status", "--dir", cluster.dir().toString()));
+      try (Socket caller = port.accept()) {
+        stolen =
+            new BufferedReader(new InputStreamReader(caller.getInputStream(), US_ASCII))
+                .lines()
+                .filter(line -> line.startsWith("Authorization: Bearer "))
+                .map(line -> line.substring(line.lastIndexOf(' ') + 1))
+                .findFirst()
+                .orElseThrow();
+      }
+    } finally {
+      cluster.start(dead);
+      cluster.awaitReady();
+    }
+
+    assertThat(cluster.send(cluster.request(strict, "/api/status"), stolen).join().status())
+        .isEqualTo(401);
+    assertThat(cluster.send(cluster.request(dead, "/api/backup/shards/0"), stolen).join().status())
+        .isEqualTo(401);
+  }
+
+  private void seat(String name, String... stories) {
+    String token = cluster.token(name, "reporter");
+    laptops.call(name, "start", "token", token, "servers", List.of(strict.url()), "only", true);
+    for (String story : stories) {
+      laptops.call(name, "open", "story", story);
+    }
+  }
+
+  private long type(String name, String story, String text) {
+    return laptops.call(name, "type", "story", story, "at", -1, "text", text).get("edit").asLong();
+  }
+
+  private void awaitRefusal(String laptop, String story, String reason) {
+    eventually(() ->
+        assertThat(events)
+            .anyMatch(event ->
+                event.path("laptop").asString().equals(laptop)
+                    && event.path("story").asString("").equals(story)
+                    && event.path("retryable").asBoolean(false)
+                    && event.path("reason").asString("").equals(reason)));
+  }
+
+  private static void setLimits(Node node, Map<String, Integer> limits) throws IOException {
+    var config = (ObjectNode) Json.MAPPER.readTree(node.config());
+    config.set("limits", Json.MAPPER.valueToTree(limits));
+    Files.writeString(node.config(), Json.pretty(config));
+  }
+}

@@ -1,0 +1,150 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.actors.HostileClient;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.actors.World;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.world.EventQueue;
+import org.quillhouse.trials.simulator.world.RunShape;
+import org.quillhouse.trials.simulator.world.SeededRandom;
+import org.quillhouse.trials.simulator.world.SimNetwork;
+
+/// A small cluster in which nothing goes wrong by chance, for a test that stages its own faults.
+/// The `Oracle` watches as in any run, and throws at the first wrong answer.
+final class ScriptedCluster {
+  static final String STORY = "verdict";
+  static final String NOT_NOW = "(not now)";
+
+  final World world;
+
+  /// The story's three homes.
+  final SimServer a;
+
+  final SimServer b;
+  final SimServer c;
+
+  private final HostileClient hostileClient;
+  private final List<SimNetwork.Cut> cuts = new ArrayList<>();
+  private int authors;
+
+  /// @param nodes 3, or 6 for a spare node in each rack
+  ScriptedCluster(int nodes, int seed) {
+    Simulation.silenceLogs();
+    var shape = new RunShape(nodes, 1, List.of(STORY), 0, 10, 5, List.of(), 0, 0, 200, 1_000, 500);
+    world = new World(shape, new SeededRandom(seed), new EventQueue(null));
+    hostileClient = new HostileClient(world);
+    world.cluster.found(true);
+    List<String> homes = world.cluster.placementOf(STORY).names();
+    a = world.cluster.server(homes.get(0));
+    b = world.cluster.server(homes.get(1));
+    c = world.cluster.server(homes.get(2));
+    pass(2_000);
+  }
+
+  SimServer spareBeside(SimServer home) {
+    return world.cluster.servers().stream()
+        .filter(it -> it != home && it.member.rack().equals(home.member.rack()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  static Node nodeOf(SimServer server) {
+    return server.node().orElseThrow();
+  }
+
+  void pass(int millis) {
+    world.time.runFor(millis * EventQueue.MILLI);
+  }
+
+  /// A new author offers these words to `server` once, and never again.
+  Author offer(SimServer server, String words) {
+    var author = new Author("forger", ++authors);
+    hostileClient.forge(STORY, server, author, words);
+    return author;
+  }
+
+  /// Closes the connections of all those authors.
+  void hangUp() {
+    hostileClient.leave();
+  }
+
+  /// Whether any node has called the author's words saved.
+  boolean isSaved(Author author) {
+    return world.oracle.script(STORY).published.containsKey(author);
+  }
+
+  boolean isOnDisk(SimServer server, Author author) {
+    return server.durableState().holding(world.oracle.script(STORY).prefix).count(author) > 0;
+  }
+
+  String read(SimServer server) {
+    var answers = new ArrayList<ReadResult<List<byte[]>>>();
+    server.read(STORY, answers::add);
+    world.time.runUntil(() -> !answers.isEmpty(), 5 * EventQueue.SECOND);
+    return switch (answers.getFirst()) {
+      case ReadResult.Found(var batches) -> Replica.load(batches).text();
+      case ReadResult.NoSuchStory<List<byte[]>> _ -> "";
+      case ReadResult.NotNow<List<byte[]>> _ -> NOT_NOW;
+    };
+  }
+
+  /// Returns whether `home` comes to vouch for the story's shard in this time.
+  boolean awaitVouching(SimServer home, int millis) {
+    return world.time.runUntil(
+        () -> home.node().filter(it -> it.shards().get(Shards.of(STORY)).vouches()).isPresent(),
+        millis * EventQueue.MILLI);
+  }
+
+  /// Has `newcomer` ask for the place of `leaving`, and returns just as ZooKeeper grants it. Only
+  /// the newcomer will be told.
+  void join(SimServer newcomer, SimServer leaving) {
+    ScriptedWorld.join(world, STORY, newcomer, leaving);
+  }
+
+  /// Cuts the power, so that no connection is closed, and starts the server with another disk.
+  void restartWith(SimServer server, DurableState disk) {
+    server.crash(true);
+    server.replaceDisk(disk);
+    server.start();
+  }
+
+  /// Mends every cut, and then lets each of these groups reach no other node.
+  @SafeVarargs
+  final void partition(List<SimServer>... groups) {
+    cuts.forEach(world.network::mend);
+    cuts.clear();
+    for (List<SimServer> group : groups) {
+      for (SimServer other : world.cluster.servers()) {
+        if (!group.contains(other)) {
+          group.forEach(server -> cut(server, other));
+        }
+      }
+    }
+  }
+
+  void cut(SimServer one, SimServer other) {
+    mute(one, other);
+    mute(other, one);
+  }
+
+  /// Holds up what `from` sends to `to`.
+  void mute(SimServer from, SimServer to) {
+    cuts.add(new SimNetwork.Cut(List.of(from.host), List.of(to.host)));
+    world.network.cut(cuts.getLast());
+  }
+
+  /// Mends what [#cut] or [#mute] did between these two.
+  void mend(SimServer one, SimServer other) {
+    var pair = List.of(one.host, other.host);
+    cuts.stream()
+        .filter(cut -> pair.containsAll(cut.from()) && pair.containsAll(cut.to()))
+        .forEach(world.network::mend);
+  }
+}

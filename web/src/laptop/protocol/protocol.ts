@@ -1,0 +1,21 @@
+/** The protocol's fixed numbers, which laptops and nodes must agree on. See `docs/protocol.md`. */
+export const Protocol = {
+  PROTOCOL: 1,
+  SOCKET_PATH: "/sync",
+  /** The most for one offer, so that no offer holds up other people's keys. */
+  OFFER_WEIGHT: 16 << 10,
+  /** How much a laptop may have offered on one link and not yet seen acknowledged. */
+  WINDOW_WEIGHT: 256 << 10,
+  /** A node that takes an offer in slices is not late with the next until this much has passed. */
+  SLICE_MILLIS: 300,
+  /** One transaction may insert this many UTF-16 units, and change this many separate ranges. */
+  MAX_TRANSACTION_LENGTH: 4_000_000,
+  MAX_TRANSACTION_RANGES: 300_000,
+  /** A laptop whose version is larger gives a part of it in Open, and is sent some edits again. */
+  MAX_OPEN_VERSION_BYTES: 512 << 10,
+  /** No batch may decode to more than this. */
+  MAX_BATCH_WEIGHT: 1 << 20,
+  MAX_LINKS_PER_LAPTOP: 1024,
+  /** A node is never silent to a laptop for much longer than this. */
+  HEARTBEAT_MILLIS: 400,
+} as const;

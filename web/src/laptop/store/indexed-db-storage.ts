@@ -1,0 +1,173 @@
+import type { Member } from "../protocol/reply";
+import type { Cover, Revision, Storage } from "./storage";
+
+const FORMAT = 1;
+/** A browser's storage can also fail by never answering. */
+const TIMEOUT_MILLIS = 5_000;
+const STORES = ["covers", "batches", "notes"];
+
+/**
+ * A user's storage in IndexedDB. Writes ask for strict durability, so they are on the disk when
+ * they resolve. Tabs need no lock, because transactions that write run one at a time.
+ */
+export class IndexedDbStorage implements Storage {
+  readonly #name: string;
+  readonly #channel: BroadcastChannel;
+  #database: Promise<IDBDatabase> | undefined;
+  #isClosed = false;
+
+  constructor(user: string) {
+    this.#name = `quillhouse/${user}`;
+    this.#channel = new BroadcastChannel(this.#name);
+  }
+
+  async read(
+    story: string,
+    from: number,
+  ): Promise<{ cover: Cover | undefined; batches: Uint8Array[] }> {
+    const [cover, batches] = await this.#transact(
+      "readonly",
+      (store) =>
+        [
+          store("covers").get(story),
+          store("batches").getAll(entries(story, from, Infinity)),
+        ] as const,
+    );
+    return { cover: cover.result, batches: batches.result };
+  }
+
+  async write(
+    story: string,
+    revise: (cover: Cover | undefined) => Revision | undefined,
+  ): Promise<void> {
+    await this.#transact("readwrite", (store, fail) => {
+      const present = store("covers").get(story);
+      present.onsuccess = () => {
+        try {
+          const revision = revise(present.result);
+          if (revision) put(story, revision, store);
+        } catch (failure) {
+          fail(failure);
+        }
+      };
+    });
+    if (!this.#isClosed) this.#channel.postMessage(story);
+  }
+
+  async covers(which: "all" | "unsaved"): Promise<Cover[]> {
+    const covers = await this.#transact("readonly", (store) =>
+      which === "all"
+        ? store("covers").getAll()
+        : store("covers").index("unsaved").getAll(IDBKeyRange.lowerBound(1)),
+    );
+    return covers.result;
+  }
+
+  /** Removes every story that has no unsaved edits. */
+  async eraseSaved(): Promise<void> {
+    await this.#transact("readwrite", (store) => {
+      const saved = store("covers").index("unsaved").getAllKeys(0);
+      saved.onsuccess = () => {
+        for (const story of saved.result) {
+          store("batches").delete(entries(String(story), 0, Infinity));
+          store("covers").delete(story);
+        }
+      };
+    });
+  }
+
+  watch(listener: (story: string) => void): void {
+    this.#channel.onmessage = ({ data }) => listener(data);
+  }
+
+  async members(): Promise<Member[]> {
+    return (
+      (await this.#transact("readonly", (store) => store("notes").get("members"))).result ?? []
+    );
+  }
+
+  async rememberMembers(members: readonly Member[]): Promise<void> {
+    await this.#transact("readwrite", (store) => store("notes").put(members, "members"));
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#channel.close();
+    this.#disconnect();
+  }
+
+  /** Resolves to what `begin` returned, once the transaction has committed. */
+  async #transact<T>(
+    mode: IDBTransactionMode,
+    begin: (store: (name: string) => IDBObjectStore, fail: (failure: unknown) => void) => T,
+  ): Promise<T> {
+    if (this.#isClosed) throw new Error("the storage is closed");
+    try {
+      this.#database ??= this.#connect();
+      const database = await inTime(this.#database);
+      const transaction = database.transaction(STORES, mode, { durability: "strict" });
+      const committed = new Promise<T>((resolve, reject) => {
+        const fail = (failure: unknown) => {
+          reject(failure);
+          transaction.abort();
+        };
+        const begun = begin((name) => transaction.objectStore(name), fail);
+        transaction.oncomplete = () => resolve(begun);
+        transaction.onabort = () => reject(transaction.error ?? new Error("a write was abandoned"));
+      });
+      return await inTime(committed);
+    } catch (failure) {
+      // Some browsers lose the connection for good, and a new one is all that helps.
+      this.#disconnect();
+      throw failure;
+    }
+  }
+
+  #connect(): Promise<IDBDatabase> {
+    return new Promise((resolve, reject) => {
+      const opening = indexedDB.open(this.#name, FORMAT);
+      opening.onupgradeneeded = () => {
+        const database = opening.result;
+        database.createObjectStore("covers", { keyPath: "id" }).createIndex("unsaved", "unsaved");
+        database.createObjectStore("batches");
+        database.createObjectStore("notes");
+      };
+      opening.onerror = () => reject(opening.error);
+      opening.onsuccess = () => {
+        opening.result.onversionchange = () => this.#disconnect();
+        opening.result.onclose = () => this.#disconnect();
+        resolve(opening.result);
+      };
+    });
+  }
+
+  #disconnect(): void {
+    this.#database?.then(
+      (database) => database.close(),
+      () => {},
+    );
+    this.#database = undefined;
+  }
+}
+
+/** Work that is given up on may still be done later, so it must be harmless to repeat. */
+function inTime<T>(work: Promise<T>): Promise<T> {
+  let timer: ReturnType<typeof setTimeout>;
+  return new Promise<T>((resolve, reject) => {
+    timer = setTimeout(() => reject(new Error("its storage does not answer")), TIMEOUT_MILLIS);
+    work.then(resolve, reject);
+  }).finally(() => clearTimeout(timer));
+}
+
+function put(story: string, revision: Revision, store: (name: string) => IDBObjectStore): void {
+  if (revision.removeBelow > 0) store("batches").delete(entries(story, 0, revision.removeBelow));
+  for (const { number, batches } of revision.entries) {
+    batches.forEach((batch, part) => void store("batches").put(batch, [story, number, part]));
+  }
+  store("covers").put(revision.cover);
+}
+
+/** The keys of the entries from `from` up to `to`. A shorter key sorts before those that extend it. */
+function entries(story: string, from: number, to: number): IDBKeyRange {
+  return IDBKeyRange.bound([story, from], [story, to]);
+}

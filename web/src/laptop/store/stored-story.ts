@@ -1,0 +1,451 @@
+import {
+  Author,
+  decodeBatch,
+  type Edit,
+  encodeBatch,
+  endsInsideTransaction,
+  type Replica,
+  raise,
+  totalWeight,
+} from "../../text";
+import { CoalescingTimer } from "../coalescing-timer";
+import type { IncomingEdits } from "../incoming-edits";
+import type { LaptopContext } from "../laptop-context";
+import { Compaction } from "./compaction";
+import type { Cover, Revision } from "./storage";
+import { mergeTallies, type Tallies, type UnsavedEdits, unsavedIn } from "./unsaved-edits";
+
+/** Others' edits can be fetched again, so they wait for a bigger write. */
+const LAZY_MILLIS = 2_000;
+/** Losing a note of what is acknowledged costs only one more offer. */
+const SOON_MILLIS = 250;
+const RETRY_MILLIS = 1_000;
+const BATCH_WEIGHT = 32 << 10;
+const HEADLINE_LENGTH = 300;
+const OPENING_LENGTH = 200;
+/** A log is compacted once it has this many entries, or this much more than twice its story. */
+const MAX_LOOSE_ENTRIES = 2_000;
+const SLACK_WEIGHT = 64 << 10;
+
+export interface StoredStoryOwner {
+  /** The ledger may have changed. */
+  onStored(): void;
+  /** The log holds the rebased story, whose edits may now be sent. */
+  onRebased(): void;
+  /** Why storage is failing, or undefined now that a write has worked. */
+  onStorageFailure(reason: string | undefined): void;
+}
+
+/**
+ * Keeps a replica and its log in storage up to date with each other, as other tabs do theirs.
+ *
+ * Replaying the log in order always works, whichever tabs wrote it: each appends everything that it
+ * has applied and does not know to be there, so what an edit refers to is never behind it. Two tabs
+ * may both append one edit, which is harmless. So there is no leader, and no tab waits on another.
+ *
+ * One read and one write are under way at a time. Keys typed during a write share the next.
+ */
+export class StoredStory {
+  /** Whether some tab has given up the story's unsaved edits since this one read them. */
+  isSetAside = false;
+
+  readonly #context: LaptopContext;
+  readonly #story: string;
+  readonly #replica: Replica;
+  readonly #unsavedEdits: UnsavedEdits;
+  readonly #incoming: IncomingEdits;
+  readonly #owner: StoredStoryOwner;
+  readonly #writing: CoalescingTimer;
+
+  /** The steps that are in the log, or in `#unwritten`. */
+  #recorded = new Map<Author, number>();
+  /** At most the whole story and the chunks that brought it, which is when storage stays broken. */
+  #unwritten: Uint8Array[] = [];
+  #edition: number | undefined;
+  #timesSetAside: number | undefined;
+  /** The replica has all of the entries before this one. */
+  #cursor = 0;
+  /** Of the log, as far as this tab has read and written it. */
+  #logWeight = 0;
+  #compaction: Compaction | undefined;
+  /** Why part of the log did not apply. It may hold unsaved edits, so it is never compacted away. */
+  #damage: string | undefined;
+  #lastRead = Promise.resolve();
+  #lastWrite = Promise.resolve();
+  /** A rebase that waits until this tab has read the whole log. */
+  #redo: (() => void) | undefined;
+  /** Whether the replica has been rebased, and the log has yet to be replaced. */
+  #isLogOutdated = false;
+  #isRewindDue = false;
+  #isReadWaiting = false;
+  #isWriteWaiting = false;
+  #isDirty = false;
+  #isClosed = false;
+
+  constructor(
+    context: LaptopContext,
+    story: string,
+    parts: { replica: Replica; unsavedEdits: UnsavedEdits; incoming: IncomingEdits },
+    owner: StoredStoryOwner,
+  ) {
+    this.#context = context;
+    this.#story = story;
+    this.#replica = parts.replica;
+    this.#unsavedEdits = parts.unsavedEdits;
+    this.#incoming = parts.incoming;
+    this.#owner = owner;
+    this.#writing = new CoalescingTimer(context.clock, () => this.#writeInTurn());
+  }
+
+  /** Nothing may be sent meanwhile: if a crash undid the rebase, its words would be saved twice. */
+  get isRebasing(): boolean {
+    return this.#redo !== undefined || this.#isLogOutdated;
+  }
+
+  /**
+   * Runs `redo`, which rewrites the replica and the ledger, and replaces the log with the result.
+   * Other tabs find the story set aside, so only one of them ever does this for a fork.
+   */
+  rebase(redo: () => void): void {
+    this.#redo = redo;
+    this.onTyped();
+  }
+
+  /** Resolves once what is new in the log has been applied, or could not be read. */
+  read(): Promise<void> {
+    if (!this.#isReadWaiting) {
+      this.#isReadWaiting = true;
+      this.#lastRead = this.#lastRead.then(() => this.#read().catch((cause) => this.#fail(cause)));
+    }
+    return this.#lastRead;
+  }
+
+  onTyped(): void {
+    this.#isDirty = true;
+    this.#writeInTurn();
+  }
+
+  onAcknowledged(): void {
+    this.#writeWithin(SOON_MILLIS);
+  }
+
+  onReceived(): void {
+    this.#writeWithin(LAZY_MILLIS);
+  }
+
+  /** Edits that were stranded behind a damaged entry may apply, now that a node has filled the gap. */
+  onCaughtUp(): void {
+    this.#writeWithin(SOON_MILLIS);
+    if (!this.#damage) return;
+    // A read that is under way will move the cursor, so the next one is left to rewind it.
+    this.#isRewindDue = true;
+    void this.read();
+  }
+
+  /** Keeps a chunk as it came, which saves packing it again. It is about to be applied. */
+  recordPage(batch: Uint8Array, edits: readonly Edit[], weight: number): void {
+    // The log gets a transaction only from the replica, and so only whole.
+    if (!this.#incoming.assembler.isEmpty || endsInsideTransaction(edits)) return;
+    // Nor does it get what may turn out to differ from this laptop's own steps.
+    if (
+      edits.some(({ author, number, end }) =>
+        this.#unsavedEdits.isUnacknowledged(author, number, end),
+      )
+    )
+      return;
+    this.#recordLooseEdits();
+    this.#unwritten.push(batch.slice());
+    this.#logWeight += weight;
+    raise(this.#recorded, edits);
+    this.#writeWithin(SOON_MILLIS);
+  }
+
+  /** Empties the log, unless it or this tab has an unsaved step that `isKept` disowns. */
+  async setAside(isKept: (author: Author, step: number) => boolean): Promise<boolean> {
+    const { storage, user } = this.#context;
+    const attempt = this.#lastWrite.then(async () => {
+      const own = this.#unsavedEdits.tallies();
+      let emptied: Cover | undefined;
+      await storage.write(this.#story, (cover) => {
+        const isAllKept = Object.entries(mergeTallies(cover?.tallies ?? {}, own)).every(
+          ([nonce, { stored, acknowledged }]) =>
+            stored <= acknowledged || isKept(Author.of(user, nonce), stored - 1),
+        );
+        if (!isAllKept) return undefined;
+        const last = this.#revise(cover, [], {}, undefined).cover;
+        const blank = { slug: "", headline: "", opening: "", unsaved: 0, tallies: {} };
+        const timesSetAside = (last.timesSetAside ?? 0) + 1;
+        emptied = { ...last, ...blank, compactedBelow: last.next, timesSetAside };
+        return { cover: emptied, removeBelow: last.next, entries: [] };
+      });
+      if (!emptied) return;
+      // They are in the caller's keeping, so closing the tab will not lose them.
+      this.#unsavedEdits.onStored(own);
+      this.isSetAside = true;
+      this.#owner.onStored();
+    });
+    this.#lastWrite = attempt.catch(() => {});
+    await attempt;
+    return this.isSetAside;
+  }
+
+  /** Resolves once all that is applied is durable, or one more try has failed. */
+  close(): Promise<void> {
+    this.#isClosed = true;
+    this.#writing.cancel();
+    this.#compaction?.cancel();
+    this.#writeInTurn();
+    return this.#lastWrite;
+  }
+
+  async #read(): Promise<void> {
+    this.#isReadWaiting = false;
+    if (this.#isRewindDue) this.#cursor = 0;
+    this.#isRewindDue = false;
+    const from = this.#cursor;
+    const wasOutdated = this.#isLogOutdated;
+    const { cover, batches } = await this.#context.storage.read(this.#story, from);
+    if (wasOutdated || this.#isLogOutdated) return;
+    if (this.#findsSetAside(cover)) return this.#owner.onStored();
+    if (!cover || this.#isClosed) return;
+    if (this.#isAnotherEdition(cover)) {
+      this.#startOver();
+      return this.#read();
+    }
+    this.#edition = cover.edition;
+    // Before the edits, so that nothing typed on top of them is offered without them.
+    this.#unsavedEdits.onStored(cover.tallies);
+    const recorded = this.#recorded;
+    let damage = from === 0 ? undefined : this.#damage;
+    const onBad = (reason: string) => {
+      damage ??= `part of its copy cannot be read: ${reason}`;
+      // What did not apply must be recorded again when a node sends it.
+      for (const [author, count] of recorded) {
+        recorded.set(author, Math.min(count, this.#replica.history.count(author)));
+      }
+    };
+    const deliver = (open: () => Edit[]) =>
+      this.#incoming.add({ sender: this, isLive: false, open, onBad });
+    for (const batch of batches) deliver(() => this.#replay(batch, recorded));
+    await new Promise<void>((resolve) =>
+      deliver(() => {
+        resolve();
+        return [];
+      }),
+    );
+    if (recorded === this.#recorded) this.#cursor = Math.max(this.#cursor, cover.next);
+    if (damage !== this.#damage) this.#owner.onStorageFailure(damage);
+    this.#damage = damage;
+    this.#owner.onStored();
+  }
+
+  #replay(batch: Uint8Array, recorded: Map<Author, number>): Edit[] {
+    const edits = decodeBatch(batch, Infinity);
+    this.#logWeight += totalWeight(edits);
+    raise(recorded, edits);
+    return edits;
+  }
+
+  #writeWithin(delayMillis: number): void {
+    if (this.#isClosed) return;
+    this.#isDirty = true;
+    this.#writing.ringWithin(delayMillis);
+  }
+
+  #writeInTurn(): void {
+    if (this.#isWriteWaiting) return;
+    this.#isWriteWaiting = true;
+    this.#lastWrite = this.#lastWrite.then(async () => {
+      this.#isWriteWaiting = false;
+      if (!this.#isDirty) return;
+      this.#isDirty = false;
+      try {
+        await this.#write();
+      } catch (cause) {
+        this.#fail(cause);
+        this.#writeWithin(RETRY_MILLIS);
+      }
+    });
+  }
+
+  async #write(): Promise<void> {
+    if (this.isSetAside) {
+      this.#owner.onStored();
+      if (this.#unsavedEdits.unstored > 0)
+        throw new Error("another tab has set this story’s edits aside");
+      return;
+    }
+    if (this.#isLogOutdated || (this.#redo && !this.#isClosed)) return this.#replaceLog();
+    this.#recordLooseEdits();
+    // A story that nobody has written leaves no trace.
+    if (this.#recorded.size === 0) return;
+    const unwritten = this.#unwritten;
+    const batches = [...unwritten];
+    const tallies = this.#unsavedEdits.tallies();
+    const compaction = this.#compaction?.isDone ? this.#compaction : undefined;
+    let written: Cover | undefined;
+    await this.#context.storage.write(this.#story, (cover) => {
+      if (this.#findsSetAside(cover)) return undefined;
+      if (unwritten !== this.#unwritten || this.#isAnotherEdition(cover)) return undefined;
+      const revision = this.#revise(cover, batches, tallies, compaction);
+      written = revision.cover;
+      return revision;
+    });
+    if (!written) {
+      if (!this.isSetAside) this.#startOver();
+      return this.#write();
+    }
+    unwritten.splice(0, batches.length);
+    this.#edition = written.edition;
+    this.#unsavedEdits.onStored(written.tallies);
+    if (compaction) {
+      this.#compaction = undefined;
+      this.#logWeight = this.#replica.history.weight;
+    }
+    if (batches.length > 0 && written.next === this.#cursor + 1) this.#cursor++;
+    else if (written.next !== this.#cursor && !this.#isClosed) void this.read();
+    this.#compactIfDue(written);
+    this.#owner.onStorageFailure(this.#damage);
+    this.#owner.onStored();
+  }
+
+  async #replaceLog(): Promise<void> {
+    let written: Cover | undefined;
+    await this.#context.storage.write(this.#story, (cover) => {
+      if (this.#findsSetAside(cover)) return undefined;
+      if (this.#redo && cover && cover.next !== this.#cursor) return undefined;
+      this.#redo?.();
+      this.#redo = undefined;
+      this.#isLogOutdated = true;
+      this.#forgetLog();
+      this.#recordLooseEdits();
+      const removeBelow = cover?.next ?? 0;
+      const timesSetAside = (cover?.timesSetAside ?? 0) + 1;
+      const emptied = cover && { ...cover, tallies: {}, compactedBelow: removeBelow };
+      const revision = this.#revise(
+        emptied,
+        this.#unwritten,
+        this.#unsavedEdits.tallies(),
+        undefined,
+      );
+      written = { ...revision.cover, timesSetAside };
+      return { ...revision, removeBelow, cover: written };
+    });
+    if (!written) {
+      void this.read();
+      return this.#writeWithin(SOON_MILLIS);
+    }
+    this.#isLogOutdated = false;
+    this.#unwritten = [];
+    this.#edition = written.edition;
+    this.#timesSetAside = written.timesSetAside;
+    this.#cursor = written.next;
+    this.#unsavedEdits.onStored(written.tallies);
+    this.#owner.onStorageFailure(undefined);
+    this.#owner.onRebased();
+  }
+
+  #revise(
+    cover: Cover | undefined,
+    batches: Uint8Array[],
+    ownTallies: Tallies,
+    compaction: Compaction | undefined,
+  ): Revision {
+    const { clock, random } = this.#context;
+    const { history } = this.#replica;
+    const number = cover?.next ?? 0;
+    const tallies = mergeTallies(cover?.tallies ?? {}, ownTallies);
+    const entries = batches.length > 0 ? [{ number, batches }] : [];
+    const next = number + entries.length;
+    // Pages take the place of the last entry that they hold, so a tab that is past it skips them.
+    if (compaction) entries.push({ number: compaction.below - 1, batches: compaction.pages });
+    const removeBelow = compaction?.below ?? 0;
+    return {
+      removeBelow,
+      entries,
+      cover: {
+        id: this.#story,
+        slug: history.field("slug")?.value ?? "",
+        headline: this.#isArriving
+          ? (cover?.headline ?? "")
+          : this.#replica.opening("headline", HEADLINE_LENGTH),
+        opening: this.#isArriving
+          ? (cover?.opening ?? "")
+          : this.#replica.opening("body", OPENING_LENGTH),
+        changedAtMillis: cover && next === number ? cover.changedAtMillis : clock.epochMillis(),
+        unsaved: unsavedIn(tallies),
+        edition: cover?.edition ?? random(),
+        next,
+        compactedBelow: Math.max(removeBelow, cover?.compactedBelow ?? 0),
+        tallies,
+        timesSetAside: cover?.timesSetAside,
+      },
+    };
+  }
+
+  #recordLooseEdits(): void {
+    const recorded = (author: Author) => this.#recorded.get(author) ?? 0;
+    for (;;) {
+      const edits = this.#replica.history.lacking(recorded, BATCH_WEIGHT);
+      if (edits.length === 0) return;
+      this.#unwritten.push(encodeBatch(edits));
+      this.#logWeight += totalWeight(edits);
+      raise(this.#recorded, edits);
+    }
+  }
+
+  #compactIfDue(cover: Cover): void {
+    if (this.#compaction || this.#isClosed || this.#damage) return;
+    const { history } = this.#replica;
+    const isDue =
+      cover.next - cover.compactedBelow > MAX_LOOSE_ENTRIES ||
+      this.#logWeight > 2 * history.weight + SLACK_WEIGHT;
+    if (isDue && this.#cursor > cover.compactedBelow) {
+      const onDone = () => this.#writeWithin(0);
+      this.#compaction = new Compaction(this.#cursor, history, this.#context.clock, onDone);
+    }
+  }
+
+  /** Reading the opening of a long story that is still coming would have it ordered the slow way. */
+  get #isArriving(): boolean {
+    return !this.#replica.isOrdered && this.#replica.history.weight > BATCH_WEIGHT;
+  }
+
+  #findsSetAside(cover: Cover | undefined): boolean {
+    const times = cover?.timesSetAside ?? 0;
+    this.isSetAside ||= times > (this.#timesSetAside ?? times);
+    this.#timesSetAside = times;
+    return this.isSetAside;
+  }
+
+  #isAnotherEdition(cover: Cover | undefined): boolean {
+    return this.#edition !== undefined && this.#edition !== cover?.edition;
+  }
+
+  /** Storage was emptied under this tab, which now has the only copy. */
+  #startOver(): void {
+    this.#forgetLog();
+    this.#unsavedEdits.onStorageLost((author) => this.#replica.history.count(author));
+    this.#writeWithin(0);
+  }
+
+  #forgetLog(): void {
+    this.#recorded = new Map();
+    this.#unwritten = [];
+    this.#edition = undefined;
+    this.#cursor = 0;
+    this.#logWeight = 0;
+    this.#compaction?.cancel();
+    this.#compaction = undefined;
+    this.#damage = undefined;
+  }
+
+  #fail(cause: unknown): void {
+    this.#owner.onStorageFailure(describeFailure(cause));
+  }
+}
+
+export function describeFailure(cause: unknown): string {
+  if (!(cause instanceof Error)) return String(cause);
+  return cause.name === "QuotaExceededError" ? "its storage is full" : cause.message || cause.name;
+}

@@ -1,0 +1,40 @@
+import { standardKeymap } from "@codemirror/commands";
+import { EditorState, type Extension } from "@codemirror/state";
+import { EditorView, keymap } from "@codemirror/view";
+import { element } from "../element";
+import { SPECIAL_CHARACTERS, shadowRootOf } from "./editor";
+import styles from "./read-only-view.css?inline";
+import { steadiness } from "./scroll-anchor";
+
+/** Text to read and select but not to change. Like the editor, it draws only what is in view. */
+export class ReadOnlyView {
+  readonly element = element("div", { class: "galley" });
+  readonly view: EditorView;
+  readonly #label: string;
+
+  constructor(label: string) {
+    this.#label = label;
+    const root = shadowRootOf(this.element, styles);
+    this.view = new EditorView({ root, parent: root });
+  }
+
+  show(text: string, ...extensions: Extension[]): void {
+    const attributes = { "aria-label": this.#label, tabindex: "0", inputmode: "none" };
+    this.view.setState(
+      EditorState.create({
+        doc: text,
+        extensions: [
+          EditorState.lineSeparator.of("\n"),
+          EditorState.readOnly.of(true),
+          EditorView.lineWrapping,
+          EditorView.perLineTextDirection.of(true),
+          EditorView.contentAttributes.of(attributes),
+          SPECIAL_CHARACTERS,
+          steadiness(0),
+          keymap.of(standardKeymap),
+          extensions,
+        ],
+      }),
+    );
+  }
+}

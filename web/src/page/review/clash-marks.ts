@@ -1,0 +1,163 @@
+import type { Author } from "../../laptop";
+import { type Anchoring, ClashScan, type Findings, Place } from "./clash-scan";
+import { Clashes, type Standing } from "./clashes";
+import { type Effect, effectsOn } from "./edit-effects";
+import { type Movable, type Move, MovedText } from "./moved-text";
+import type { ReviewAnnotations } from "./review-annotations";
+import { LINE_BREAK, type Range, type Readable, type Sentence, sentencesAround } from "./sentences";
+
+/** This many marked sentences in a line, each near the last, are one mark. That is a live tally. */
+const MIN_CROWD = 6;
+const NEAR = 400;
+
+export type Markable = Anchoring & Readable & Movable;
+
+/** What is remembered of a sentence that has a clash. */
+export interface Marked {
+  readonly standing: Standing;
+  readonly authors: readonly Author[];
+  /** Whether it is only a part of a huge sentence. */
+  readonly isPart: boolean;
+  /** The burst that pasted it, if it was moved. */
+  readonly pasted: number | undefined;
+}
+
+/** What a person is asked to check: a sentence, or several that belong together. */
+export type Mark = Place<readonly Place<Marked>[]>;
+
+/** All that is known of a sentence. It holds until the text next changes. */
+export interface Examination {
+  readonly sentence: Sentence;
+  readonly own: readonly Effect[];
+  readonly moves: readonly Move[];
+  /** Its own, and those that came with the moves. */
+  readonly effects: readonly Effect[];
+  readonly clashes: Clashes;
+}
+
+type Link = "apart" | "near" | "together";
+
+/**
+ * The marks of one of a story's texts. They follow from the history alone, so every copy that has
+ * the same edits has the same marks, whenever it was opened.
+ */
+export class ClashMarks {
+  readonly scan: ClashScan<Marked>;
+  readonly #text: Markable;
+  readonly #annotations: ReviewAnnotations;
+  readonly #movedText: MovedText;
+  readonly #gathered = new Map<Standing, { revision: number; marks: Mark[] }>();
+  readonly #subscriptions = new WeakMap<Place, { previous: Place; subscription: Link }>();
+
+  constructor(text: Markable, annotations: ReviewAnnotations) {
+    this.#text = text;
+    this.#annotations = annotations;
+    this.scan = new ClashScan(text, (range) => this.#find(range));
+    this.#movedText = new MovedText(text, annotations, this.scan);
+    this.scan.sweep();
+  }
+
+  /** Takes note of what does not show as a change to the text. */
+  catchUp(checkedAuthors: ReadonlySet<Author>): void {
+    this.#movedText.noticePastes();
+    if (checkedAuthors.size === 0) return;
+    for (const { start, end, finding } of this.scan.places) {
+      if (
+        finding.standing !== "cleared" &&
+        finding.authors.some((each) => checkedAuthors.has(each))
+      )
+        this.scan.revisit(start, end);
+    }
+  }
+
+  /** In the order of the text. O(marks) after a change. */
+  all(standing: Standing): readonly Mark[] {
+    const { revision, places } = this.scan;
+    let gathered = this.#gathered.get(standing);
+    if (gathered?.revision !== revision) {
+      const sentences = places.filter(({ finding }) => finding.standing === standing);
+      gathered = { revision, marks: this.#gather(sentences) };
+      this.#gathered.set(standing, gathered);
+    }
+    return gathered.marks;
+  }
+
+  /** The sentences that overlap a range and have a clash, as they are now. */
+  examine({ from, to }: Range): Examination[] {
+    const sentences = sentencesAround(this.#text, { from, to });
+    return this.#examine(sentences.filter((each) => each.from < to && each.to > from));
+  }
+
+  #find(range: Range): Findings<Marked> {
+    // A change can move the ends of its sentence, and decide whether the next was split from it.
+    const sentences = sentencesAround(this.#text, range, 1, 2);
+    const searched = {
+      from: sentences[0]?.previous?.to ?? 0,
+      to: sentences.at(-1)?.next?.from ?? this.#text.length,
+    };
+    const settled = Math.max(range.to, sentences.findLast(({ from }) => from <= range.to)?.to ?? 0);
+    const found = this.#examine(sentences).map(({ sentence, effects, moves, own, clashes }) => {
+      const finding = {
+        standing: clashes.standing(),
+        authors: [...new Set(effects.map(({ author }) => author))],
+        isPart: Boolean(sentence.runsOn ?? sentence.previous?.runsOn),
+        pasted: moves[0] && own.find((effect) => this.#movedText.behind(effect).length > 0)?.burst,
+      };
+      return { from: sentence.from, to: sentence.to, finding };
+    });
+    return { searched, settled, found };
+  }
+
+  #examine(sentences: readonly Sentence[]): Examination[] {
+    const [first, last] = [sentences[0], sentences.at(-1)];
+    if (!first || !last) return [];
+    const text = this.#text;
+    const around = { from: first.previous?.from ?? 0, to: last.next?.to ?? text.length };
+    const stretches = text.stretches(around.from, around.to);
+    this.#movedText.follow(stretches, around);
+    return sentences.flatMap((sentence) => {
+      const own = effectsOn(text, sentence, stretches);
+      const moves = [...new Set(own.flatMap((effect) => this.#movedText.behind(effect)))];
+      const effects = own.concat(moves.flatMap((move) => move.effects));
+      const clashes = new Clashes(
+        text,
+        this.#annotations,
+        effects,
+        this.#movedText.suspects(sentence),
+      );
+      return clashes.exist ? { sentence, own, moves, effects, clashes } : [];
+    });
+  }
+
+  #gather(sentences: readonly Place<Marked>[]): Mark[] {
+    const runs = (places: readonly Place<Marked>[], joins: (subscription: Link) => boolean) => {
+      const all: Place<Marked>[][] = [];
+      for (const place of places) {
+        const run = all.at(-1);
+        if (run && joins(this.#link(run.at(-1) as Place<Marked>, place))) run.push(place);
+        else all.push([place]);
+      }
+      return all;
+    };
+    return runs(sentences, (subscription) => subscription !== "apart")
+      .flatMap((run) =>
+        run.length >= MIN_CROWD ? [run] : runs(run, (subscription) => subscription === "together"),
+      )
+      .map((run) => new Place(this.#text, (run[0] as Place).start, (run.at(-1) as Place).end, run));
+  }
+
+  #link(previous: Place<Marked>, place: Place<Marked>): Link {
+    const known = this.#subscriptions.get(place);
+    if (known?.previous === previous) return known.subscription;
+    const [from, to] = [previous.to, place.from];
+    const gap = to - from <= NEAR ? this.#text.slice(Math.min(from, to), to) : undefined;
+    const { pasted } = place.finding;
+    let subscription: Link = gap === undefined || LINE_BREAK.test(gap) ? "apart" : "near";
+    if (pasted !== undefined && pasted === previous.finding.pasted && gap?.trim() === "")
+      subscription = "together";
+    if (subscription === "near" && place.finding.isPart && previous.finding.isPart)
+      subscription = "together";
+    this.#subscriptions.set(place, { previous, subscription });
+    return subscription;
+  }
+}

@@ -1,0 +1,197 @@
+import type { Caret, Change, Story } from "../../laptop";
+import { firstWhere } from "./edit-effects";
+import type { Range } from "./sentences";
+
+export type Anchoring = Pick<Story, "length" | "caretAt" | "positionOf" | "sectionName">;
+
+/** A range of one of a story's texts, pinned to characters so that it follows them. */
+export class Place<Finding = unknown> implements Range {
+  constructor(
+    readonly text: Anchoring,
+    readonly start: Caret,
+    readonly end: Caret,
+    readonly finding: Finding,
+  ) {}
+
+  get from(): number {
+    return this.text.positionOf(this.start) ?? 0;
+  }
+
+  get to(): number {
+    return this.text.positionOf(this.end) ?? 0;
+  }
+}
+
+export interface Findings<Finding> {
+  /** The range that was asked for, and as much around it as a change there can affect. */
+  searched: Range;
+  /** Asking for a range that went on to here would have searched no more. */
+  settled: number;
+  /** In order, and not overlapping. */
+  found: (Range & { finding: Finding })[];
+}
+
+export type Finder<Finding> = (range: Range) => Findings<Finding>;
+
+const START: Caret = { left: undefined };
+const SWEEP_LENGTH = 2_048;
+/** With changes in half this many places, it is cheaper to sweep the whole text again. */
+const MAX_WAITING = 2_048;
+/** Changes this close together are looked at as one. */
+const NEAR = 64;
+
+/**
+ * The places in one text where a finder finds something, in order and never overlapping.
+ *
+ * Places are pinned to characters and not to positions, so a change elsewhere costs nothing and
+ * the places on screen are found in O(log² n). The text is swept once, and after that only what
+ * changed, all in steps small enough to fit between two frames.
+ */
+export class ClashScan<Finding> {
+  readonly text: Anchoring;
+  /** Rises whenever `places` may have changed. */
+  revision = 0;
+  readonly #finder: Finder<Finding>;
+  #places: Place<Finding>[] = [];
+  #waiting: Place[] = [];
+  /** In order, the waiting ranges that are being worked through. */
+  #due: Place[] = [];
+  #sweep: Caret | undefined;
+  #sweepAgain = false;
+
+  constructor(text: Anchoring, finder: Finder<Finding>) {
+    this.text = text;
+    this.#finder = finder;
+  }
+
+  /** A place is replaced by a new object whenever it, or the text before it, is looked at again. */
+  get places(): readonly Place<Finding>[] {
+    return this.#places;
+  }
+
+  get finished(): boolean {
+    return this.#sweep === undefined && this.#waiting.length + this.#due.length === 0;
+  }
+
+  /** Whether the next step, if there is one, takes up a new lot of changes. */
+  get isResting(): boolean {
+    return this.#sweep === undefined && this.#due.length === 0;
+  }
+
+  /** Has the whole text looked at. A sweep under way ends first, or a busy one never would. */
+  sweep(): void {
+    this.#waiting = [];
+    this.#due = [];
+    if (this.#sweep) this.#sweepAgain = true;
+    else this.#sweep = START;
+  }
+
+  clear(): void {
+    this.#places = [];
+    this.revision++;
+  }
+
+  changed(from: number, to: number): void {
+    this.revisit(this.text.caretAt(from), this.text.caretAt(to));
+  }
+
+  revisit(start: Caret, end: Caret): void {
+    if (this.#waiting.push(new Place(this.text, start, end, undefined)) < MAX_WAITING) return;
+    this.#waiting = joined(this.#waiting);
+    if (this.#waiting.length > MAX_WAITING / 2) this.sweep();
+  }
+
+  /** Notes changes that the text has just made in turn, even those that came to nothing. */
+  received(changes: readonly Change[]): void {
+    if (changes.length > MAX_WAITING / 2) {
+      this.sweep();
+      return;
+    }
+    const ranges: { from: number; to: number }[] = [];
+    for (const { at, deleted, inserted } of changes) {
+      const growth = inserted.length - deleted;
+      for (const range of ranges) {
+        if (range.from > at) range.from = Math.max(at, range.from + growth);
+        if (range.to > at) range.to = Math.max(at, range.to + growth);
+      }
+      ranges.push({ from: at, to: at + inserted.length });
+    }
+    for (const { from, to } of ranges) this.changed(from, to);
+  }
+
+  /** Does one small piece of what is left to do. A sweep comes first, or a busy one would never end. */
+  step(): void {
+    if (this.#sweep) {
+      const from = this.text.positionOf(this.#sweep) ?? 0;
+      const { to } = this.#look(from, from + SWEEP_LENGTH).searched;
+      const again = this.#sweepAgain ? START : undefined;
+      this.#sweep = to < this.text.length ? this.text.caretAt(to) : again;
+      if (this.#sweep === START) this.#sweepAgain = false;
+      return;
+    }
+    if (this.#due.length === 0) this.#due = joined(this.#waiting.splice(0)).reverse();
+    const due = this.#due.pop();
+    if (due) this.#lookAgain(due);
+  }
+
+  /** The places that touch a range. */
+  between(from: number, to: number): Place<Finding>[] {
+    const first = firstWhere(this.#places, (place) => place.to >= from);
+    let end = first;
+    while ((this.#places[end]?.from ?? Infinity) <= to) end++;
+    return this.#places.slice(first, end);
+  }
+
+  /** One look does for all the changes that it settles: a hundred keys in one line cost one. */
+  #lookAgain({ from, to }: Place): void {
+    const { text } = this;
+    const { settled } = this.#look(from, Math.min(to, from + SWEEP_LENGTH));
+    while ((this.#due.at(-1)?.to ?? Infinity) <= settled && (this.#due.at(-1)?.from ?? 0) >= from)
+      this.#due.pop();
+    if (to > settled)
+      this.#due.push(new Place(text, text.caretAt(settled), text.caretAt(to), undefined));
+  }
+
+  /** Replaces the places in a range with what the finder finds there now. */
+  #look(from: number, to: number): Findings<Finding> {
+    const { text } = this;
+    const touched = this.between(from, to);
+    const findings = this.#finder({
+      from: Math.min(from, touched[0]?.from ?? from),
+      to: Math.min(Math.max(to, touched.at(-1)?.to ?? to), text.length),
+    });
+    const { searched, found } = findings;
+    const first = firstWhere(
+      this.#places,
+      (old) => old.to > searched.from || old.from >= searched.from,
+    );
+    let end = first;
+    for (let old = this.#places[end]; old; old = this.#places[++end]) {
+      if (old.from >= searched.to && old.to > searched.to) break;
+      if (old.from < searched.from || old.to > searched.to) this.revisit(old.start, old.end);
+    }
+    const places = found.map(
+      (each) => new Place(text, text.caretAt(each.from), text.caretAt(each.to), each.finding),
+    );
+    const next = this.#places[end];
+    if (next) places.push(new Place(text, next.start, next.end, next.finding));
+    this.#places.splice(first, end + 1 - first, ...places);
+    this.revision++;
+    return findings;
+  }
+}
+
+/** The same ranges in order, with those that are near each other made one. */
+function joined(places: readonly Place[]): Place[] {
+  const ranges = places.map((place) => ({ place, from: place.from, to: place.to }));
+  const all: typeof ranges = [];
+  for (const range of ranges.sort((a, b) => a.from - b.from)) {
+    const last = all.at(-1);
+    if (!last || range.from > last.to + NEAR) all.push(range);
+    else if (range.to > last.to) {
+      last.place = new Place(last.place.text, last.place.start, range.place.end, undefined);
+      last.to = range.to;
+    }
+  }
+  return all.map(({ place }) => place);
+}

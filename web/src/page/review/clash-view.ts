@@ -1,0 +1,122 @@
+import type { AttributedText, Deed, Story } from "../../laptop";
+import { avatar } from "../avatar";
+import { element } from "../element";
+import { moment } from "../format";
+import { inColourOf } from "../user-colours";
+import type { Range } from "./sentences";
+
+const MAX_SHOWN_LENGTH = 600;
+const MAX_QUOTED_LENGTH = 80;
+const MAX_PEOPLE = 8;
+
+/** A part of the passage: untouched, or typed or deleted by those in `deeds`. */
+interface Part {
+  text: string;
+  verb: "typed" | "deleted" | undefined;
+  deeds: Deed[];
+}
+
+/** A place shown as tracked changes, then in words: who typed and who deleted what. */
+export function passage(
+  story: Story,
+  place: Range,
+  contextLength: number,
+  concerns: (deed: Deed) => boolean,
+): Node[] {
+  const range = { from: place.from, to: place.to };
+  const from = Math.max(0, range.from - contextLength);
+  const to = Math.min(story.length, range.to + contextLength, from + MAX_SHOWN_LENGTH);
+  const parts = partsOf(story, from, to, (stretch, deed) => {
+    const inPlace = stretch.at <= range.to && stretch.at + stretch.length >= range.from;
+    return inPlace && concerns(deed);
+  });
+  if (contextLength > 0) trimToWords(parts, from > 0, to < story.length);
+  else if (to < range.to) parts.push({ text: " …", verb: undefined, deeds: [] });
+  return [
+    element("blockquote", { dir: "auto" }, ...parts.map(tracked)),
+    element("ul", { class: "deeds" }, ...whoDidWhat(parts)),
+  ];
+}
+
+function partsOf(
+  story: Story,
+  from: number,
+  to: number,
+  concernsIn: (stretch: AttributedText, deed: Deed) => boolean,
+): Part[] {
+  const parts: Part[] = [];
+  const users = ({ deeds }: Part) => deeds.map(({ author }) => author.user).join("\n");
+  for (const stretch of story.stretches(from, to)) {
+    const concerns = (deed: Deed) => concernsIn(stretch, deed);
+    let next: Part;
+    if (stretch.length > 0) {
+      const text = stretch.text.slice(Math.max(0, from - stretch.at), to - stretch.at);
+      const deeds = [stretch.typed, stretch.typedLast].filter(concerns).slice(0, 1);
+      next = { text, verb: deeds.length > 0 ? "typed" : undefined, deeds };
+    } else {
+      const deeds = stretch.deleted.filter(concerns);
+      // Somebody's own slip, typed and taken back, was never in anybody else's copy.
+      const slip = deeds.every(({ author }) => author.key === stretch.typed.author.key);
+      if (deeds.length === 0 || (slip && concerns(stretch.typed))) continue;
+      next = { text: stretch.text, verb: "deleted", deeds };
+    }
+    const last = parts.at(-1);
+    if (last && last.verb === next.verb && users(last) === users(next)) last.text += next.text;
+    else if (next.text !== "") parts.push(next);
+  }
+  return parts;
+}
+
+/** Cuts the context at a paragraph's edge if there is one, and otherwise between two words. */
+function trimToWords(parts: Part[], cutBefore: boolean, cutAfter: boolean): void {
+  const first = parts[0];
+  if (first && !first.verb) {
+    if (first.text.includes("\n")) first.text = first.text.replace(/^.*\n/s, "");
+    else if (cutBefore) first.text = first.text.replace(/^\S*\s/, "… ");
+  }
+  const last = parts.at(-1);
+  if (last && !last.verb) {
+    if (last.text.includes("\n")) last.text = last.text.replace(/\n.*$/s, "");
+    else if (cutAfter) last.text = last.text.replace(/\s\S*$/, " …");
+  }
+}
+
+function tracked({ text, verb, deeds: [deed] }: Part): Node | string {
+  if (!deed) return text;
+  const shown = element(verb === "typed" ? "ins" : "del", {}, shortened(text, MAX_SHOWN_LENGTH));
+  return inColourOf(deed.author.user, shown);
+}
+
+function whoDidWhat(parts: Part[]): HTMLElement[] {
+  const byUser = new Map<string, { timeMillis: number; deleted: string[]; typed: string[] }>();
+  for (const { text, verb, deeds } of parts) {
+    if (!verb) continue;
+    for (const { author, timeMillis } of deeds) {
+      const done = byUser.get(author.user) ?? { timeMillis, deleted: [], typed: [] };
+      done[verb].push(text.replaceAll("\n", "¶"));
+      byUser.set(author.user, done);
+    }
+  }
+  return [...byUser].slice(0, MAX_PEOPLE).map(([user, done]) => {
+    const said = (["deleted", "typed"] as const)
+      .filter((verb) => done[verb].length > 0)
+      .map((verb) => `${verb} “${shortened(done[verb].join(" … "))}”`);
+    return deedRow(user, done.timeMillis, said.join(", "));
+  });
+}
+
+/** An item of a list of who did what. */
+export function deedRow(user: string, timeMillis: number, said: string): HTMLElement {
+  return element(
+    "li",
+    {},
+    avatar(user),
+    element("strong", {}, user),
+    element("span", { class: "when" }, moment(timeMillis)),
+    element("span", { class: "deed" }, said),
+  );
+}
+
+export function shortened(text: string, length = MAX_QUOTED_LENGTH): string {
+  return text.length > length ? `${text.slice(0, length).toWellFormed()}…` : text;
+}

@@ -1,0 +1,124 @@
+import type { Section } from "../../laptop";
+import { type Child, element, fill, say } from "../element";
+import { figure } from "../format";
+import { iconButton } from "../icons";
+import type { Place } from "./clash-scan";
+import { firstWhere } from "./edit-effects";
+
+/** As they stand on the page. */
+export const SECTIONS_IN_ORDER = ["headline", "note", "body"] as const satisfies Section[];
+
+const WHERE = { headline: " · in the headline", note: " · in the note", body: "" };
+
+export interface MarkNavigatorOptions<Finding> {
+  title: string;
+  /** Follows "Next" and "Previous" on the buttons. */
+  noun: string;
+  /** In the order of the page. */
+  places(): readonly Place<Finding>[];
+  remark(): string;
+  /** The card for a place. Its buttons must look the place up when pressed, since they are kept. */
+  draw(place: Place<Finding>): { passage: Child[]; actions: Child[] };
+  onStep(place: Place<Finding>): void;
+}
+
+/** A section of the review pane that goes through some places one at a time. */
+export class MarkNavigator<Finding> {
+  readonly element: HTMLElement;
+  readonly #options: MarkNavigatorOptions<Finding>;
+  readonly #remark = element("p", { class: "remark" });
+  readonly #counter = element("span");
+  readonly #passage = element("div", { "aria-live": "polite" });
+  readonly #actions = element("div");
+  readonly #card: HTMLElement;
+  /** Places come and go, so the one in hand is remembered by where it is. */
+  #inHand: Place | undefined;
+
+  constructor(options: MarkNavigatorOptions<Finding>) {
+    this.#options = options;
+    this.#card = element(
+      "div",
+      { class: "card" },
+      element(
+        "div",
+        { class: "card-head" },
+        this.#counter,
+        iconButton("previous", `Previous ${options.noun}`, () => this.step(-1)),
+        iconButton("next", `Next ${options.noun}`, () => this.step(1)),
+      ),
+      this.#passage,
+      this.#actions,
+    );
+    this.element = element(
+      "section",
+      { class: "stepper", "aria-label": options.title },
+      element("h3", { class: "eyebrow" }, options.title),
+      this.#remark,
+      this.#card,
+    );
+  }
+
+  get size(): number {
+    return this.#options.places().length;
+  }
+
+  get place(): Place<Finding> | undefined {
+    const places = this.#options.places();
+    return places[this.#indexIn(places)];
+  }
+
+  /** Goes forward or back, round the end of the story; by 0, to the place in hand. */
+  step(by: number): void {
+    const places = this.#options.places();
+    const place = places[(this.#indexIn(places) + by + places.length) % places.length];
+    if (!place) return;
+    this.take(place);
+    this.#options.onStep(place);
+  }
+
+  take(place: Place): void {
+    this.#inHand = place;
+  }
+
+  refresh(): void {
+    const places = this.#options.places();
+    const index = this.#indexIn(places);
+    const place = places[index];
+    const remark = this.#options.remark();
+    this.element.hidden = !place && remark === "";
+    this.#card.hidden = !place;
+    say(this.#remark, remark);
+    if (!place) return;
+    // A mark that arrives further up must not take the place of the one that is being read.
+    this.take(place);
+    say(
+      this.#counter,
+      `${figure(index + 1)} of ${figure(places.length)}${WHERE[place.text.sectionName]}`,
+    );
+    const { passage, actions } = this.#options.draw(place);
+    redraw(this.#passage, passage);
+    redraw(this.#actions, actions);
+  }
+
+  #indexIn(places: readonly Place[]): number {
+    if (!this.#inHand) return 0;
+    const rank = ({ text }: Place) => SECTIONS_IN_ORDER.indexOf(text.sectionName);
+    const { from, to } = this.#inHand;
+    const own = rank(this.#inHand);
+    const reach = Math.min(from + 1, to);
+    const index = firstWhere(places, (place) => (rank(place) - own || place.to - reach) >= 0);
+    return index < places.length ? index : 0;
+  }
+}
+
+/** A screen reader reads out whatever is replaced, and a button that is replaced loses the focus. */
+function redraw(host: HTMLElement, children: Child[]): void {
+  const drawn = element("div", {}, ...children);
+  if (!drawn.isEqualNode(host.firstChild)) fill(host, drawn);
+}
+
+/** A stepper, whatever its places hold. */
+export type Stepping = Pick<
+  MarkNavigator<unknown>,
+  "element" | "size" | "place" | "step" | "refresh"
+>;

@@ -1,0 +1,340 @@
+import type { AttributedText, Author, Caret, Deed, IdRange, Run, Story } from "../../laptop";
+import type { ClashScan } from "./clash-scan";
+import { tookTurns } from "./clashes";
+import { CutWords } from "./cut-words";
+import { deleting, type Effect, groupBy, had, stoodAt, typing } from "./edit-effects";
+import type { ReviewAnnotations } from "./review-annotations";
+import { type Range, type Sentence, sentencesOf } from "./sentences";
+
+/** Fewer characters than this are too likely to be typed again by chance. */
+const MIN_LENGTH = 8;
+/** A copy may be made this long before the original is cut, or this long after. */
+const BEFORE_MILLIS = 60_000;
+const AFTER_MILLIS = 3_600_000;
+/** A cut is followed across this many stretches that it did not hit. */
+const MAX_SKIPPED = 256;
+const MAX_COPIES = 8;
+/**
+ * Moves are followed until one user's cuts have more sentences with a possible clash than this. Each
+ * move is carried into the later ones, so thousands of overlapping cuts would hang the page.
+ */
+const MAX_FOLLOWED_SENTENCES = 256;
+
+/** A sentence, or part of one, that somebody cut and put in again. */
+export interface Move {
+  readonly cut: Deed;
+  readonly copy: IdRange;
+  /** The effects on it at its old place. The cut counts as typing: it is where the copy was made. */
+  readonly effects: readonly Effect[];
+  /** How it would read at its old place without the cut, which is with others' changes. */
+  readonly uncut: string;
+  readonly text: string;
+}
+
+interface CutSentence extends Omit<Move, "copy"> {
+  readonly place: Caret;
+  /** Of its first character. */
+  readonly typed: Deed;
+}
+
+/** A passage that was deleted in one go, with whatever else has come to lie within it. */
+interface Cut {
+  readonly cut: Deed;
+  readonly among: readonly AttributedText[];
+}
+
+interface FollowedCut {
+  readonly sentences: readonly CutSentence[];
+  readonly moves: readonly Move[];
+}
+
+type Surveying = Pick<ClashScan<unknown>, "revisit" | "sweep">;
+
+export type Movable = Pick<
+  Story,
+  "length" | "stretches" | "concurrent" | "caretAt" | "positionOf" | "counts" | "runs"
+>;
+
+/**
+ * Follows passages that were moved. To the text a move is a delete and an unrelated insert, so what
+ * a colleague did to the passage meanwhile stays behind, and so would a mark on it.
+ *
+ * A move is known by its words: the user who cut a sentence also inserted the same characters. So
+ * it does not matter whether that was a paste, a drag, an undo or a script. Only sentences that have
+ * a possible clash are followed, which is few, so the search for a copy can be a plain one.
+ *
+ * If they are too many, none is followed, since copies would differ in which they came to first.
+ * Instead, whatever has the words of one of them is suspected of being its copy.
+ */
+export class MovedText {
+  readonly #story: Movable;
+  readonly #annotations: ReviewAnnotations;
+  readonly #survey: Surveying;
+  /** By the copy's author. */
+  readonly #moves = new Map<Author, Set<Move>>();
+  /** By user, the cuts that have a possible clash, whether or not they have been pasted yet. */
+  readonly #cuts = new Map<string, Map<string, FollowedCut>>();
+  /** All that each of those users has inserted, as one string. It rules out nearly every search. */
+  readonly #inserted = new Map<string, string>();
+  /** By user, how many sentences those cuts have. */
+  readonly #followed = new Map<string, number>();
+  /** Takes the place of all the above once there are too many. */
+  #cutWords: CutWords | undefined;
+  #searched: ReadonlyMap<Author, number>;
+
+  /** @param survey hears of places that must be looked at again */
+  constructor(story: Movable, annotations: ReviewAnnotations, survey: Surveying) {
+    this.#story = story;
+    this.#annotations = annotations;
+    this.#survey = survey;
+    this.#searched = story.counts();
+  }
+
+  /** The moves that brought some of the characters that `effect` typed. */
+  behind({ kind, author, first, step }: Effect): Move[] {
+    const moves = kind === "typed" ? this.#moves.get(author) : undefined;
+    return moves ? [...moves].filter(({ copy }) => copy.from <= step && first < copy.to) : [];
+  }
+
+  /** Whether a sentence may be a copy that was not followed. */
+  suspects({ from, to, excerpt }: Sentence): boolean {
+    return this.#cutWords?.areIn(excerpt.slice(from, to)) ?? false;
+  }
+
+  /** Brings up to date what is known of the cuts among `stretches`, which are all those of a range. */
+  follow(stretches: readonly AttributedText[], range: Range): void {
+    const story = this.#story;
+    for (let margin = 0, all = stretches; ; margin = 4 * margin + 1_024) {
+      const [from, to] = [Math.max(0, range.from - margin), range.to + margin];
+      if (margin > 0) all = story.stretches(from, to);
+      const cuts = this.#cutsIn(all, from === 0, to >= story.length, range);
+      if (!cuts) continue;
+      for (const cut of cuts) this.#follow(cut);
+      return;
+    }
+  }
+
+  /** Looks for pastes among what has been typed since the last call. O(authors + that). */
+  noticePastes(): void {
+    const before = this.#searched;
+    this.#searched = this.#story.counts();
+    for (const [author, count] of this.#searched) {
+      const inserted = this.#inserted.get(author.user);
+      if (inserted === undefined || count === before.get(author)) continue;
+      const runs = this.#story.runs(author, before.get(author) ?? 0, MIN_LENGTH);
+      if (runs.length === 0) continue;
+      this.#inserted.set(author.user, inserted + textOf(runs));
+      for (const { sentences } of this.#cuts.get(author.user)?.values() ?? []) {
+        const pasted = sentences.find((sentence) => this.#copiesOf(sentence, runs).length > 0);
+        if (pasted) this.#survey.revisit(pasted.place, pasted.place);
+      }
+    }
+  }
+
+  /** The cuts that touch `range`. Undefined if one of them may go on beyond these stretches. */
+  #cutsIn(
+    stretches: readonly AttributedText[],
+    isStart: boolean,
+    isEnd: boolean,
+    range: Range,
+  ): Cut[] | undefined {
+    const hits: { cut: Deed; index: number }[] = [];
+    stretches.forEach(({ deleted }, index) => {
+      for (const cut of deleted) hits.push({ cut, index });
+    });
+    /** Whether all between two indexes could lie within a cut. */
+    const spans = (cut: Deed, before: number, after: number) => {
+      if (after - before > MAX_SKIPPED) return false;
+      for (let index = before + 1; index < after; index++) {
+        if (stoodAt(this.#story, cut, stretches[index] as AttributedText)) return false;
+      }
+      return true;
+    };
+    const cuts: Cut[] = [];
+    for (const ofBurst of groupBy(hits, ({ cut }) => cut.burst).values()) {
+      let first = ofBurst[0]?.index ?? 0;
+      for (const [at, { cut, index }] of ofBurst.entries()) {
+        const next = ofBurst[at + 1]?.index;
+        if (next !== undefined && spans(cut, index, next)) continue;
+        const among = stretches.slice(first, index + 1);
+        if (
+          (among[0] as AttributedText).at <= range.to &&
+          (among.at(-1) as AttributedText).at >= range.from
+        ) {
+          if (!isStart && spans(cut, -1, first)) return undefined;
+          if (!isEnd && spans(cut, index, stretches.length)) return undefined;
+          cuts.push({ cut, among });
+        }
+        first = next ?? 0;
+      }
+    }
+    return cuts;
+  }
+
+  #follow({ cut, among }: Cut): void {
+    const { user } = cut.author;
+    // Its first step stays the same while it grows, whichever way.
+    const key = `${cut.burst} ${firstHit(cut, among).first}`;
+    const sentences = this.#contested(cut, among);
+    if (this.#cutWords) {
+      const words = sentences.map(({ text }) => text);
+      if (this.#cutWords.set(key, words)) this.#survey.sweep();
+      return;
+    }
+    if (sentences.length === 0 && !this.#cuts.has(user)) return;
+    const ofOtherCuts =
+      (this.#followed.get(user) ?? 0) - (this.#cuts.get(user)?.get(key)?.sentences.length ?? 0);
+    if (ofOtherCuts + sentences.length > MAX_FOLLOWED_SENTENCES) {
+      this.#stopFollowing();
+      return;
+    }
+    this.#followed.set(user, ofOtherCuts + sentences.length);
+    const cuts = this.#cuts.get(user) ?? new Map<string, FollowedCut>();
+    const old = cuts.get(key)?.moves ?? [];
+    const runs = sentences.length === 0 ? [] : this.#runsFor(user, sentences);
+    const moves = sentences
+      .flatMap((sentence) => this.#copiesOf(sentence, runs).map((copy) => ({ ...sentence, copy })))
+      .filter(({ copy }) => this.#story.positionOf(endsOf(copy)[0]) !== undefined);
+    if (sentences.length > 0) cuts.set(key, { sentences, moves });
+    else cuts.delete(key);
+    this.#cuts.set(user, cuts);
+
+    for (const move of old) this.#moves.get(move.copy.author)?.delete(move);
+    for (const move of moves) {
+      this.#moves.set(move.copy.author, (this.#moves.get(move.copy.author) ?? new Set()).add(move));
+    }
+    for (const same of groupBy([...old, ...moves], fingerprint).values()) {
+      if (same.length === 1) this.#survey.revisit(...endsOf((same[0] as Move).copy));
+    }
+  }
+
+  #stopFollowing(): void {
+    for (const known of [this.#moves, this.#cuts, this.#inserted, this.#followed]) known.clear();
+    this.#cutWords = new CutWords();
+    this.#survey.sweep();
+  }
+
+  /** The runs of a user that may hold a copy of one of these. */
+  #runsFor(user: string, sentences: readonly CutSentence[]): Run[] {
+    const all = () =>
+      [...this.#searched.keys()]
+        .filter((author) => author.user === user)
+        .flatMap((author) => this.#story.runs(author, 0, MIN_LENGTH));
+    const inserted = this.#inserted.get(user) ?? textOf(all());
+    this.#inserted.set(user, inserted);
+    return sentences.some(({ text }) => inserted.includes(text)) ? all() : [];
+  }
+
+  /** The sentences of a cut in which people did not simply take turns. */
+  #contested(cut: Deed, among: readonly AttributedText[]): CutSentence[] {
+    const isCut = ({ burst }: Deed) => burst === cut.burst;
+    const size = among.reduce(
+      (sum, { typed, typedLast }) => sum + typedLast.step + 1 - typed.step,
+      0,
+    );
+    if (size < MIN_LENGTH) return [];
+    const effectsOf = (stretch: AttributedText): Effect[] => {
+      const others = stretch.deleted.filter((deed) => !isCut(deed));
+      const isText = stretch.length > 0 || others.length < stretch.deleted.length;
+      const own = isText ? [typing(stretch)] : [];
+      // Only from earlier moves, so that no move ever rests on itself.
+      const carried = (others.length < stretch.deleted.length ? this.behind(typing(stretch)) : [])
+        .filter((move) => move.cut.burst !== cut.burst && had(this.#story, cut, move.cut))
+        .flatMap((move) => move.effects);
+      return [...own, ...carried, ...others.map((deed) => deleting(stretch, deed))];
+    };
+    const isContested = (effects: Effect[]) =>
+      !tookTurns(this.#story, [cut, ...effects]) ||
+      effects.some((effect) => this.#annotations.claimOn(effect));
+    if (!isContested(among.flatMap(effectsOf))) return [];
+
+    const { first: step, ...hit } = firstHit(cut, among);
+    const copying: Effect = { ...hit, kind: "typed", first: step, step };
+    let text = "";
+    const parts = among.map((stretch) => {
+      const from = text.length;
+      if (stretch.deleted.some(isCut)) text += stretch.text;
+      return { stretch, from, to: text.length };
+    });
+    let first = 0;
+    return sentencesOf(text).flatMap(({ from, to }, index, all) => {
+      // What was added between two sentences goes with the first.
+      const end = all[index + 1]?.from ?? text.length;
+      while ((parts[first]?.to ?? Infinity) <= from) first++;
+      let last = first;
+      for (let part = parts[last]; part && (part.from < to || part.to <= end); )
+        part = parts[++last];
+      const own = parts
+        .slice(first, last)
+        .filter((part) => part.from < to || part.stretch.text.trim() !== "");
+      const effects = own
+        .flatMap(({ stretch }) => effectsOf(stretch))
+        // This asks the history about each effect, and skipping it can only add a mark.
+        .filter((effect) => this.#cutWords || !had(this.#story, effect, cut));
+      const opening = own[0];
+      if (!opening || to - from < MIN_LENGTH || !isContested(effects)) return [];
+      const uncut = own.map((part) => {
+        if (part.stretch.length > 0) return part.stretch.text;
+        if (!part.stretch.deleted.every(isCut)) return "";
+        return text.slice(Math.max(from, part.from), Math.min(to, part.to));
+      });
+      const { typed, at } = opening.stretch;
+      const skipped = [...text.slice(opening.from, from)].length;
+      return {
+        cut,
+        effects: unique([...effects, copying]),
+        text: text.slice(from, to),
+        uncut: uncut.join(""),
+        place: this.#story.caretAt(at),
+        typed: { ...typed, step: typed.step + skipped },
+      };
+    });
+  }
+
+  #copiesOf({ cut, text, typed }: CutSentence, runs: readonly Run[]): IdRange[] {
+    const copies: IdRange[] = [];
+    for (const run of runs) {
+      const delay = run.typed.timeMillis - cut.timeMillis;
+      const at = delay < -BEFORE_MILLIS || delay > AFTER_MILLIS ? -1 : run.text.indexOf(text);
+      // A copy is newer than its original, and was not typed in one run with it.
+      const isOriginal = run.typed.author === typed.author && run.typed.step <= typed.step;
+      if (at < 0 || isOriginal || !had(this.#story, run.typed, typed)) continue;
+      const isNarrow = run.size === run.text.length;
+      const from = run.typed.step + (isNarrow ? at : [...run.text.slice(0, at)].length);
+      const copy = { author: run.typed.author, from, to: from + [...text].length };
+      if (copies.push(copy) === MAX_COPIES) break;
+    }
+    return copies;
+  }
+}
+
+/** The earliest of a cut's deletes. */
+function firstHit(cut: Deed, among: readonly AttributedText[]): Effect {
+  return among
+    .flatMap((stretch) =>
+      stretch.deleted
+        .filter(({ burst }) => burst === cut.burst)
+        .map((deed) => deleting(stretch, deed)),
+    )
+    .reduce((a, b) => (b.first < a.first ? b : a));
+}
+
+function textOf(runs: readonly Run[]): string {
+  return runs.map(({ text }) => text).join("\n");
+}
+
+function endsOf({ author, from, to }: IdRange): [Caret, Caret] {
+  return [{ left: { author, number: from } }, { left: { author, number: to - 1 } }];
+}
+
+function nameOf({ author, first, step, stretch }: Effect): string {
+  return `${author.key} ${first} ${step} ${stretch.deleted.length}`;
+}
+
+function unique(effects: readonly Effect[]): Effect[] {
+  return [...new Map(effects.map((effect) => [nameOf(effect), effect])).values()];
+}
+
+function fingerprint({ copy, effects }: Move): string {
+  return [copy.author.key, copy.from, copy.to, ...effects.map(nameOf).sort()].join();
+}

@@ -1,0 +1,70 @@
+import { readEmbargo, zonedTime } from "../embargo";
+import type { Notice, Notices } from "../notices";
+import { askToSignOff, type Desk } from "./sign-off-dialog";
+import type { ItemHistory } from "./sign-off-history";
+import { askToWithdraw } from "./withdrawal-dialog";
+
+/**
+ * A sign-off keeps the embargo that it was signed with. Whenever the story's field says otherwise,
+ * this tells everybody in the story, and offers an editor the sign-off that would put it right.
+ */
+export function watchEmbargo(desk: Desk, notices: Notices, maySign: boolean): void {
+  const { story, record } = desk;
+  const dismissed = new Set<string>();
+  const noticeFor = (item: ItemHistory, wanted: Date | undefined): Notice | undefined => {
+    if (item.until !== null && Date.parse(item.until) !== wanted?.getTime()) {
+      const outcome = wanted ? `move it to ${zonedTime(wanted)}` : "release it now";
+      return {
+        alarm: true,
+        title: "The item that was signed off keeps its old embargo.",
+        detail: `It will go out on ${zonedTime(new Date(item.until))}. It takes an editor's update to ${outcome}.`,
+        actions: {
+          [wanted ? "Move it…" : "Release it…"]: () => askToSignOff(desk, "update", item),
+        },
+      };
+    }
+    if (item.state === "released" && wanted && wanted.getTime() > record.nowMillis) {
+      return {
+        alarm: false,
+        title: "This story is already out.",
+        detail: "The embargo will apply only to what is signed off from now on.",
+        actions: { "Hold it…": () => askToWithdraw(record, "hold", item) },
+      };
+    }
+    return undefined;
+  };
+  let shown: string | undefined;
+  const review = () => {
+    const value = story.field("embargo");
+    const embargo = readEmbargo(value);
+    const wanted = embargo.kind === "time" ? embargo.date : undefined;
+    const items = embargo.kind === "time" || embargo.kind === "none" ? (record.items ?? []) : [];
+    // An embargoed one first, since that is about to go out at the wrong time.
+    for (const item of items.toSorted(
+      (a, b) => Number(b.until !== null) - Number(a.until !== null),
+    )) {
+      const key = `${item.until === null ? "out" : item.latest} ${value}`;
+      const notice = !dismissed.has(key) && noticeFor(item, wanted);
+      if (!notice) continue;
+      if (shown === `${key} ${item.latest}`) return;
+      shown = `${key} ${item.latest}`;
+      const Dismiss = () => {
+        dismissed.add(key);
+        review();
+      };
+      // The same words may now be about another item.
+      notices.set("embargo", undefined);
+      notices.set("embargo", { ...notice, actions: { ...(maySign && notice.actions), Dismiss } });
+      return;
+    }
+    shown = undefined;
+    notices.set("embargo", undefined);
+  };
+  let last = story.field("embargo");
+  story.onFields(() => {
+    if (last === story.field("embargo")) return;
+    last = story.field("embargo");
+    review();
+  });
+  record.onChange(review);
+}

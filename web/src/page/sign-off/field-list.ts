@@ -1,0 +1,44 @@
+import { element } from "../element";
+import { readEmbargo, zonedTime } from "../embargo";
+import { FIELD_LABELS, FIELD_NAMES, inWords } from "../fields";
+import { revealed } from "./invisible-badges";
+
+/** The fields that go out with a sign-off. It says so if there is no headline, or no embargo. */
+export function fieldList(
+  fields: Record<string, string | undefined>,
+  nowMillis: number,
+): HTMLElement {
+  const rows = FIELD_NAMES.flatMap((name) => {
+    const value = fields[name] ?? "";
+    const label = element("dt", { class: "eyebrow" }, FIELD_LABELS[name]);
+    if (name === "embargo") return [label, embargoLine(value, nowMillis)];
+    if (value !== "") {
+      return [
+        label,
+        element("dd", { class: name, dir: "auto" }, ...revealed(inWords(name, value))),
+      ];
+    }
+    return name === "headline"
+      ? [label, element("dd", { class: "headline none" }, "No headline")]
+      : [];
+  });
+  return element("dl", { class: "signed-fields" }, ...rows);
+}
+
+function embargoLine(value: string, nowMillis: number): HTMLElement {
+  const embargo = readEmbargo(value);
+  const line = (tone: string, words: string) =>
+    element("dd", { class: `embargo ${tone}` }, ...revealed(words));
+  switch (embargo.kind) {
+    case "none":
+      return line("over", "No embargo");
+    case "time":
+      return embargo.date.getTime() > nowMillis
+        ? line("ahead", `Until ${zonedTime(embargo.date)}`)
+        : line("ahead", `Already over, since ${zonedTime(embargo.date)}`);
+    case "unfinished":
+      return line("failed", "Unfinished");
+    case "unreadable":
+      return line("failed", `Not a time: ${embargo.value.slice(0, 60).toWellFormed()}`);
+  }
+}

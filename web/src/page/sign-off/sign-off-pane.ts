@@ -1,0 +1,207 @@
+import type { Laptop, Story } from "../../laptop";
+import { avatar } from "../avatar";
+import { openDialog } from "../dialog";
+import type { SectionViews } from "../editor/editor";
+import { ReadOnlyView } from "../editor/read-only-view";
+import { button, type Child, element, fill, say } from "../element";
+import { zonedTime } from "../embargo";
+import { moment } from "../format";
+import { icon } from "../icons";
+import type { Notices } from "../notices";
+import type { Review } from "../review/review";
+import type { Pane } from "../story/side-panel";
+import { STATE_LABELS, stateTags } from "../wire-state";
+import { watchEmbargo } from "./embargo-notice";
+import { fieldList } from "./field-list";
+import { revealed, revealing } from "./invisible-badges";
+import { findInvisible } from "./invisible-characters";
+import { askToSignOff, type Desk } from "./sign-off-dialog";
+import { extentOf, type ItemHistory, SignOffHistory, titleOf } from "./sign-off-history";
+import { type Kind, Refusal, type SignOff } from "./sign-offs";
+import { askToWithdraw } from "./withdrawal-dialog";
+
+const FIRST_CARDS = 30;
+const KINDS: Record<Kind, string> = {
+  release: "Release",
+  update: "Update",
+  correction: "Correction",
+  hold: "Hold",
+  kill: "Kill",
+};
+
+/** The story's items on the wire, the latest first, and for an editor the buttons that send more. */
+export class SignOffPane implements Pane {
+  readonly title = "Wire";
+  readonly opener = element(
+    "button",
+    { type: "button", class: "tool review" },
+    icon("wire"),
+    element("span", { class: "label" }, "Wire"),
+  );
+  /** The story's state, for the masthead, and again for the foot of a screen too narrow for that. */
+  readonly tags = element("span", { class: "wire-states", role: "status" });
+  readonly narrowTags = element("span", { class: "wire-states", role: "status" });
+  readonly element: HTMLElement;
+  readonly #desk: Desk;
+  readonly #maySign: boolean;
+  readonly #actions = element("div", { class: "wire-actions" });
+  readonly #remark = element("p", { class: "remark", role: "status" }, "Looking…");
+  readonly #list = element("ul", { "aria-label": "Items on the wire" });
+  #limit = FIRST_CARDS;
+  #shown = "";
+
+  constructor(laptop: Laptop, story: Story, views: SectionViews, review: Review, notices: Notices) {
+    const record = new SignOffHistory(story);
+    this.#desk = { story, views, review, record };
+    this.#maySign = laptop.role === "editor" || laptop.role === "admin";
+    this.element = element("div", { class: "wire-pane" }, this.#actions, this.#remark, this.#list);
+    record.onChange(() => {
+      this.#showState();
+      this.#showItems();
+    });
+    watchEmbargo(this.#desk, notices, this.#maySign);
+  }
+
+  refresh(): void {
+    this.#showItems();
+    this.#desk.record.refresh();
+  }
+
+  #showState(): void {
+    const states = (this.#desk.record.items ?? []).map(({ state }) => state);
+    for (const place of [this.tags, this.narrowTags]) {
+      const tags = stateTags(states);
+      if (place.textContent !== tags.map((tag) => tag.textContent).join("")) fill(place, ...tags);
+    }
+  }
+
+  #showItems(): void {
+    if (!this.element.isConnected) return;
+    const { items, trouble } = this.#desk.record;
+    if (trouble) say(this.#remark, items ? `${trouble} This list may be old.` : trouble);
+    else if (items) say(this.#remark, items.length === 0 ? "Nothing has gone to the wire." : "");
+    // Drawing it again would take the focus from its buttons.
+    const shows = JSON.stringify([items, this.#limit]);
+    if (!items || this.#shown === shows) return;
+    this.#shown = shows;
+    const hadFocus = this.element.contains(document.activeElement);
+    const showAll = () => {
+      this.#limit = Infinity;
+      this.#showItems();
+    };
+    fill(this.#actions, ...(this.#maySign ? this.#mainActions(items) : []));
+    fill(
+      this.#list,
+      ...items.slice(0, this.#limit).map((item) => this.#card(item)),
+      items.length > this.#limit &&
+        element(
+          "li",
+          { class: "wire-actions" },
+          button({ class: "button" }, showAll, `Show all ${items.length}`),
+        ),
+    );
+    if (hadFocus) this.element.closest("aside")?.focus();
+  }
+
+  /** Once a story is out, what comes next is mostly a newer version of the same item. */
+  #mainActions(items: ItemHistory[]): Child[] {
+    const desk = this.#desk;
+    const item = items.find(({ state }) => state !== "killed");
+    const anew = () => askToSignOff(desk, "release");
+    if (!item)
+      return [button({ class: items.length > 0 ? "button" : "button primary" }, anew, "Sign off…")];
+    const isHeld = item.state === "held";
+    const next = () => askToSignOff(desk, isHeld ? "release" : "update", item);
+    return [
+      button({ class: "button primary" }, next, isHeld ? "Lift the hold…" : "Update…"),
+      button({ class: "button" }, anew, "Separate item…"),
+    ];
+  }
+
+  #card(item: ItemHistory): HTMLElement {
+    const { state, until, head, signOffs } = item;
+    const before = signOffs.findLast((it) => it.revision < head.revision && !it.withdrawn);
+    const stillOut = before?.words ? before : undefined;
+    return element(
+      "li",
+      { class: `card signed ${state}` },
+      element(
+        "div",
+        { class: "card-head" },
+        element("h3", { class: `wire-state ${state}` }, STATE_LABELS[state]),
+        element("span", {}, `version ${head.revision}`),
+      ),
+      element("p", { class: "item-title", dir: "auto" }, ...revealed(titleOf(item))),
+      element("p", { class: "remark" }, extentOf(item)),
+      until !== null && element("p", { class: "until" }, `Until ${zonedTime(new Date(until))}`),
+      until !== null &&
+        stillOut &&
+        element("p", {}, `Version ${stillOut.revision} is out meanwhile.`),
+      element("div", { class: "card-actions" }, ...(this.#maySign ? this.#itemActions(item) : [])),
+      element("ul", { class: "versions" }, ...signOffs.toReversed().map((it) => this.#version(it))),
+    );
+  }
+
+  #itemActions(item: ItemHistory): Child[] {
+    if (item.state === "killed") return [];
+    const desk = this.#desk;
+    const action = (label: string, act: () => void) => button({ class: "button" }, act, label);
+    const kill = action("Kill", () => askToWithdraw(desk.record, "kill", item));
+    if (item.state === "held")
+      return [action("Release", () => askToSignOff(desk, "release", item)), kill];
+    return [
+      action("Update", () => askToSignOff(desk, "update", item)),
+      action("Correct", () => askToSignOff(desk, "correction", item)),
+      action("Hold", () => askToWithdraw(desk.record, "hold", item)),
+      kill,
+    ];
+  }
+
+  #version(signOff: SignOff): HTMLElement {
+    const { kind, revision, by, signedAt, words, reason, withdrawn, conflictsWith } = signOff;
+    return element(
+      "li",
+      {},
+      avatar(by),
+      element(
+        "span",
+        {},
+        element("strong", {}, `${revision} · ${KINDS[kind]}`),
+        element("span", { class: "when" }, `${by}, ${moment(Date.parse(signedAt))}`),
+      ),
+      words !== null && button({ class: "tool" }, () => this.#read(signOff), "Read"),
+      reason !== "" && element("p", { class: "why", dir: "auto" }, ...revealed(reason)),
+      withdrawn && element("p", { class: "remark" }, "Withdrawn before it went out"),
+      conflictsWith.length > 0 &&
+        element(
+          "p",
+          { class: "warning" },
+          `Conflict: another version ${revision} was made at the same time. Both were kept.`,
+        ),
+    );
+  }
+
+  #read({ id, kind, revision, by, fields }: SignOff): void {
+    const { record } = this.#desk;
+    record.signOffs.text(id).then(
+      (text) => {
+        const readOnlyView = new ReadOnlyView("Words signed off");
+        readOnlyView.show(text, revealing(text, findInvisible(text)));
+        readOnlyView.element.dataset.empty =
+          text === "" ? "No text: only the fields above were sent." : "";
+        const dialog = openDialog(
+          "sign-off",
+          `Version ${revision}: ${KINDS[kind].toLowerCase()} by ${by}`,
+          fieldList(fields, record.nowMillis),
+          readOnlyView.element,
+        );
+        dialog.addEventListener("close", () => readOnlyView.view.destroy());
+      },
+      (failure) =>
+        say(
+          this.#remark,
+          failure instanceof Refusal ? failure.message : "The desk is out of reach.",
+        ),
+    );
+  }
+}

@@ -1,0 +1,252 @@
+import { Decoration, EditorView } from "@codemirror/view";
+import type { Story } from "../../laptop";
+import { ReadOnlyView } from "../editor/read-only-view";
+import { button, element, fill } from "../element";
+import { readEmbargo } from "../embargo";
+import { count } from "../format";
+import type { Place } from "../review/clash-scan";
+import type { Review } from "../review/review";
+import { ChangesSince } from "./changes-since-sent";
+import type { Range } from "./excerpt";
+import { fieldList } from "./field-list";
+import { revealing } from "./invisible-badges";
+import { findInvisible } from "./invisible-characters";
+import type { SignOffHistory } from "./sign-off-history";
+import type { SignOff, Words } from "./sign-offs";
+import { type Choice, choicesOfWords } from "./text-choices";
+import { codePoints, VersionedText } from "./versioned-text";
+import { confirmation, warning } from "./warning";
+import type { Difference } from "./word-diff";
+
+export interface CopyOptions {
+  story: Story;
+  review: Review;
+  record: SignOffHistory;
+  selection: Range;
+  /** The words that these will replace. */
+  earlier: SignOff | undefined;
+  isCorrection: boolean;
+  /** The label of the choice to start with, when the dialog is opened anew. */
+  chosen: string | undefined;
+  onReview(clash: Place | undefined): void;
+  /** Takes the invisible characters out of the fields and out of this part of the story. */
+  onRemoveInvisible(range: Range, chosen: string): void;
+}
+
+const ADDED = Decoration.mark({ tagName: "ins", class: "added" });
+
+/**
+ * The part of the sign-off dialog that shows the words. They stand still from the moment it opens,
+ * whatever others type, so that what is approved is what was read.
+ */
+export class TextToApprove {
+  readonly elements: HTMLElement[];
+  /** Why these words cannot be sent, whatever is confirmed. */
+  readonly obstacle: string | undefined;
+  /** Whether the copy was behind when these words were taken from it, and has since found changes. */
+  missedChanges = false;
+  readonly #options: CopyOptions;
+  readonly #versionedText: VersionedText;
+  readonly #readOnlyView = new ReadOnlyView("Words to sign off");
+  readonly #warnings = element("div", { class: "warnings" });
+  readonly #changes: ChangesSince | undefined;
+  readonly #stopListening: (() => void)[];
+  #earlierText: string | undefined;
+  #choice: Choice | undefined;
+
+  constructor(options: CopyOptions) {
+    const { story, record, earlier } = options;
+    this.#options = options;
+    this.#versionedText = new VersionedText(story);
+    const { choices, first, hint } = choicesOfWords(story, this.#versionedText, options);
+    this.obstacle = obstacleTo(this.#versionedText, choices);
+    this.#changes = earlier && this.#compareWith(earlier);
+
+    const stale = element(
+      "p",
+      { class: "remark", role: "status", hidden: "" },
+      "The story has changed since you opened this. Only what is shown here will go out.",
+    );
+    // Listeners may hear of the last changes of a catch-up just after it has ended.
+    let wasLive = story.live;
+    const onStatus = () =>
+      setTimeout(() => {
+        wasLive ||= story.live;
+      });
+    const onChange = () => {
+      stale.hidden = false;
+      this.missedChanges ||= !wasLive;
+    };
+    this.#stopListening = [
+      story.onChange(onChange),
+      story.onFields(onChange),
+      story.onStatus(onStatus),
+    ];
+    const chosen = choices.find(({ label }) => label === options.chosen) ?? first;
+    this.elements = [
+      element(
+        "div",
+        { class: "choices", role: "radiogroup", "aria-label": "Which words" },
+        ...choices.map((choice) => this.#option(choice, choice === chosen)),
+        hint !== undefined && element("span", { class: "remark" }, hint),
+      ),
+      element(
+        "div",
+        { class: "approval" },
+        element("div", { class: "to-check" }, this.#warnings, this.#changes?.element),
+        element(
+          "div",
+          { class: "to-send" },
+          fieldList(this.#versionedText.fields, record.nowMillis),
+          this.#readOnlyView.element,
+        ),
+      ),
+      stale,
+    ];
+    this.#showWords();
+  }
+
+  /** The embargo field as it is shown. */
+  get embargo(): string {
+    return this.#versionedText.fields.embargo ?? "";
+  }
+
+  words(): Promise<Words> {
+    if (!this.#choice) throw new Error("the form lets nothing be sent before a choice");
+    return this.#versionedText.words(this.#choice.from, this.#choice.to);
+  }
+
+  close(): void {
+    for (const stop of this.#stopListening) stop();
+    this.#stopListening.length = 0;
+    this.#readOnlyView.view.destroy();
+  }
+
+  #compareWith(earlier: SignOff): ChangesSince {
+    const changes = new ChangesSince(earlier, (at) =>
+      this.#readOnlyView.view.dispatch({ effects: EditorView.scrollIntoView(at, { y: "center" }) }),
+    );
+    changes.say(`Comparing with version ${earlier.revision}…`);
+    this.#options.record.signOffs.text(earlier.id).then(
+      (text) => {
+        this.#earlierText = text;
+        if (this.#stopListening.length > 0) this.#showWords();
+      },
+      () => changes.say(`Version ${earlier.revision} could not be fetched to compare with.`),
+    );
+    return changes;
+  }
+
+  #option(choice: Choice, isChosen: boolean): HTMLElement {
+    // Others' typing will move these positions, so all that needs them is looked up now.
+    const { story, review } = this.#options;
+    const clashes = review.clashesIn(choice.from, choice.to);
+    const [start, end] = [story.caretAt(choice.from), story.caretAt(choice.to)];
+    const rangeNow = () => ({ from: story.positionOf(start) ?? 0, to: story.positionOf(end) ?? 0 });
+    const radio = element("input", { type: "radio", name: "words", required: "" });
+    const choose = () => {
+      this.#choice = choice;
+      fill(
+        this.#warnings,
+        this.#widening(choice),
+        this.#invisibleCharacters(choice, rangeNow),
+        this.#uncheckedMarks(clashes),
+      );
+    };
+    radio.checked = isChosen;
+    if (isChosen) choose();
+    radio.addEventListener("change", () => {
+      choose();
+      this.#showWords();
+    });
+    const size = count(codePoints(this.#textOf(choice)), "character");
+    return element(
+      "label",
+      {},
+      radio,
+      choice.label,
+      choice.to > choice.from && element("span", { class: "when" }, size),
+    );
+  }
+
+  #showWords(): void {
+    const text = this.#choice ? this.#textOf(this.#choice) : "";
+    const changed: Difference[] =
+      this.#choice && this.#earlierText !== undefined
+        ? (this.#changes?.show(this.#earlierText, text, this.#versionedText.fields) ?? [])
+        : [];
+    if (!this.#choice) this.#changes?.say("");
+    const added = changed
+      .filter(({ from, to }) => to > from)
+      .map(({ from, to }) => ADDED.range(from, to));
+    this.#readOnlyView.show(
+      text,
+      revealing(text, findInvisible(text)),
+      EditorView.decorations.of(Decoration.set(added)),
+    );
+    const emptiness = this.#choice
+      ? "No text: only the fields above will go."
+      : "Choose which words to send.";
+    this.#readOnlyView.element.dataset.empty = text === "" ? emptiness : "";
+  }
+
+  #widening(choice: Choice): HTMLElement | undefined {
+    const { earlier } = this.#options;
+    if (!choice.widens || !earlier?.words) return undefined;
+    const length = earlier.words.to - earlier.words.from;
+    const went =
+      length === 0 ? "the headline alone" : `an excerpt of ${count(length, "character")}`;
+    return warning(
+      codePoints(this.#textOf(choice)) > length
+        ? "This is more than went out."
+        : "These may not be the words that went out.",
+      `Version ${earlier.revision} was ${went}.`,
+      confirmation("Send these words in its place"),
+    );
+  }
+
+  #invisibleCharacters(choice: Choice, rangeNow: () => Range): HTMLElement | undefined {
+    const total = [this.#textOf(choice), ...Object.values(this.#versionedText.fields)]
+      .flatMap((text) =>
+        findInvisible(text).map(({ from, to }) => codePoints(text.slice(from, to))),
+      )
+      .reduce((sum, length) => sum + length, 0);
+    if (total === 0) return undefined;
+    const remove = () => this.#options.onRemoveInvisible(rangeNow(), choice.label);
+    return warning(
+      `${count(total, "invisible character")}, shown in red.`,
+      "They can hide a message, or make a screen show the words in another order.",
+      button({ class: "button" }, remove, "Remove them"),
+      confirmation("Send them too"),
+    );
+  }
+
+  #uncheckedMarks(clashes: Place[]): HTMLElement | undefined {
+    const { review, onReview } = this.#options;
+    const [first] = clashes;
+    const unchecked = clashes.length + review.fieldClashes;
+    if (unchecked === 0) return undefined;
+    return warning(
+      `${count(unchecked, "mark")} not checked by an editor.`,
+      [
+        first && "Changes were merged here that their authors had not seen together.",
+        review.fieldClashes > 0 && "Two people changed the same field, and one change was lost.",
+      ]
+        .filter(Boolean)
+        .join(" "),
+      button({ class: "button" }, () => onReview(first), "Review first"),
+      confirmation("Send as it reads"),
+    );
+  }
+
+  #textOf({ from, to }: Range): string {
+    return this.#versionedText.text.slice(from, to);
+  }
+}
+
+function obstacleTo({ fields }: VersionedText, choices: Choice[]): string | undefined {
+  const { kind } = readEmbargo(fields.embargo ?? "");
+  if (kind === "unfinished") return "The embargo is unfinished. Finish it or remove it first.";
+  if (kind === "unreadable") return "The embargo is not a time. Change it or remove it first.";
+  return choices.length === 0 ? "There is nothing to send: no text, and no headline." : undefined;
+}

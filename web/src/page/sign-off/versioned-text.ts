@@ -1,0 +1,37 @@
+import type { Story } from "../../laptop";
+import { FIELD_NAMES } from "../fields";
+import type { Words } from "./sign-offs";
+
+/** A story's text, fields and version, all taken in one moment. Later edits do not change it. */
+export class VersionedText {
+  readonly text: string;
+  readonly fields: Record<string, string>;
+  readonly #version: Uint8Array;
+
+  constructor(story: Story) {
+    this.text = story.text();
+    this.fields = Object.fromEntries(FIELD_NAMES.map((name) => [name, story.field(name)]));
+    this.#version = story.versionBytes();
+  }
+
+  /** Names the words between two positions of the editor. The hash is of the text as it is shown. */
+  async words(from: number, to: number): Promise<Words> {
+    const part = this.text.slice(from, to);
+    const hash = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(part));
+    const start = codePoints(this.text.slice(0, from));
+    return {
+      version: btoa(Array.from(this.#version, (byte) => String.fromCharCode(byte)).join(""))
+        .replaceAll("+", "-")
+        .replaceAll("/", "_"),
+      from: start,
+      to: start + codePoints(part),
+      sha256: Array.from(new Uint8Array(hash), (byte) => byte.toString(16).padStart(2, "0")).join(
+        "",
+      ),
+    };
+  }
+}
+
+export function codePoints(text: string): number {
+  return text.length - (text.match(/[\udc00-\udfff]/g)?.length ?? 0);
+}

@@ -1,0 +1,112 @@
+import { openDialog } from "../dialog";
+import { element } from "../element";
+import { count, moment } from "../format";
+import { stateTags } from "../wire-state";
+import { revealed } from "./invisible-badges";
+import { reasonField, sendingForm } from "./send-form";
+import { extentOf, type ItemHistory, type SignOffHistory, titleOf } from "./sign-off-history";
+import { warning } from "./warning";
+
+const WORDING = {
+  hold: { title: "Hold", effect: "Tells clients not to use it for now." },
+  kill: { title: "Kill", effect: "Tells clients to withdraw it. A kill is final." },
+};
+
+/**
+ * Asks an editor to hold or kill an item. If the story has others that would stay out, the editor
+ * has to say whether they go too: either guess could be the wrong one, and a kill is final.
+ *
+ * @param lastReason given if the item came out while the editor was withdrawing the others
+ */
+export function askToWithdraw(
+  record: SignOffHistory,
+  kind: "hold" | "kill",
+  item: ItemHistory,
+  lastReason?: string,
+): void {
+  const needsIt = ({ state }: ItemHistory) =>
+    state !== "killed" && (kind === "kill" || state !== "held");
+  const others = (record.items ?? []).filter((it) => it.uri !== item.uri && needsIt(it));
+  const [every, only] = [radio(), radio()];
+  const [reason, reasonLabel] = reasonField(true);
+  reason.value = lastReason ?? "";
+  const shown = new Set([item, ...others].map(({ uri }) => uri));
+  const askAboutNewItem = async () => {
+    const { items = [] } = await record.fetch().catch(() => record);
+    const unseen = items.find((it) => !shown.has(it.uri) && needsIt(it));
+    if (unseen) askToWithdraw(record, kind, unseen, reason.value);
+  };
+  const form = sendingForm(
+    {
+      record,
+      action: `Send the ${kind}`,
+      isGrave: kind === "kill",
+      effect: WORDING[kind].effect,
+      // It follows whatever is the latest by then, so a colleague's update does not escape it.
+      prepare: async (signedAt, items) => {
+        const wanted = new Set([item, ...(every.checked ? others : [])].map(({ uri }) => uri));
+        return items
+          .filter((it) => wanted.has(it.uri) && needsIt(it))
+          .map(({ latest }) => ({
+            kind,
+            signedAt,
+            follows: latest,
+            words: undefined,
+            reason: reason.value.toWellFormed(),
+          }));
+      },
+      onSent: () => {
+        dialog.close();
+        if (!only.checked) void askAboutNewItem();
+      },
+    },
+    lastReason !== undefined &&
+      warning(
+        `Meanwhile ${item.head.by} has sent this.`,
+        `Your ${kind} has gone, but did not include it.`,
+      ),
+    itemList([item]),
+    others.length > 0 &&
+      element(
+        "div",
+        { class: "warning", role: "radiogroup", "aria-label": "Which items" },
+        element(
+          "p",
+          {},
+          element("strong", {}, `This story has ${count(others.length, "other live item")}.`),
+        ),
+        itemList(others),
+        element("label", {}, every, `${WORDING[kind].title} all ${others.length + 1}`),
+        element("label", {}, only, "Only this one"),
+      ),
+    reasonLabel,
+  );
+  const dialog = openDialog("brief", WORDING[kind].title, form);
+  // The Enter that sent the last one must not send this too.
+  if (lastReason === undefined) reason.focus();
+}
+
+function radio(): HTMLInputElement {
+  return element("input", { type: "radio", name: "items", required: "" });
+}
+
+function itemList(items: ItemHistory[]): HTMLElement {
+  return element(
+    "ul",
+    { class: "item-list", ...(items.length > 3 && { tabindex: "0" }) },
+    ...items.map((item) =>
+      element(
+        "li",
+        {},
+        ...stateTags([item.state]),
+        element(
+          "span",
+          { dir: "auto" },
+          ...revealed(titleOf(item)),
+          element("span", { class: "when" }, extentOf(item)),
+        ),
+        element("time", { class: "when" }, moment(Date.parse(item.head.signedAt))),
+      ),
+    ),
+  );
+}

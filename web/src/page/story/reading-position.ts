@@ -1,0 +1,118 @@
+import { StateEffect, StateField, Transaction } from "@codemirror/state";
+import { Decoration, EditorView } from "@codemirror/view";
+import type { Caret, Story } from "../../laptop";
+import { Author } from "../../text";
+import { SCROLL_MARGINS } from "../editor/editor";
+import { recall, remember } from "../preferences";
+import { bestHit } from "../search-terms";
+import { currentUser } from "../token";
+import { takeSearchedWords } from "../urls";
+
+const PREFERENCE = "places";
+const MAX_STORIES = 100;
+
+/** The character left of a position, as its author's user and nonce and its step. */
+type Anchor = [string, string, number] | null;
+
+interface Place {
+  story: string;
+  caret: Anchor;
+  /** At the top of the screen. None if the page was not scrolled past the start of the body. */
+  top: Anchor;
+}
+
+/**
+ * Opens a story at the words that were searched for, or else where this browser left it. A place is
+ * kept as characters and not as positions, so what others have typed since does not move it.
+ */
+export function keepReadingPlace(story: Story, view: EditorView): void {
+  const searched = takeSearchedWords();
+  if (searched === undefined) goBack(story, view);
+  else if (!goToHit(searched, view) && !story.live) {
+    // The words may be in a part that this copy has yet to get. Whoever has moved is left alone.
+    const { selection } = view.state;
+    const stop = story.onStatus(() => {
+      if (!story.live) return;
+      stop();
+      if (view.state.selection.eq(selection) && view.scrollDOM.scrollTop === 0)
+        goToHit(searched, view);
+    });
+  }
+  const user = currentUser();
+  const keep = () => currentUser() === user && leave(story, view);
+  addEventListener("pagehide", keep);
+  document.addEventListener("visibilitychange", () => document.hidden && keep());
+}
+
+/** Says whether the body has any of the words. */
+function goToHit(searched: string, view: EditorView): boolean {
+  const hit = bestHit(view.state.doc.toString(), searched);
+  if (!hit) return false;
+  // A caret and no selection, which the next key would replace and a sign-off would offer.
+  view.dispatch({
+    selection: { anchor: hit.from },
+    effects: [EditorView.scrollIntoView(hit.from, { y: "center" }), showHit(hit)],
+  });
+  return true;
+}
+
+/** The places name stories and their authors, so they go when the user signs out. */
+export function forgetReadingPlaces(): void {
+  remember(PREFERENCE, undefined);
+}
+
+function goBack(story: Story, view: EditorView): void {
+  const place = placeOf(story);
+  if (!place) return;
+  const [caret, top] = [place.caret, place.top].map((each) => story.positionOf(caretOf(each)));
+  view.dispatch({
+    selection: caret === undefined ? undefined : { anchor: caret },
+    effects: top ? EditorView.scrollIntoView(top, { y: "start", yMargin: 0 }) : [],
+  });
+}
+
+function leave(story: Story, view: EditorView): void {
+  if (story.isBlank) return;
+  const screen = view.scrollDOM.getBoundingClientRect();
+  const y = screen.top + SCROLL_MARGINS.top + view.defaultLineHeight / 2;
+  const top =
+    y < view.documentTop ? 0 : view.posAtCoords({ x: (screen.left + screen.right) / 2, y }, false);
+  const anchorAt = (position: number): Anchor => {
+    const { left } = story.caretAt(position);
+    return left ? [left.author.user, left.author.nonce, left.number] : null;
+  };
+  const place = {
+    story: story.id,
+    caret: anchorAt(view.state.selection.main.head),
+    top: anchorAt(top),
+  };
+  const others = places().filter((each) => each.story !== story.id);
+  remember(PREFERENCE, JSON.stringify([place, ...others].slice(0, MAX_STORIES)));
+}
+
+function placeOf({ id }: Story): Place | undefined {
+  return places().find(({ story }) => story === id);
+}
+
+function places(): Place[] {
+  return JSON.parse(recall(PREFERENCE) ?? "[]");
+}
+
+function caretOf(anchor: Anchor): Caret {
+  return {
+    left: anchor ? { author: Author.of(anchor[0], anchor[1]), number: anchor[2] } : undefined,
+  };
+}
+
+/** Tints a hit until the user does anything. */
+function showHit({ from, to }: { from: number; to: number }): StateEffect<unknown> {
+  const tint = StateField.define({
+    create: () => Decoration.set(Decoration.mark({ class: "cm-searchMatch" }).range(from, to)),
+    update: (marks, transaction) =>
+      transaction.annotation(Transaction.userEvent)
+        ? Decoration.none
+        : marks.map(transaction.changes),
+    provide: (field) => EditorView.decorations.from(field),
+  });
+  return StateEffect.appendConfig.of(tint);
+}

@@ -1,0 +1,125 @@
+/**
+ * A list of edits as bytes, on the wire and in storage. `docs/encoding.md` is the specification.
+ * The row form is for live typing, and the packed form for pages.
+ */
+import { deflateSync, inflateSync } from "fflate";
+import { MalformedError } from "../edit/checks";
+import { BASE_WEIGHT, type Edit, totalWeight, weightOf } from "../edit/edit";
+import { AuthorTable } from "./author-table";
+import { ByteReader } from "./byte-reader";
+import { ByteWriter } from "./byte-writer";
+import { type Columns, columnsFrom } from "./columns";
+import { EditReader } from "./edit-reader";
+import { EditWriter } from "./edit-writer";
+
+const ROWS = 1;
+const PACKED = 2;
+
+/** Below this weight deflate's tables cost more than they save. */
+const LEAST_PACKED_WEIGHT = 512;
+/** Deflate cannot shrink anything more than this. */
+const BEST_DEFLATE_RATIO = 1032;
+/** What a packed batch may inflate to, for each unit of its weight. */
+const INFLATED_BYTES_PER_WEIGHT = 4;
+
+/** The row form. It spells out only the authors that are new to `table`, and adds them to it. */
+export function encodeBatch(edits: readonly Edit[], table = new AuthorTable()): Uint8Array {
+  const out = new ByteWriter().writeByte(ROWS).writeVarint(edits.length);
+  write(
+    edits,
+    columnsFrom(() => out),
+    table,
+  );
+  return out.toBytes();
+}
+
+/** The smallest form that stands alone. */
+export function packBatch(edits: readonly Edit[]): Uint8Array {
+  const weight = totalWeight(edits);
+  if (weight < LEAST_PACKED_WEIGHT) return encodeBatch(edits);
+  const columns = columnsFrom(() => new ByteWriter());
+  write(edits, columns, new AuthorTable());
+  const out = new ByteWriter().writeByte(PACKED).writeVarint(edits.length);
+  const joined = new ByteWriter();
+  for (const column of Object.values(columns)) {
+    out.writeVarint(column.size);
+    joined.writeRaw(column.toBytes());
+  }
+  // Mostly long names. A reader would take it for a bomb.
+  if (joined.size > INFLATED_BYTES_PER_WEIGHT * weight) return encodeBatch(edits);
+  return out.writeBytes(deflateSync(joined.toBytes())).toBytes();
+}
+
+/**
+ * Reads either form. The packed form does not use `table`, and an error leaves it unchanged.
+ *
+ * @throws MalformedError if the bytes are bad, or the edits weigh more than `maxWeight`
+ */
+export function decodeBatch(
+  bytes: Uint8Array,
+  maxWeight: number,
+  table = new AuthorTable(),
+): Edit[] {
+  const input = new ByteReader(bytes);
+  const form = input.readByte();
+  if (form !== ROWS && form !== PACKED) throw new MalformedError(`batch format ${form} is unknown`);
+  const count = input.readInt();
+  if (count * BASE_WEIGHT > maxWeight) throw tooHeavy(maxWeight);
+  if (form === PACKED) return read(inflate(input, maxWeight), count, new AuthorTable(), maxWeight);
+  const rows = columnsFrom(() => input);
+  return read(rows, count, table, maxWeight);
+}
+
+function write(edits: readonly Edit[], columns: Columns<ByteWriter>, table: AuthorTable): void {
+  const writer = new EditWriter(columns, table);
+  for (const edit of edits) writer.write(edit);
+}
+
+function read(
+  columns: Columns<ByteReader>,
+  count: number,
+  table: AuthorTable,
+  maxWeight: number,
+): Edit[] {
+  const authorsBefore = table.size;
+  try {
+    const reader = new EditReader(columns, table);
+    const edits: Edit[] = [];
+    for (let weight = 0; edits.length < count; ) {
+      const edit = reader.read();
+      weight += weightOf(edit);
+      if (weight > maxWeight) throw tooHeavy(maxWeight);
+      edits.push(edit);
+    }
+    for (const column of Object.values(columns)) column.expectEnd();
+    return edits;
+  } catch (cause) {
+    table.truncate(authorsBefore);
+    throw cause instanceof RangeError ? new MalformedError(cause.message, { cause }) : cause;
+  }
+}
+
+function inflate(input: ByteReader, maxWeight: number): Columns<ByteReader> {
+  const sizes = Object.values(columnsFrom(() => input.readInt()));
+  const total = sizes.reduce((sum, size) => sum + size);
+  const deflated = input.readBytes();
+  input.expectEnd();
+  if (total > Math.min(INFLATED_BYTES_PER_WEIGHT * maxWeight, 2 ** 30)) throw tooHeavy(maxWeight);
+  if (total > BEST_DEFLATE_RATIO * deflated.length) {
+    throw new MalformedError("the columns are shorter than stated");
+  }
+  let inflated: Uint8Array;
+  try {
+    // The spare byte shows a stream that runs on.
+    inflated = inflateSync(deflated, { out: new Uint8Array(total + 1) });
+  } catch (cause) {
+    throw new MalformedError("the columns do not inflate", { cause });
+  }
+  if (inflated.length !== total) throw new MalformedError("the columns are not as long as stated");
+  const all = new ByteReader(inflated);
+  return columnsFrom(() => new ByteReader(all.readRaw(sizes.shift() as number)));
+}
+
+function tooHeavy(maxWeight: number): MalformedError {
+  return new MalformedError(`the edits weigh more than ${maxWeight}`);
+}

@@ -1,0 +1,88 @@
+import { type Author, compareAuthors } from "../edit/author";
+import type { Annotation, Field, SignOff } from "../edit/edit";
+
+interface Setting {
+  readonly field: Field;
+  readonly lamport: number;
+}
+
+interface Settings {
+  winner: Setting;
+  readonly byAuthor: Map<Author, Setting[]>;
+  /** Those that were on nobody's screen when they next set the field. The winner is one. */
+  readonly unreplaced: Set<Setting>;
+}
+
+/**
+ * One story's edits that are not text: field changes, sign-offs and annotations, kept whole.
+ * Of two changes to a field, the one with the higher Lamport time wins, and then the higher id.
+ */
+export class NonTextEdits {
+  readonly all: (Field | SignOff | Annotation)[] = [];
+  readonly annotations: Annotation[] = [];
+  readonly #fields = new Map<string, Settings>();
+
+  add(edit: Field | SignOff | Annotation, lamport: number): void {
+    this.all.push(edit);
+    if (edit.kind === "annotation") this.annotations.push(edit);
+    if (edit.kind !== "field") return;
+    const setting = { field: edit, lamport };
+    const settings: Settings = this.#fields.get(edit.name) ?? {
+      winner: setting,
+      byAuthor: new Map(),
+      unreplaced: new Set(),
+    };
+    this.#fields.set(edit.name, settings);
+    const replaced = replacedBy(edit, settings);
+    if (replaced) settings.unreplaced.delete(replaced);
+    settings.unreplaced.add(setting);
+    const own = settings.byAuthor.get(edit.author) ?? [];
+    own.push(setting);
+    settings.byAuthor.set(edit.author, own);
+    if (compare(setting, settings.winner) > 0) settings.winner = setting;
+  }
+
+  winner(name: string): Field | undefined {
+    return this.#fields.get(name)?.winner.field;
+  }
+
+  /** Changes that lost unseen, oldest first for each field, unless a later one says the same. */
+  lost(): Field[] {
+    return [...this.#fields.values()].flatMap(({ winner, byAuthor, unreplaced }) => {
+      if (unreplaced.size === 1) return [];
+      const all = [...byAuthor.values()].flat().sort(compare);
+      const lastToSay = new Map(all.map((setting) => [setting.field.value, setting]));
+      return all
+        .filter((setting) => setting !== winner && unreplaced.has(setting))
+        .filter((setting) => lastToSay.get(setting.field.value) === setting)
+        .map(({ field }) => field);
+    });
+  }
+}
+
+/** What a change's author had on screen: their own last, or that of the one whom they name first. */
+function replacedBy({ author, stamp }: Field, { byAuthor }: Settings): Setting | undefined {
+  const own = byAuthor.get(author)?.at(-1);
+  const rival = stamp?.saw[0];
+  const seen = rival && lastUpTo(byAuthor.get(rival.author) ?? [], rival.number);
+  return own && seen ? (compare(own, seen) > 0 ? own : seen) : (own ?? seen);
+}
+
+/** The last of one author's `settings` that is not after `step`. */
+function lastUpTo(settings: readonly Setting[], step: number): Setting | undefined {
+  let low = 0;
+  for (let high = settings.length; low < high; ) {
+    const middle = (low + high) >> 1;
+    if ((settings[middle] as Setting).field.number <= step) low = middle + 1;
+    else high = middle;
+  }
+  return settings[low - 1];
+}
+
+function compare(a: Setting, b: Setting): number {
+  return (
+    a.lamport - b.lamport ||
+    compareAuthors(a.field.author, b.field.author) ||
+    a.field.number - b.field.number
+  );
+}

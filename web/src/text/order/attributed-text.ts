@@ -1,0 +1,78 @@
+import type { Author } from "../edit/author";
+import type { AuthorLog } from "../history/author-log";
+import type { CausalIndex } from "../history/causal-index";
+import type { Deletion, Piece } from "./piece";
+
+/** Who did something to the text, and about when: the time is that of the step's burst. */
+export interface Deed {
+  readonly author: Author;
+  readonly step: number;
+  readonly timeMillis: number;
+  /** The burst's number, which means something only in the replica that gave it. */
+  readonly burst: number;
+  /** The same, but for a transaction of several bursts it is the first of them. */
+  readonly leadingBurst: number;
+}
+
+const NONE: readonly Deed[] = [];
+
+/** Text that was typed in one burst and hit by the same deletes, as it stood when it was asked for. */
+export class AttributedText {
+  /** In UTF-16 units; 0 for markers. */
+  readonly length: number;
+  readonly typed: Deed;
+  /** Of each of the first few deletes, the last step that hit this stretch. */
+  readonly deleted = NONE;
+  readonly #log: AuthorLog;
+  readonly #to: number;
+
+  constructor(
+    readonly at: number,
+    piece: Piece,
+    causalIndex: CausalIndex,
+  ) {
+    this.length = piece.width;
+    this.typed = deed(piece.log, piece.from, piece.burst, causalIndex);
+    for (let by = piece.deletion; by; by = by.earlier) {
+      this.deleted = [deed(by.log, lastStepOn(piece, by), by.burst, causalIndex), ...this.deleted];
+    }
+    this.#log = piece.log;
+    this.#to = piece.to;
+  }
+
+  /** As `typed`, which is of the first character, but of the last. */
+  get typedLast(): Deed {
+    return { ...this.typed, step: this.#to - 1 };
+  }
+
+  /** As `typed`, but of the character at `position`, or the nearest to it. Not for markers. */
+  typedAt(position: number): Deed {
+    const offset = Math.max(0, Math.min(position - this.at, this.length - 1));
+    return { ...this.typed, step: this.#log.characters.stepAt(this.typed.step, offset) };
+  }
+
+  /** Of markers too. */
+  get text(): string {
+    return this.#log.characters.text(this.typed.step, this.#to);
+  }
+}
+
+export function deed(
+  { author }: AuthorLog,
+  step: number,
+  burst: number,
+  causalIndex: CausalIndex,
+): Deed {
+  return {
+    author,
+    step,
+    timeMillis: 1000 * causalIndex.epochSeconds(burst),
+    burst,
+    leadingBurst: causalIndex.leader(burst),
+  };
+}
+
+function lastStepOn({ from, to }: Piece, { log, step }: Deletion): number {
+  const { kind, targetStep } = log.spanOf(step);
+  return step + (kind === "forward" ? to - 1 - targetStep : targetStep - from);
+}

@@ -1,0 +1,481 @@
+import { execFileSync } from "node:child_process";
+import { expect, onTestFinished, test } from "vitest";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { LAUNCHER } from "./support/cluster";
+import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
+import { JavaLaptop } from "./support/java-laptop";
+import type { Tab } from "./support/tab";
+
+const LEAD = "The minister said he would resign over the affair.";
+const TOLL = "At least 12 people died.";
+const LAST = "He was found gilty in May.";
+const DRAFT = `${LEAD}\n${TOLL}\n${LAST}`;
+
+/** Two editors with the draft, which neither saw being typed. */
+async function twoWithTheDraft() {
+  const ana = await arrive("ana");
+  await ana.paste(DRAFT);
+  await ana.says("Saved");
+  return [ana, await arrive("ben", 1)] as const;
+}
+
+async function replace(tab: Tab, old: string, wanted: string): Promise<void> {
+  await tab.select(old);
+  await (wanted === "" ? tab.press("Delete") : tab.type(wanted));
+}
+
+async function moveLeadAfter(tab: Tab, words: string): Promise<void> {
+  await tab.editor.focus();
+  await tab.press("ControlOrMeta+Home");
+  await tab.press("Shift+ArrowDown");
+  await tab.press("ControlOrMeta+x");
+  await tab.caretAfter(words);
+  await tab.paste(`\n${LEAD}`);
+}
+
+/** Ana does one thing offline while Ben does another. */
+async function apart(anas: (ana: Tab) => Promise<void>, bens: (ben: Tab) => Promise<void>) {
+  const [ana, ben] = await twoWithTheDraft();
+  ana.line.cut();
+  await Promise.all([anas(ana), bens(ben)]);
+  await ben.says("Saved");
+  ana.line.mend();
+  return [ana, ben] as const;
+}
+
+const deniedAndNot = () =>
+  apart(
+    (ana) => replace(ana, "said", "denied"),
+    async (ben) => {
+      await ben.caretAfter("would");
+      await ben.type(" not");
+    },
+  );
+const GARBLED = "The minister denied he would not resign over the affair.";
+
+async function warnings(tab: Tab): Promise<string[]> {
+  await tab.button(/^Wire/).click();
+  await tab.button("Sign off…").click();
+  await tab.button("Send to the wire").waitFor();
+  const said = await tab.page
+    .getByRole("dialog")
+    .getByText(/marks? not checked/)
+    .allTextContents();
+  await tab.press("Escape");
+  await tab.button(/^Wire/).click();
+  return said;
+}
+
+test("two changes to one sentence are marked until somebody checks it, and an editor clears it", async () => {
+  const [ana, ben] = await deniedAndNot();
+  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+  const dev = await arrive("dev", 2);
+  await dev.marks([GARBLED]);
+
+  await dev.press("F8");
+  await expectNothingFromAxe(dev);
+  await dev.button("Checked").click();
+
+  for (const tab of [ana, ben, dev]) await tab.marks([]);
+  expect(await warnings(ben)).toEqual([expect.stringMatching(/^1 mark /)]);
+  await ben.press("F8");
+  const waiting = ben.page.getByRole("region", { name: "Waiting for an editor" });
+  await ben.button(/^Review/).click();
+  expect(await waiting.getByRole("listitem").last().textContent()).toMatch(/^dev.*checked it$/);
+  ben.line.cut();
+  await ben.button("Checked").click();
+  ben.line.mend();
+
+  await ana.button(/^Review/).click();
+  await ana.page.getByText("checked it, as an editor").waitFor();
+  expect(await warnings(ana)).toEqual([]);
+});
+
+test("a check lapses when a change that its maker had not seen arrives", async () => {
+  const [ana, ben] = await deniedAndNot();
+  await ana.marks([GARBLED]);
+  await ben.marks([GARBLED]);
+  ana.line.cut();
+  await replace(ana, "affair", "leak");
+  await replace(ben, "minister", "mayor");
+  await ben.press("F8");
+  await ben.button("Checked").click();
+  await ben.marks([]);
+
+  ana.line.mend();
+
+  await ben.marks(["The mayor denied he would not resign over the leak."]);
+});
+
+test("two people typing in one sentence at once are marked, and taking turns is not", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await ana.caretAfter("died");
+  await ana.type(" today");
+  await ben.shows(DRAFT.replace("died", "died today"));
+  await ben.caretAfter("At least 12");
+  await ben.type(" young");
+  await ana.shows(DRAFT.replace("12 people died", "12 young people died today"));
+  await ana.page.waitForTimeout(300);
+  await ana.type(", police said");
+  await Promise.all([ana.select("said"), ben.caretAfter("would")]);
+
+  await Promise.all([ana.type("denied", 40), ben.type(" not", 40)]);
+
+  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+});
+
+test("two slow typists in one sentence are marked, though each key arrives before the next", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await Promise.all([ana.select("said"), ben.caretAfter("would")]);
+
+  await Promise.all([
+    ana.type("denied", 400),
+    ben.page.waitForTimeout(200).then(() => ben.type(" not", 400)),
+  ]);
+
+  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+});
+
+test("a sentence that changes between placing the caret and typing is marked, with both wordings", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await Promise.all([ana.select("said"), ben.caretAfter("would")]);
+
+  await ana.type("denied");
+  await ben.shows(DRAFT.replace("said", "denied"));
+  await ben.type(" not");
+
+  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+  await ben.press("F8");
+  await ben.button("Keep ben’s wording").click();
+  await ana.shows(DRAFT.replace("would", "would not"));
+});
+
+test.each([
+  ["would", " not", "would ", "not "],
+  ["would ", "not ", "would", " not"],
+])(
+  "a word that both add, on each side of a space, is marked (%#)",
+  async (anas, first, bens, second) => {
+    const [ana, ben] = await twoWithTheDraft();
+    await Promise.all([ana.caretAfter(anas), ben.caretAfter(bens)]);
+
+    await ana.type(first);
+    await ben.shows(DRAFT.replace("would", "would not"));
+    await ben.type(second);
+
+    for (const tab of [ana, ben]) await tab.marks([LEAD.replace("would", "would not not")]);
+  },
+);
+
+test("one click keeps one person's wording", async () => {
+  const [ana, ben] = await deniedAndNot();
+  await ben.marks([GARBLED]);
+  await ben.press("F8");
+
+  await ben.button("Keep ana’s wording").click();
+
+  await ana.shows(DRAFT.replace("said", "denied"));
+  for (const tab of [ana, ben]) await tab.marks([]);
+});
+
+test("one click keeps one copy of the same fix", async () => {
+  const fix = (tab: Tab) => replace(tab, "gilty", "guilty");
+  const [ana, ben] = await apart(fix, fix);
+  await ben.marks([LAST.replace("gilty", "guiltyguilty")]);
+  await ben.press("F8");
+
+  await ben.button("Keep one copy").click();
+
+  await ana.shows(DRAFT.replace("gilty", "guilty"));
+  await ana.marks([]);
+});
+
+test("two people who keep one copy at once keep the same one", async () => {
+  const fix = (tab: Tab) => replace(tab, "gilty", "guilty");
+  const [ana, ben] = await apart(fix, fix);
+  for (const tab of [ana, ben]) await tab.marks([LAST.replace("gilty", "guiltyguilty")]);
+  ana.line.cut();
+
+  for (const tab of [ana, ben]) {
+    await tab.press("F8");
+    await tab.button("Keep one copy").click();
+  }
+  await ben.says("Saved");
+  ana.line.mend();
+
+  await ana.says("Saved");
+  expect(await savedText()).toBe(DRAFT.replace("gilty", "guilty"));
+  for (const tab of [ana, ben]) await tab.marks([]);
+});
+
+test("a selection holds what a colleague typed over it, and typing over that at once is marked", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await Promise.all([ana.select("12"), ben.select("12")]);
+
+  await ana.type("14", 60);
+  await ben.shows(DRAFT.replace("12", "14"));
+  await ben.type("15");
+
+  await ana.shows(DRAFT.replace("12", "15"));
+  for (const tab of [ana, ben]) await tab.marks([TOLL.replace("12", "15")]);
+  await ana.press("F8");
+  await ana.page.getByText("ben changed these words a moment after ana did.").waitFor();
+  await ana.button("Keep ana’s wording").click();
+  await ben.shows(DRAFT.replace("12", "14"));
+});
+
+test("a delete inside a passage that a colleague moved is marked where the passage went", async () => {
+  const [ana, ben] = await apart(
+    (ana) => replace(ana, " over the affair", ""),
+    (ben) => moveLeadAfter(ben, "May."),
+  );
+  for (const tab of [ana, ben]) await tab.marks([LEAD]);
+  await ben.press("F8");
+  await ben.page.getByText("deleted “ over the affair” at its old place").waitFor();
+
+  await ben.button("Keep ana’s wording").click();
+
+  await ana.shows(`${TOLL}\n${LAST}\nThe minister said he would resign.`);
+  await ana.marks([]);
+});
+
+test("a passage that both moved is marked twice, and one click removes a copy", async () => {
+  const [ana, ben] = await apart(
+    (ana) => moveLeadAfter(ana, "died."),
+    (ben) => moveLeadAfter(ben, "May."),
+  );
+  for (const tab of [ana, ben]) await tab.marks([LEAD, LEAD]);
+  await ben.press("F8");
+
+  await ben.button("Remove this copy").click();
+
+  await ana.shows(`${TOLL}\n${LAST}\n${LEAD}`);
+  await ana.marks([]);
+});
+
+test("two people who each remove a different copy do not lose the passage", async () => {
+  const [ana, ben] = await apart(
+    (ana) => moveLeadAfter(ana, "died."),
+    (ben) => moveLeadAfter(ben, "May."),
+  );
+  for (const tab of [ana, ben]) await tab.marks([LEAD, LEAD]);
+  ana.line.cut();
+
+  await ana.press("F8");
+  await ben.press("F8", 2);
+  for (const tab of [ana, ben]) await tab.button("Remove this copy").click();
+  await ben.shows(`${TOLL}\n${LEAD}\n${LAST}`);
+  await ben.says("Saved");
+  await ben.marks([]);
+  ana.line.mend();
+
+  for (const tab of [ana, ben]) await tab.marks([expect.stringContaining(LEAD)]);
+  expect((await savedText()).split(LEAD)).toHaveLength(2);
+});
+
+test("an undo over a colleague's rewrite is marked, however much later", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await replace(ana, "gilty", "guilty");
+  await ben.shows(DRAFT.replace("gilty", "guilty"));
+  await ben.page.waitForTimeout(3_100);
+  await replace(ben, "guilty", "innocent");
+  await ana.shows(DRAFT.replace("gilty", "innocent"));
+  await ana.marks([]);
+
+  await ana.press("ControlOrMeta+z");
+
+  for (const tab of [ana, ben])
+    await tab.marks([expect.stringMatching(/giltyinnocent|innocentgilty/)]);
+  await ben.press("F8");
+  await ben.page.getByText("ana undid an edit after ben had changed the same words.").waitFor();
+  await ben.button("Keep ben’s wording").click();
+  await ana.shows(DRAFT.replace("gilty", "innocent"));
+});
+
+test("the headline and the note are marked, and a sign-off of an excerpt warns of them but goes", async () => {
+  const write = (words: string) => async (tab: Tab) => {
+    await tab.headline.fill(words);
+    await tab.note.fill(words);
+    await replace(tab, "gilty", words);
+  };
+  const [, ben] = await apart(write("Nine"), write("Ten"));
+  await ben.marks(["NineTen", "NineTen", LAST.replace("gilty", "NineTen")].reverse());
+
+  await ben.select(TOLL);
+  await ben.button(/^Wire/).click();
+  await ben.button("Sign off…").click();
+  await ben.page.getByRole("radio", { name: /whole story/ }).check();
+  await ben.page.getByText("3 marks not checked").waitFor();
+  await ben.page.getByRole("radio", { name: /selection/ }).check();
+  await ben.page.getByText("2 marks not checked").waitFor();
+  await ben.page.getByRole("checkbox", { name: "Send as it reads" }).check();
+  await ben.button("Send to the wire").click();
+  await ben.page.getByRole("dialog").waitFor({ state: "detached" });
+});
+
+test("an editor who loses the role while offline still gets her words saved, and her check as anybody's", async () => {
+  const [ana, ben] = await deniedAndNot();
+  await ana.marks([GARBLED]);
+  await ana.readyForOffline();
+  ana.line.cut();
+  await ana.press("F8");
+  await ana.button("Checked").click();
+  await replace(ana, "gilty", "guilty");
+  await ana.says("Offline, 13 edits on this laptop");
+  await ana.page.evaluate(() => localStorage.clear());
+  await ana.page.close();
+
+  const [asReporter] = cluster.tokens(["ana"], "--role", "reporter");
+  ana.line.mend();
+  const demoted = await ana.machine.open(asReporter);
+
+  await demoted.says("Saved");
+  expect(await savedText()).toContain("guilty");
+  await ben.marks([]);
+  expect(await warnings(ben)).toEqual([expect.stringMatching(/^1 mark /)]);
+});
+
+test("those who stayed are shown what a returning reporter changed", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  ana.line.cut();
+  await replace(ana, "12", "30");
+  await replace(ana, "May", "June");
+  await ana.page.waitForTimeout(3_100);
+
+  ana.line.mend();
+
+  await ben.page.getByText("ana changed 2 places.").waitFor();
+  expect(await ben.editor.locator(".missed").allTextContents()).toEqual(["30", "June"]);
+  await ben.button("Show changes").click();
+  const late = ben.page.getByRole("region", { name: "Made offline" });
+  expect(await late.textContent()).toContain("deleted “12”, typed “30”");
+  await ben.marks([]);
+});
+
+test("a reporter who types on into a tunnel is shown, and again after a shorter one", async () => {
+  const ana = await arrive("ana");
+  await ana.type("He is");
+  await ana.says("Saved");
+  const ben = await arrive("ben", 1);
+  const tunnel = async (words: string, millis: number) => {
+    ana.line.cut();
+    await ana.says(/^Offline/);
+    await ana.type(words);
+    await ana.page.waitForTimeout(millis);
+    ana.line.mend();
+    await ben.page.getByText("ana changed 1 place.").waitFor();
+    expect((await ben.editor.locator(".missed").allTextContents()).join("")).toContain(words);
+    await ben.button("Dismiss").click();
+  };
+
+  await tunnel(" dead", 6_000);
+  await tunnel(" now", 3_100);
+});
+
+test("a Java laptop's offline edits are marked and shown too, and a put in its turn is not", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  const java = new JavaLaptop(cluster);
+  onTestFinished(() => java.stop());
+  await java.call("start", { token: tokenOf("cleo"), servers: [cluster.node(2).url] });
+  await java.call("open", { story });
+  await java.call("offline");
+  await java.call("type", { story, at: DRAFT.indexOf("resign"), text: "not " });
+  await replace(ana, "said", "denied");
+  await ana.page.waitForTimeout(3_100);
+
+  await java.call("online");
+
+  await ben.page.getByText("cleo changed 1 place.").waitFor();
+  await ben.marks([GARBLED]);
+  await replace(ana, "gilty", "guilty");
+  await ana.says("Saved");
+  const wanted = (await savedText()).replace("May", "June");
+  execFileSync(LAUNCHER, ["put", story, "--dir", cluster.dir], { input: wanted, stdio: "pipe" });
+  await ben.shows(wanted);
+  await (await arrive("dev")).marks([GARBLED]);
+});
+
+test("colleagues are told when somebody wipes most of the story", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await replace(ana, TOLL, "");
+  await ben.shows(`${LEAD}\n\n${LAST}`);
+  expect(await ben.page.getByRole("alert").count()).toBe(0);
+
+  await ana.press("ControlOrMeta+a");
+  await ana.type("x");
+
+  await ben.page.getByText("ana deleted most of the story").waitFor();
+  expect(await ana.page.getByRole("alert").count()).toBe(0);
+  await ben.button("Open History").click();
+  await ben.page.getByRole("dialog", { name: "History" }).waitFor();
+});
+
+test("a reporter who wrote and dropped a long passage offline has not wiped the story", async () => {
+  const [, ben] = await apart(
+    async (ana) => {
+      await ana.press("ControlOrMeta+End");
+      await ana.paste(` ${"Notes to myself. ".repeat(10)}`);
+      await ana.press("ControlOrMeta+z");
+      await replace(ana, "12", "14");
+    },
+    async () => {},
+  );
+
+  await ben.shows(DRAFT.replace("12", "14"));
+  expect(await ben.page.getByRole("alert").count()).toBe(0);
+});
+
+test("a live tally that browsers and a Java laptop type in has one mark", async () => {
+  const java = new JavaLaptop(cluster);
+  onTestFinished(() => java.stop());
+  await java.call("start", { token: tokenOf("cleo"), servers: [cluster.node(2).url] });
+  await java.call("open", { story });
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  const count = async (enter: (entry: string) => Promise<unknown>) => {
+    for (let ward = 0; ward < 25; ward++) await enter(`Ward ${ward}: ${ward * 7}, `);
+  };
+  const atTheEnd = (tab: Tab) => async (entry: string) => {
+    await tab.press("ControlOrMeta+End");
+    await tab.type(entry);
+  };
+
+  await Promise.all([
+    count(atTheEnd(ana)),
+    count(atTheEnd(ben)),
+    count((text) => java.call("type", { story, text })),
+  ]);
+
+  await Promise.all([ana.says("Saved"), ben.says("Saved")]);
+  const reader = await (await Machine.start()).open(tokenOf("rui"));
+  for (const tab of [ana, ben, reader]) await expect.poll(() => tab.markCount()).toBe(1);
+});
+
+test.each([
+  // The finished word replaces the letters, so it and the key are two inserts into one gap.
+  ["just before it", "Warning of a", "Warning of a津波c today"],
+  ["earlier in its line", "Warning", "Warningc of a津波 today"],
+  ["just after it", "つな", "Warning of a津波c today"],
+])("a composition survives a colleague's key %s", async (_, after, expected) => {
+  const ana = await arrive("ana");
+  await ana.type("Warning of a today");
+  await ana.caretAfter("of a");
+  const keyboard = await ana.page.context().newCDPSession(ana.page);
+  const compose = (text: string) =>
+    keyboard.send("Input.imeSetComposition", {
+      text,
+      selectionStart: text.length,
+      selectionEnd: text.length,
+    });
+  await compose("つな");
+  const ben = await arrive("ben", 1);
+  await ben.shows("Warning of aつな today");
+
+  await ben.caretAfter(after);
+  await ben.type("c");
+  await ben.says("Saved");
+  await ana.page.waitForTimeout(300);
+  await compose("つなみ");
+  await keyboard.send("Input.insertText", { text: "津波" });
+
+  for (const tab of [ana, ben]) await tab.shows(expected);
+});

@@ -1,0 +1,67 @@
+import { expect, test } from "vitest";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
+
+const REFUSED = "Not saved: a reader may not edit";
+
+/** Ana writes on the train, and comes back to find that she may only read. */
+async function demoted() {
+  const ana = await arrive("ana");
+  await ana.type("The jury is still out.");
+  await ana.says("Saved");
+  await ana.readyForOffline();
+  ana.line.cut();
+  await ana.select("still out");
+  await ana.type("back");
+  await ana.page.getByLabel("Headline").fill("Verdict in");
+  await ana.says("Offline, 23 edits on this laptop");
+  // A link's token is checked with a node. Only that request gets through, and no socket.
+  await ana.machine.context.route(/\/api\/stories\/any\/homes$/, async (route) => {
+    const request = route.request();
+    const { status } = await fetch(request.url(), { headers: request.headers() });
+    await route.fulfill({ status });
+  });
+  const other = await ana.machine.open(cluster.tokens(["ana"], "--role", "reader")[0]);
+  await ana.page.getByText("Read only").waitFor();
+  ana.line.mend();
+  for (const tab of [ana, other]) await tab.says(REFUSED);
+  return { ana, other };
+}
+
+test("refused edits are kept, and saved once a new token allows them", async () => {
+  const { ana } = await demoted();
+  await ana.page.reload();
+  await ana.says(REFUSED);
+
+  await ana.machine.open(tokenOf("ana"));
+
+  await ana.says("Saved");
+  expect(await savedText()).toBe("The jury is back.");
+});
+
+test("refused edits can be set aside as a file, and then no tab ever sends them", async () => {
+  const { ana, other } = await demoted();
+
+  await ana.button("Set them aside…").click();
+  expect(await ana.button("Remove them from this laptop").isDisabled()).toBe(true);
+  const file = await ana.download("Download the file");
+  await expectNothingFromAxe(ana);
+  await ana.button("Remove them from this laptop").click();
+
+  expect(file.split("\n\n")).toEqual([
+    `EDITS SET ASIDE from the story ${story}\nThe desk refused them: a reader may not edit.`,
+    "Typed in the headline, at the start:\nVerdict in",
+    "Typed after “The jury is ”:\nback",
+    "Deleted after “The jury is back”:\nstill out",
+    "THE STORY, WITH THOSE EDITS",
+    "HEADLINE: Verdict in",
+    "The jury is back.",
+  ]);
+  for (const tab of [ana, other]) {
+    await tab.says("Saved");
+    await tab.shows("The jury is still out.");
+  }
+  const restored = await ana.machine.open(tokenOf("ana"));
+  await restored.type("NEW: ");
+  await expect.poll(savedText).toBe("NEW: The jury is still out.");
+});

@@ -1,0 +1,98 @@
+import { randomUUID } from "node:crypto";
+import { dirname } from "node:path";
+import { type BrowserContext, type BrowserContextOptions, chromium } from "playwright-core";
+import { afterAll, afterEach, beforeEach, expect, inject } from "vitest";
+import { Cluster } from "./cluster";
+import { SocksProxy } from "./socks-proxy";
+import { Tab, UP_TO_DATE } from "./tab";
+
+const provided = inject("cluster");
+const launchOptions = { executablePath: process.env.CHROMIUM };
+const browser = await chromium.launch(launchOptions);
+
+export const cluster = new Cluster(provided.dir);
+export const signInLink = provided.link;
+export const tokenOf = (user: string) => String(provided.tokens[user]);
+
+/** A story that is new to each test. */
+export let story = "";
+
+let machines: Machine[] = [];
+let complaints: string[] = [];
+
+/** Somebody's computer: a browser with its own storage and its own line to the cluster. */
+export class Machine {
+  private constructor(
+    readonly context: BrowserContext,
+    readonly line: SocksProxy,
+  ) {
+    context.setDefaultTimeout(20_000);
+    context.on("weberror", (error) => complaints.push(String(error.error().stack)));
+    context.on("console", (message) => {
+      // A request on a cut line is expected to fail. Anything else, the CSP included, is a bug.
+      const expected = /WebSocket connection|net::ERR_|fetching the script/.test(message.text());
+      if (message.type() === "error" && !expected) complaints.push(message.text());
+    });
+    machines.push(this);
+  }
+
+  /** With a `profile` folder its storage is on disk, and outlives the browser. */
+  static async start(options: BrowserContextOptions = {}, profile?: string): Promise<Machine> {
+    const line = new SocksProxy();
+    const settings = { ...options, proxy: await line.open() };
+    if (!profile) return new Machine(await browser.newContext(settings), line);
+    // A browser that is killed leaves its temporary files, so they go where the profile does.
+    const env = { ...process.env, TMPDIR: dirname(profile) };
+    const persistent = { ...launchOptions, ...settings, env };
+    return new Machine(await chromium.launchPersistentContext(profile, persistent), line);
+  }
+
+  async visit(url: string): Promise<Tab> {
+    const tab = new Tab(await this.context.newPage());
+    await tab.page.goto(url);
+    return tab;
+  }
+
+  async open(token?: string, node = 0): Promise<Tab> {
+    const fragment = token ? `#token=${token}` : "";
+    const tab = await this.visit(`${cluster.node(node).url}/stories/${story}${fragment}`);
+    await tab.editor.waitFor();
+    return tab;
+  }
+}
+
+/** A user at a machine of their own, with this test's story open and up to date. */
+export async function arrive(user: string, node = 0, options?: BrowserContextOptions) {
+  const machine = await Machine.start(options);
+  const tab = await machine.open(tokenOf(user), node);
+  await tab.says(UP_TO_DATE);
+  return Object.assign(tab, { machine, line: machine.line });
+}
+
+/** The story as the cluster has saved it. */
+export async function savedText(id = story, node = 0): Promise<string> {
+  const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+  const answer = await fetch(`${cluster.node(node).url}/api/stories/${id}/text`, { headers });
+  return Buffer.from(await answer.arrayBuffer()).toString();
+}
+
+/** The browser logs an HTTP refusal as an error. This says that the test meant to get one. */
+export function expectRefusal(status: number): void {
+  expect(complaints.splice(0)).toEqual([expect.stringContaining(`status of ${status}`)]);
+}
+
+beforeEach(() => {
+  story = randomUUID();
+  complaints = [];
+});
+
+afterEach(async () => {
+  for (const { context, line } of machines) {
+    await context.close();
+    line.close();
+  }
+  machines = [];
+  expect(complaints).toEqual([]);
+});
+
+afterAll(() => browser.close());

@@ -1,0 +1,91 @@
+import type { Clock } from "../../../src/laptop";
+import type { Receiver } from "../../../src/laptop/connection/network";
+import { ByteWriter } from "../../../src/text";
+import type { Machine, Tab } from "./machine";
+
+/** A clock, and nodes whose every word the test decides. A node's first letter is its rack. */
+export class LaptopFixture implements Clock {
+  readonly #calls: Call[] = [];
+  readonly #tasks = new Set<{ atMillis: number; run(): void }>();
+  #nowMillis = 0;
+
+  get dialled(): string[] {
+    return this.#calls.map(({ node }) => node);
+  }
+
+  get openCalls(): Call[] {
+    return this.#calls.filter(({ isClosed }) => !isClosed);
+  }
+
+  get last(): Call {
+    return this.#calls.at(-1) as Call;
+  }
+
+  tab(machine: Machine): Promise<Tab> {
+    return machine.tab(undefined, {
+      clock: this,
+      network: (url, receiver) => {
+        const call = new Call(url, receiver);
+        this.#calls.push(call);
+        return {
+          send: (message) => void call.heard.push(message),
+          close() {
+            call.isClosed = true;
+          },
+        };
+      },
+    });
+  }
+
+  pass(millis: number): void {
+    for (const until = this.#nowMillis + millis; this.#nowMillis < until; this.#nowMillis++) {
+      for (const task of this.#tasks) {
+        if (task.atMillis <= this.#nowMillis && this.#tasks.delete(task)) task.run();
+      }
+    }
+  }
+
+  nowMillis = () => this.#nowMillis;
+  epochMillis = () => this.#nowMillis;
+
+  schedule(delayMillis: number, run: () => void): () => void {
+    const task = { atMillis: this.#nowMillis + delayMillis, run };
+    this.#tasks.add(task);
+    return () => this.#tasks.delete(task);
+  }
+}
+
+/** One dial, as its node sees it. */
+class Call {
+  readonly heard: Uint8Array[] = [];
+  isClosed = false;
+
+  constructor(
+    readonly node: string,
+    readonly laptop: Receiver,
+  ) {}
+
+  /** For a reply whose every field is under 128. */
+  say(...bytes: number[]): void {
+    this.laptop.onMessage(Uint8Array.from(bytes));
+  }
+
+  welcome(): void {
+    const head = new ByteWriter().writeByte(1).writeString(this.node).writeString("ana");
+    this.#sayWithMembers(head.writeByte(1), ["a1", "b1", "c1"]);
+  }
+
+  members(...names: string[]): void {
+    this.#sayWithMembers(new ByteWriter().writeByte(14), names);
+  }
+
+  hangUp(): void {
+    this.laptop.onClosed();
+  }
+
+  #sayWithMembers(out: ByteWriter, names: string[]): void {
+    out.writeVarint(names.length);
+    for (const name of names) out.writeString(name).writeString(name.charAt(0)).writeString(name);
+    this.laptop.onMessage(out.toBytes());
+  }
+}
