@@ -4,7 +4,7 @@ import { type Clock, systemClock } from "./clock";
 import { CoalescingTimer } from "./coalescing-timer";
 import { Failover } from "./connection/failover";
 import { type Network, webSockets } from "./connection/network";
-import { knockingFirst } from "./connection/ready-probe";
+import { probingFirst } from "./connection/ready-probe";
 import type { LaptopContext } from "./laptop-context";
 import { Listeners } from "./listeners";
 import { LocalStory, type LocalStoryOwner } from "./local-story";
@@ -67,7 +67,7 @@ export class Laptop {
       user,
       isEditor: () => this.isEditor,
       clock: new BackgroundClock(clock),
-      network: network ?? knockingFirst(webSockets(WebSocket)),
+      network: network ?? probingFirst(webSockets(WebSocket)),
       storage: storage ?? new IndexedDbStorage(user),
       random: Math.random,
     };

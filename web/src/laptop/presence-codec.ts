@@ -12,7 +12,7 @@ export interface EditorPresence {
   readonly head: Caret;
 }
 
-export function encodeWhereabouts({ author, count, anchor, head }: EditorPresence): Uint8Array {
+export function encodePresence({ author, count, anchor, head }: EditorPresence): Uint8Array {
   const out = new ByteWriter().writeByte(FORMAT).writeLong(author.nonce).writeVarint(count);
   for (const { left } of [anchor, head]) {
     out.writeByte(left ? 1 : 0);
@@ -22,7 +22,7 @@ export function encodeWhereabouts({ author, count, anchor, head }: EditorPresenc
 }
 
 /** Undefined for any other bytes: nodes pass on unread whatever a program cares to say. */
-export function decodeWhereabouts(user: string, bytes: Uint8Array): EditorPresence | undefined {
+export function decodePresence(user: string, bytes: Uint8Array): EditorPresence | undefined {
   const input = new ByteReader(bytes);
   const readCaret = () => ({
     left: input.readBoolean() ? { author: input.readAuthor(), number: input.readInt() } : undefined,

@@ -2,7 +2,7 @@ import type { Author, Caret, Edit, History, Replica, Section } from "../text";
 import type { Clock } from "./clock";
 import { CoalescingTimer } from "./coalescing-timer";
 import { Listeners } from "./listeners";
-import { decodeWhereabouts, type EditorPresence, encodeWhereabouts } from "./presence-codec";
+import { decodePresence, type EditorPresence, encodePresence } from "./presence-codec";
 import type { Presence } from "./protocol/reply";
 
 /** Nodes pass news on no more often than this. */
@@ -93,7 +93,7 @@ export class PresenceTracker {
   hear(presences: readonly Presence[]): void {
     const saidAtMillis = this.#clock.epochMillis();
     for (const { key, user, whereabouts } of presences) {
-      const said = decodeWhereabouts(user, whereabouts);
+      const said = decodePresence(user, whereabouts);
       // After a move to another node, this window's earlier self lingers for a while.
       if (whereabouts.length === 0 || said?.author === this.#author()) this.#visitors.delete(key);
       else this.#visitors.set(key, { user, said, saidAtMillis });
@@ -116,7 +116,7 @@ export class PresenceTracker {
     if (this.#announced && this.#positionsOf(this.#announced) === this.#positionsOf(mine)) return;
     this.#announced = mine;
     this.#announcedAtMillis = this.#clock.nowMillis();
-    this.#announce(encodeWhereabouts(mine));
+    this.#announce(encodePresence(mine));
   }
 
   #positionsOf(said: EditorPresence): string {

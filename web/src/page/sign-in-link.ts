@@ -9,7 +9,7 @@ import { unsentEditsWarning } from "./sign-out";
 import { currentToken, currentUser, keepToken, tokenIn } from "./token";
 
 /** A page waits this long for a node's word, and then opens as whoever was signed in. */
-const PATIENCE_MILLIS = 2_000;
+const TIMEOUT_MILLIS = 2_000;
 const CHECK_MILLIS = 8_000;
 const RETRY_MILLIS = 1_000;
 
@@ -33,7 +33,7 @@ export function followSignInLink(): Promise<void> {
   if (token === currentToken()) return Promise.resolve();
 
   return new Promise((goOn) => {
-    const waiting = setTimeout(goOn, PATIENCE_MILLIS);
+    const waiting = setTimeout(goOn, TIMEOUT_MILLIS);
     void verdictOn(token)
       .finally(() => clearTimeout(waiting))
       .then((accepted) => (accepted ? signInWith(token) : explainRefusal()))

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { decodeWhereabouts, encodeWhereabouts } from "../../src/laptop/presence-codec";
+import { decodePresence, encodePresence } from "../../src/laptop/presence-codec";
 import { decodeReply, type Reply } from "../../src/laptop/protocol/reply";
 import { encodeRequest, type Request } from "../../src/laptop/protocol/request";
 import { Author, MalformedError } from "../../src/text";
@@ -70,7 +70,7 @@ test("whereabouts are as the protocol gives them, and any other bytes say nothin
   const said = { author: first, count: 5, anchor: { left: undefined }, head };
   const bytes = fromHex("01 0000000000000001 05 00 01 03616e61 ffffffffffffffff 09");
 
-  expect(encodeWhereabouts(said)).toEqual(bytes);
-  expect(decodeWhereabouts("ana", bytes)).toEqual(said);
-  expect(decodeWhereabouts("ana", Uint8Array.of(1))).toBeUndefined();
+  expect(encodePresence(said)).toEqual(bytes);
+  expect(decodePresence("ana", bytes)).toEqual(said);
+  expect(decodePresence("ana", Uint8Array.of(1))).toBeUndefined();
 });

@@ -9,7 +9,7 @@ const KNOCK_MILLIS = 333;
  * Spares a page the browser's penalty for WebSockets that fail. Once a few dials in a row have had
  * no answer, each begins with a `fetch` of the node's `/ready`, which is free to fail.
  */
-export function knockingFirst(network: Network): Network {
+export function probingFirst(network: Network): Network {
   let unanswered = 0;
   return (url, receiver) => {
     const dial = () =>

@@ -1,5 +1,5 @@
 const SAMPLES = 5;
-const LEAST_PATIENCE_MILLIS = 150;
+const MIN_TIMEOUT_MILLIS = 150;
 /** Slower answers count as this, so that a laptop never gets used to an outage. */
 const LONGEST_SAMPLE_MILLIS = 1_200;
 
@@ -16,8 +16,8 @@ export class RoundTripEstimator {
   }
 
   /** After this long an acknowledgement is overdue. */
-  get patienceMillis(): number {
-    return Math.max(LEAST_PATIENCE_MILLIS, 2.5 * this.usualMillis);
+  get timeoutMillis(): number {
+    return Math.max(MIN_TIMEOUT_MILLIS, 2.5 * this.usualMillis);
   }
 
   add(sampleMillis: number): void {

@@ -4,7 +4,7 @@ import { figure } from "../format";
 
 /** Searching this much takes a few milliseconds, and keys are taken between two slices. */
 const SLICE_LENGTH = 30_000;
-const REST_MILLIS = 200;
+const DELAY_MILLIS = 200;
 
 /** Counts a query's matches a slice at a time, and counts again when the text has changed. */
 export class MatchCount {
@@ -59,7 +59,7 @@ export class MatchCount {
     }
     this.#counted = { state, query, starts };
     this.#tell(state, starts);
-    this.#timer = setTimeout(() => this.#begin(), REST_MILLIS);
+    this.#timer = setTimeout(() => this.#begin(), DELAY_MILLIS);
   }
 
   #tell({ selection }: EditorState, starts: number[]): void {

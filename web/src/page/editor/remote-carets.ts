@@ -32,7 +32,7 @@ export function carets(story: Story): Extension {
       onScreen = peopleOnScreen(story, view);
       if (before.length + onScreen.length > 0) view.dispatch({ effects: refreshed.of(null) });
     });
-    story.onCompany(refresh);
+    story.onPeople(refresh);
     // Names fade with nothing else happening.
     setInterval(refresh, 1_000);
     refresh();
@@ -56,7 +56,7 @@ export function carets(story: Story): Extension {
 function peopleOnScreen(story: Story, view: EditorView): Person[] {
   const isDrawn = drawnCharacters(story, view);
   return story
-    .company()
+    .people()
     .filter(({ anchor, head }) => isDrawn(head) || !isSameCharacter(anchor, head))
     .filter((person) => {
       const range = selectionOf(person, story);

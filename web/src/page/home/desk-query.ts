@@ -30,7 +30,7 @@ export interface Question {
 const SHARED_MILLIS = 1_000;
 const OWN_MILLIS = 10_000;
 const RETRY_MILLIS = 2_000;
-const PATIENCE_MILLIS = 5_000;
+const TIMEOUT_MILLIS = 5_000;
 
 /** Keeps asking the cluster one question, while the page is in view. */
 export class DeskQuery {
@@ -67,7 +67,7 @@ export class DeskQuery {
 async function ask({ words, mine, limit }: Question, ended: AbortSignal): Promise<Listing> {
   const parameters = new URLSearchParams({ q: words, mine: String(mine), limit: String(limit) });
   const answer = await askCluster(`/api/stories?${parameters}`, {
-    signal: AbortSignal.any([ended, AbortSignal.timeout(PATIENCE_MILLIS)]),
+    signal: AbortSignal.any([ended, AbortSignal.timeout(TIMEOUT_MILLIS)]),
   });
   if (!answer.ok) throw new Error(`The node said ${answer.status}`);
   return answer.json();

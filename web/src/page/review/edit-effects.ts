@@ -10,7 +10,7 @@ import {
 
 /** The parts of a huge sentence share this much, so that no cut comes between two close changes. */
 const OVERLAP = 200;
-const MAX_EDGE_MARKERS = 128;
+const MAX_EDGE_TOMBSTONES = 128;
 const ONE_CUT_MILLIS = 60_000;
 /** Enough of a sentence's end for the rule to tell whether it goes on. */
 const TAIL_LENGTH = 32;
@@ -128,20 +128,20 @@ export function groupBy<K, T>(items: Iterable<T>, keyOf: (item: T) => K): Map<K,
 /**
  * The deletes at one edge of a sentence that took words of that sentence, as their authors saw it.
  *
- * @param markers nearest first
+ * @param tombstones nearest first
  * @param own of some of those, the ones that would be part of the sentence if all were put back
  */
 function cutAtEdge(
   story: Causality,
-  markers: AttributedText[],
+  tombstones: AttributedText[],
   own: (row: AttributedText[]) => AttributedText[],
 ): Effect[] {
-  if (markers.length === 0) return [];
+  if (tombstones.length === 0) return [];
   // Further off than this, all that is asked is whether a sentence ends anywhere among the nearer.
-  const near = markers.slice(0, MAX_EDGE_MARKERS);
+  const near = tombstones.slice(0, MAX_EDGE_TOMBSTONES);
   const far =
-    markers.length > near.length && own(near).length === near.length
-      ? markers.slice(near.length)
+    tombstones.length > near.length && own(near).length === near.length
+      ? tombstones.slice(near.length)
       : [];
   const deletesOf = (some: AttributedText[]) =>
     some.flatMap((each) => each.deleted.map((deed) => deleting(each, deed)));
@@ -166,31 +166,34 @@ export function stoodAt(story: Causality, deed: Deed, { typed, deleted }: Attrib
 /** Cutting the first words of a sentence changes it. Cutting whole sentences before it does not. */
 function cutFromStart(
   { from, to, excerpt }: Sentence,
-  markers: AttributedText[],
+  tombstones: AttributedText[],
 ): AttributedText[] {
-  const texts = markers.map(({ text }) => text);
+  const texts = tombstones.map(({ text }) => text);
   const cut = texts.join("");
-  const gapFrom = markers.at(-1)?.at ?? from;
+  const gapFrom = tombstones.at(-1)?.at ?? from;
   if (gapFrom < from && cut.replace(ENDING_PUNCTUATION, "") === "") return [];
   const restored = cut + excerpt.slice(gapFrom, Math.min(to, from + 2));
   const starts = sentencesOf(restored).map((sentence) => sentence.from);
   const start = starts.findLast((at) => at <= cut.length + from - gapFrom) ?? 0;
   let end = 0;
-  return markers.filter((_, index) => {
+  return tombstones.filter((_, index) => {
     end += (texts[index] as string).length;
     return end > start;
   });
 }
 
 /** Cutting the last words of a sentence changes it. Cutting what came after its stop does not. */
-function cutFromEnd({ from, to, excerpt }: Sentence, markers: AttributedText[]): AttributedText[] {
-  const texts = markers.map(({ text }) => text);
-  const gap = excerpt.slice(to, markers[0]?.at ?? to);
+function cutFromEnd(
+  { from, to, excerpt }: Sentence,
+  tombstones: AttributedText[],
+): AttributedText[] {
+  const texts = tombstones.map(({ text }) => text);
+  const gap = excerpt.slice(to, tombstones[0]?.at ?? to);
   const tail = excerpt.slice(Math.max(from, to - TAIL_LENGTH), to) + gap;
   const restored = sentencesOf(tail + texts.join(""));
   const end = (restored.find((each) => each.to >= tail.length - gap.length)?.to ?? 0) - tail.length;
   let start = 0;
-  return markers.filter((_, index) => {
+  return tombstones.filter((_, index) => {
     start += texts[index - 1]?.length ?? 0;
     return start < end;
   });

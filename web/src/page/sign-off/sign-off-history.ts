@@ -8,7 +8,7 @@ const RETRY_MILLIS = 2_000;
 const RECHECK_MILLIS = 30_000;
 
 /** However fast sign-offs come, as in a kill of every item, a page asks no more often than this. */
-const REST_MILLIS = 500;
+const DELAY_MILLIS = 500;
 
 /** An item with its sign-offs. */
 export interface ItemHistory extends Item {
@@ -95,7 +95,7 @@ export class SignOffHistory {
     while (this.#hasNews) {
       this.#hasNews = false;
       await this.fetch().catch(() => {});
-      await new Promise((wake) => setTimeout(wake, REST_MILLIS));
+      await new Promise((wake) => setTimeout(wake, DELAY_MILLIS));
     }
     this.#isFollowingNews = false;
   }

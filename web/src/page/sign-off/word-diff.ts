@@ -8,11 +8,11 @@ export interface Difference {
 }
 
 /** After this, whatever has not been compared is given as replaced whole. */
-const PATIENCE_MILLIS = 400;
+const TIMEOUT_MILLIS = 400;
 
 /** Compares by lines, and then by words only where lines differ, which suits a long story. */
 export function differences(old: string, now: string): Difference[] {
-  const deadline = Date.now() + PATIENCE_MILLIS;
+  const deadline = Date.now() + TIMEOUT_MILLIS;
   const compare = (diff: typeof diffWordsWithSpace, { from, to, removed }: Difference) => {
     const timeout = deadline - Date.now();
     const parts = timeout > 0 ? diff(removed, now.slice(from, to), { timeout }) : undefined;

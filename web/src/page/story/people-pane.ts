@@ -36,12 +36,12 @@ export class PeoplePane implements Pane {
     this.#story = story;
     this.#views = views;
     this.#search.addEventListener("input", () => this.refresh());
-    story.onCompany(throttle(500, () => this.refresh()));
+    story.onPeople(throttle(500, () => this.refresh()));
     this.refresh();
   }
 
   refresh(): void {
-    const others = new Set(this.#story.company().map(({ user }) => user));
+    const others = new Set(this.#story.people().map(({ user }) => user));
     others.delete(this.#me);
     const users = [this.#me, ...[...others].sort()];
     this.#drawFaces(users);
@@ -81,7 +81,7 @@ export class PeoplePane implements Pane {
   }
 
   #scrollTo(user: string): void {
-    const person = this.#story.company().find((each) => each.user === user);
+    const person = this.#story.people().find((each) => each.user === user);
     for (const section of SECTIONS) {
       const view = this.#views[section];
       const position =

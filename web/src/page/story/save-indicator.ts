@@ -6,7 +6,7 @@ import { type SaveState, saveState } from "./save-state";
 const SETTLE_MILLIS = 350;
 const OVERDUE_MILLIS = 3_000;
 /** A catch-up shorter than this gets no progress bar. */
-const PATIENCE_MILLIS = 400;
+const TIMEOUT_MILLIS = 400;
 /** A page that has just opened is not called offline while it dials. */
 const FIRST_DIAL_MILLIS = 1_500;
 
@@ -44,7 +44,7 @@ export class SaveIndicator {
 
     if (progress === undefined) this.#caughtUpAt = now;
     else this.#bar.value = progress;
-    this.#bar.toggleAttribute("hidden", now - this.#caughtUpAt < PATIENCE_MILLIS);
+    this.#bar.toggleAttribute("hidden", now - this.#caughtUpAt < TIMEOUT_MILLIS);
   }
 
   #state(now: number): SaveState {

@@ -354,7 +354,7 @@ test("others see a selection, then the caret that follows typing, and then that 
   const { story } = await (await machineOf("ben", 1).tab()).open(id);
   const company = () =>
     story
-      .company()
+      .people()
       .map(({ user, anchor, head }) => [user, story.positionOf(anchor), story.positionOf(head)]);
   story.here(0, 0);
 

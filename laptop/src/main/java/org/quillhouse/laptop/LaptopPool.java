@@ -32,7 +32,7 @@ public final class LaptopPool implements AutoCloseable {
   private final EventLoopGroup loops;
   private final LoopBalancer<EventLoop> loopBalancer;
   private final ThreadPoolExecutor disk;
-  private final Map<Laptop, LoopBalancer<EventLoop>.Seat> running = new ConcurrentHashMap<>();
+  private final Map<Laptop, LoopBalancer<EventLoop>.Assignment> running = new ConcurrentHashMap<>();
 
   /// A fleet that trusts the system's certificate authorities.
   public LaptopPool() {
@@ -71,15 +71,15 @@ public final class LaptopPool implements AutoCloseable {
   public CompletableFuture<Laptop> start(
       Path folder, LaptopOptions options, LaptopListener listener) {
     var started = new CompletableFuture<Laptop>();
-    LoopBalancer<EventLoop>.Seat seat = loopBalancer.take(options.servers().getFirst());
+    LoopBalancer<EventLoop>.Assignment assignment = loopBalancer.take(options.servers().getFirst());
     disk.execute(() -> {
       try {
         var laptop =
-            new Laptop(this, seat.loop(), folder, FolderLock.take(folder), options, listener);
-        running.put(laptop, seat);
-        seat.loop().execute(() -> laptop.start(started));
+            new Laptop(this, assignment.loop(), folder, FolderLock.take(folder), options, listener);
+        running.put(laptop, assignment);
+        assignment.loop().execute(() -> laptop.start(started));
       } catch (IOException e) {
-        seat.leave();
+        assignment.leave();
         started.completeExceptionally(
             new LaptopException("cannot use " + folder + ": " + e.getMessage()));
       }

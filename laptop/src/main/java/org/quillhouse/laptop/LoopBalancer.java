@@ -23,7 +23,7 @@ final class LoopBalancer<L> {
   }
 
   /// A seat for a laptop that will dial `server` first.
-  synchronized Seat take(String server) {
+  synchronized Assignment take(String server) {
     int fewest = Collections.min(tables, comparingInt(table -> table.laptops)).laptops;
     Table best =
         tables.stream()
@@ -33,14 +33,14 @@ final class LoopBalancer<L> {
                     .thenComparingInt(table -> -table.laptops))
             .orElseThrow();
     best.add(server, 1);
-    return new Seat(best, server);
+    return new Assignment(best, server);
   }
 
-  final class Seat {
+  final class Assignment {
     private final Table table;
     private final String server;
 
-    private Seat(Table table, String server) {
+    private Assignment(Table table, String server) {
       this.table = table;
       this.server = server;
     }

@@ -137,8 +137,8 @@ public final class Story implements AutoCloseable {
   }
 
   /// Tells the others where the user is, in 1 to 400 bytes that nodes pass on unread.
-  public void here(byte[] whereabouts) {
-    laptop.run(() -> story.here(whereabouts));
+  public void here(byte[] presenceBytes) {
+    laptop.run(() -> story.here(presenceBytes));
   }
 
   /// Unsaved edits are still sent.

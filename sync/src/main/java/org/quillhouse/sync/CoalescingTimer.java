@@ -15,11 +15,11 @@ public final class CoalescingTimer {
   }
 
   /// Once the events now waiting have been handled.
-  public void ringSoon() {
-    ringWithin(0);
+  public void runSoon() {
+    runWithin(0);
   }
 
-  public void ringWithin(long delayMillis) {
+  public void runWithin(long delayMillis) {
     long wanted = clock.nowMillis() + delayMillis;
     if (wanted >= dueMillis) {
       return;

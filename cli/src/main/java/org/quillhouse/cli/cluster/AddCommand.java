@@ -91,7 +91,7 @@ final class AddCommand implements Callable<Integer> {
             model.replaceAfterSeconds(),
             model.restoresSnapshots(),
             model.limits(),
-            roster.keepers(),
+            roster.zooKeeperHosts(),
             members,
             model.founders());
     ClusterFile.Entry entry = folder.writeNode(member, config);
@@ -134,7 +134,7 @@ final class AddCommand implements Callable<Integer> {
           snapshot.placements().stream()
               .filter(it -> Placement.preferred(it.shard(), staying).contains(member))
               .toList();
-      List<Placement> left = share.stream().filter(it -> !snapshot.isFit(name, it)).toList();
+      List<Placement> left = share.stream().filter(it -> !snapshot.isComplete(name, it)).toList();
       String line =
           "%s has copied %d of its %d shards"
               .formatted(name, share.size() - left.size(), share.size());

@@ -38,7 +38,7 @@ record ClusterSnapshot(Map<String, MembershipReport> reports) {
         .toList();
   }
 
-  boolean isFit(String node, Placement placement) {
+  boolean isComplete(String node, Placement placement) {
     MembershipReport report = reports.get(node);
     if (report == null) {
       return false;
@@ -47,8 +47,8 @@ record ClusterSnapshot(Map<String, MembershipReport> reports) {
     return shard.fit() && !shard.copied() && shard.placement().since(node) == placement.since(node);
   }
 
-  List<String> unfitHomes(Placement placement) {
-    return placement.names().stream().filter(home -> !isFit(home, placement)).toList();
+  List<String> partialHomes(Placement placement) {
+    return placement.names().stream().filter(home -> !isComplete(home, placement)).toList();
   }
 
   long copiedShardsOf(String node) {

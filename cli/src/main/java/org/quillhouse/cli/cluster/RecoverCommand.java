@@ -66,7 +66,7 @@ final class RecoverCommand implements Callable<Integer> {
     try (var nodes = new RunningNodes(dir.folder())) {
       ClusterSnapshot first = nodes.snapshot();
       List<Placement> stranded =
-          first.placements().stream().filter(it -> first.unfitHomes(it).size() > 1).toList();
+          first.placements().stream().filter(it -> first.partialHomes(it).size() > 1).toList();
       // A home that is only switched off still has its disk, so nothing is decided without it.
       List<Placement> lost =
           stranded.stream().filter(it -> it.names().stream().allMatch(first::answers)).toList();
@@ -95,7 +95,7 @@ final class RecoverCommand implements Callable<Integer> {
       List<Placement> left =
           lost.stream()
               .map(it -> now.get(it.shard()))
-              .filter(it -> !snapshot.unfitHomes(it).isEmpty())
+              .filter(it -> !snapshot.partialHomes(it).isEmpty())
               .toList();
       if (left.isEmpty()) {
         return;
@@ -105,7 +105,7 @@ final class RecoverCommand implements Callable<Integer> {
         nodes.recover(
             node,
             left.stream()
-                .filter(it -> snapshot.unfitHomes(it).contains(node))
+                .filter(it -> snapshot.partialHomes(it).contains(node))
                 .map(Placement::shard)
                 .toList());
       }

@@ -81,11 +81,11 @@ final class RetireCommand implements Callable<Integer> {
                 new SetupException(
                     "%s is the last node of rack %s that could serve; add or start another first"
                         .formatted(member.name(), member.rack())));
-    if (!roster.keepers().contains(member)) {
+    if (!roster.zooKeeperHosts().contains(member)) {
       return roster;
     }
     progress.say(member.name() + "'s member of ZooKeeper moves to " + heir.name());
-    return roster.withKeeper(heir);
+    return roster.withZooKeeperHost(heir);
   }
 
   private void awaitMoves(RunningNodes nodes, Roster retiring, ProgressPrinter progress)
@@ -97,7 +97,7 @@ final class RetireCommand implements Callable<Integer> {
           snapshot.placements().stream()
               .filter(it ->
                   it.hasHome(name)
-                      || (name.equals(it.replaced()) && !snapshot.unfitHomes(it).isEmpty()))
+                      || (name.equals(it.replaced()) && !snapshot.partialHomes(it).isEmpty()))
               .toList();
       long stored = snapshot.shardsStoredBy(name);
       if (!moving.isEmpty()) {

@@ -22,7 +22,7 @@ public final class ScriptLaptop implements AutoCloseable {
 
   ScriptLaptop(StoryTarget target, Duration timeout) throws InterruptedException, IOException {
     deadline = new Deadline(target, timeout, "not known to be saved; run it again");
-    pool = target.newFleet();
+    pool = target.newPool();
     try {
       laptop = deadline.await(pool.start(TempFolder.folder(), target.options(), new Refusals()));
       story = deadline.await(laptop.open(target.story()));

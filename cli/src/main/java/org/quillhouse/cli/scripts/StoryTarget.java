@@ -60,7 +60,7 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
     return new StoryTarget(story, LaptopOptions.of(token, servers).onlyThose(), ca);
   }
 
-  LaptopPool newFleet() {
+  LaptopPool newPool() {
     return new LaptopPool(ca, 1);
   }
 

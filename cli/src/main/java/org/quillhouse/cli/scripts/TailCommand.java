@@ -30,7 +30,7 @@ public final class TailCommand implements Callable<Integer> {
     StoryTarget target = options.target();
     var deadline = new Deadline(target, options.timeout, "no node could give the story in time");
     Path folder = TempFolder.folder();
-    LaptopPool pool = target.newFleet();
+    LaptopPool pool = target.newPool();
     Laptop laptop = deadline.await(pool.start(folder, target.options(), new LaptopListener() {}));
     // Asked on the laptop's thread, so that no change can come before the first line.
     Story story =

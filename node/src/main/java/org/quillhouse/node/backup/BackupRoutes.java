@@ -54,7 +54,7 @@ public final class BackupRoutes {
   public List<Route> routes() {
     return List.of(
         Route.get(SHARDS + "{shard}", UserRole.ADMIN, concurrencyLimit.serving(this::inventory)),
-        Route.post(STORIES, UserRole.ADMIN, concurrencyLimit.serving(this::parcels)));
+        Route.post(STORIES, UserRole.ADMIN, concurrencyLimit.serving(this::entries)));
   }
 
   /// Under way or waiting. Any thread may ask.
@@ -78,7 +78,7 @@ public final class BackupRoutes {
             all.stories().stream().filter(it -> it.story().startsWith(prefix)).toList()));
   }
 
-  private ApiResponse parcels(ApiRequest request) throws InterruptedException, CoreBusyException {
+  private ApiResponse entries(ApiRequest request) throws InterruptedException, CoreBusyException {
     var bytes = new ByteArrayOutputStream();
     long startNanos = System.nanoTime();
     try (var out = new DataOutputStream(bytes)) {

@@ -12,7 +12,7 @@ import org.quillhouse.sync.node.Node;
 
 /// Gives an admin's order to the cluster. Like an edit, it counts once it is on disks in two racks.
 public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /// Returns the nodes that will hear of it when they are back, or throws "not now".
   public List<String> save(Map<String, GossipMap.Entry> order)
@@ -22,7 +22,7 @@ public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
       throw HttpProblem.notNow("This node is starting.");
     }
     List<String> names = members.stream().map(Member::name).toList();
-    Set<String> holders = orders.put(order, it -> it.containsAll(names), PATIENCE);
+    Set<String> holders = orders.put(order, it -> it.containsAll(names), TIMEOUT);
     long racks =
         members.stream()
             .filter(it -> holders.contains(it.name()))

@@ -31,7 +31,7 @@ final class FragmentLimit extends ChannelInboundHandlerAdapter {
     }
     if (parts > MAX_PARTS_A_TURN) {
       ReferenceCountUtil.release(decoded);
-      client.dismiss(DropReason.MALFORMED);
+      client.drop(DropReason.MALFORMED);
     } else {
       context.fireChannelRead(decoded);
     }

@@ -120,7 +120,7 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private void enqueue(ChannelHandlerContext context, Turn turn) {
     if (turns.size() >= MAX_PIPELINED) {
-      client.dismiss(DropReason.NOT_READING);
+      client.drop(DropReason.NOT_READING);
       return;
     }
     client.onRequest();

@@ -39,7 +39,7 @@ final class HelixController implements AutoCloseable {
   }
 
   void tick(Roster roster) throws Exception {
-    if (!inOffice && !(roster.keepers().contains(config.self()) && takeOffice())) {
+    if (!inOffice && !(roster.zooKeeperHosts().contains(config.self()) && takeOffice())) {
       return;
     }
     if (!roster.equals(followed)) {

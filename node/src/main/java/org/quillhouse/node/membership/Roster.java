@@ -81,7 +81,7 @@ public record Roster(List<Entry> entries) {
     return merge(new Roster(List.of(new Entry(member, standing, false))));
   }
 
-  public Roster withKeeper(Member member) {
+  public Roster withZooKeeperHost(Member member) {
     return merge(new Roster(List.of(new Entry(member, Standing.SERVING, true))));
   }
 
@@ -104,7 +104,7 @@ public record Roster(List<Entry> entries) {
   }
 
   /// Those who run ZooKeeper.
-  public List<Member> keepers() {
+  public List<Member> zooKeeperHosts() {
     return select(entry -> entry.keeper() && entry.stays());
   }
 

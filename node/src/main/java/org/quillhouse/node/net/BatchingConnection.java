@@ -14,8 +14,8 @@ public abstract class BatchingConnection implements Connection {
   private List<byte[]> waiting = new ArrayList<>();
   private long sentBytes;
   private long flushedBytes;
-  private boolean hurried;
-  private boolean unhurried;
+  private boolean urgent;
+  private boolean deferred;
   private boolean ended;
 
   public BatchingConnection(CoreLoop core) {
@@ -36,14 +36,14 @@ public abstract class BatchingConnection implements Connection {
   @Override
   public final void send(byte[] message) {
     if (enqueue(message)) {
-      hurry();
+      markUrgent();
     }
   }
 
   @Override
-  public final void sendUnhurried(byte[] message) {
-    if (enqueue(message) && !hurried && !unhurried) {
-      unhurried = true;
+  public final void sendDeferred(byte[] message) {
+    if (enqueue(message) && !urgent && !deferred) {
+      deferred = true;
       core.flushEventually(this);
     }
   }
@@ -85,12 +85,12 @@ public abstract class BatchingConnection implements Connection {
   }
 
   final void stopWaiting() {
-    unhurried = false;
-    hurry();
+    deferred = false;
+    markUrgent();
   }
 
   final void flush() {
-    hurried = false;
+    urgent = false;
     if (!waiting.isEmpty() && isEstablished()) {
       List<byte[]> messages = waiting;
       long bytes = sentBytes - flushedBytes;
@@ -108,9 +108,9 @@ public abstract class BatchingConnection implements Connection {
     return !ended;
   }
 
-  private void hurry() {
-    if (!hurried) {
-      hurried = true;
+  private void markUrgent() {
+    if (!urgent) {
+      urgent = true;
       core.flushThisTurn(this);
     }
   }

@@ -35,10 +35,10 @@ import org.quillhouse.node.config.TlsFiles;
 public final class Tls {
   private static final ByteBufAllocator BUFFERS = ByteBufAllocator.DEFAULT;
 
-  private final SslContext visitors;
+  private final SslContext clients;
   private final SslContext callers;
   private final SslContext calls;
-  private final ThreadPoolExecutor visitorHandshakes =
+  private final ThreadPoolExecutor clientHandshakes =
       threads(
           "tls",
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
@@ -61,7 +61,7 @@ public final class Tls {
                 .trustManager(trusted)
                 .protocols("TLSv1.3");
     try {
-      visitors =
+      clients =
           common
               .apply(SslContextBuilder.forServer(key, chain))
               .protocols("TLSv1.3", "TLSv1.2")
@@ -102,7 +102,7 @@ public final class Tls {
 
   /// Steps of handshakes that wait for a thread.
   public int handshakesWaiting() {
-    return visitorHandshakes.getQueue().size() + nodeHandshakes.getQueue().size();
+    return clientHandshakes.getQueue().size() + nodeHandshakes.getQueue().size();
   }
 
   /// Whether a connection failed because its handshake found the queue full.
@@ -111,8 +111,8 @@ public final class Tls {
         || failure.getCause() instanceof RejectedExecutionException;
   }
 
-  public SslHandler forVisitor() {
-    return visitors.newHandler(BUFFERS, visitorHandshakes);
+  public SslHandler forClient() {
+    return clients.newHandler(BUFFERS, clientHandshakes);
   }
 
   public SslHandler fromNode() {

@@ -47,8 +47,8 @@ public final class UnauthenticatedPool<T> {
   }
 
   /// Adds it as the youngest, also if it is here already.
-  public void add(T stranger, Object origin) {
-    remove(stranger);
+  public void add(T connection, Object origin) {
+    remove(connection);
     if (size >= limit) {
       T oldest =
           Collections.max(byOrigin.values(), Comparator.comparingInt(SequencedSet::size))
@@ -56,18 +56,18 @@ public final class UnauthenticatedPool<T> {
       remove(oldest);
       pushOut.accept(oldest);
     }
-    origins.put(stranger, origin);
-    byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(stranger);
+    origins.put(connection, origin);
+    byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(connection);
     size = origins.size();
   }
 
-  public boolean remove(T stranger) {
-    Object origin = origins.remove(stranger);
+  public boolean remove(T connection) {
+    Object origin = origins.remove(connection);
     if (origin == null) {
       return false;
     }
     SequencedSet<T> fellows = Objects.requireNonNull(byOrigin.get(origin));
-    fellows.remove(stranger);
+    fellows.remove(connection);
     if (fellows.isEmpty()) {
       byOrigin.remove(origin);
     }

@@ -22,7 +22,7 @@ import org.quillhouse.sync.Placement;
 /// Used once, on a thread that may block.
 final class ScatterGather {
   private static final long SECOND_TRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private record Reply(List<Integer> asked, PartialResult part) {}
 
@@ -64,7 +64,7 @@ final class ScatterGather {
     long began = System.nanoTime();
     long nextTry = began + SECOND_TRY_NANOS;
     askNextHomes(List.copyOf(wanted.keySet()));
-    while (!wanted.isEmpty() && awaited > 0 && nextTry - began <= PATIENCE_NANOS) {
+    while (!wanted.isEmpty() && awaited > 0 && nextTry - began <= TIMEOUT_NANOS) {
       Reply reply = replies.poll(nextTry - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (reply == null) {
         nextTry += SECOND_TRY_NANOS;

@@ -35,7 +35,7 @@ final class SearchRoutes {
   private final LocalSearch localSearch;
   private final NodeClient others;
   private final ArchivedStories archived;
-  private final Quota canvasses = new Quota(MAX_CANVASSES);
+  private final Quota searches = new Quota(MAX_CANVASSES);
   private final QueryCoalescer<SearchQuery, ApiResponse> shared = new QueryCoalescer<>();
 
   SearchRoutes(
@@ -60,7 +60,7 @@ final class SearchRoutes {
   }
 
   int underWay() {
-    return (int) canvasses.used();
+    return (int) searches.used();
   }
 
   private ApiResponse list(ApiRequest request) throws InterruptedException {
@@ -79,7 +79,7 @@ final class SearchRoutes {
     }
     // Refused here, or others who ask the same would be given this user's refusal.
     String user = request.user();
-    if (canvasses.heldBy(user) > 0 && !canvasses.hasRoom(user, 1)) {
+    if (searches.heldBy(user) > 0 && !searches.hasRoom(user, 1)) {
       throw HttpProblem.notNow("This user has too many searches under way.");
     }
     return await(shared.get(query, () -> begin(query, user)));
@@ -91,15 +91,15 @@ final class SearchRoutes {
   }
 
   private CompletableFuture<ApiResponse> begin(SearchQuery query, String user) {
-    if (!canvasses.tryTake(user, 1)) {
+    if (!searches.tryTake(user, 1)) {
       return CompletableFuture.failedFuture(HttpProblem.notNow("This node has too many searches."));
     }
     return CompletableFuture.supplyAsync(
-            () -> ApiResponse.json(canvass(query)), Thread::startVirtualThread)
-        .whenComplete((_, _) -> canvasses.giveBack(user, 1));
+            () -> ApiResponse.json(scatterGather(query)), Thread::startVirtualThread)
+        .whenComplete((_, _) -> searches.giveBack(user, 1));
   }
 
-  private SearchResult canvass(SearchQuery query) {
+  private SearchResult scatterGather(SearchQuery query) {
     try {
       Outlook outlook = core.ask(this::outlook);
       List<ShardStatus> shards = outlook.shards();

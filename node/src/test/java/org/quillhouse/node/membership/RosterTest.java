@@ -11,11 +11,11 @@ import org.quillhouse.sync.Member;
 class RosterTest {
   private static final Member OLD = new Member("old", "a", "http://127.0.0.1:7400");
   private static final Member HEIR = new Member("heir", "a", "http://127.0.0.1:7410");
-  private static final Roster BACKUP = new Roster(List.of()).withKeeper(OLD);
+  private static final Roster BACKUP = new Roster(List.of()).withZooKeeperHost(OLD);
 
   @Test
   void aBackupCannotBringARetiredNodeBack() {
-    Roster now = BACKUP.withKeeper(HEIR).with(OLD, Standing.RETIRED);
+    Roster now = BACKUP.withZooKeeperHost(HEIR).with(OLD, Standing.RETIRED);
 
     assertThat(BACKUP.merge(now)).isEqualTo(now.merge(BACKUP)).isEqualTo(now);
     assertThat(now.members()).containsExactly(HEIR);
@@ -23,9 +23,9 @@ class RosterTest {
 
   @Test
   void aRetiringNodeGivesUpZooKeeperAtOnceAndItsPlaceOnlyLater() {
-    Roster now = BACKUP.withKeeper(HEIR).with(OLD, Standing.RETIRING);
+    Roster now = BACKUP.withZooKeeperHost(HEIR).with(OLD, Standing.RETIRING);
 
-    assertThat(now.keepers()).containsExactly(HEIR);
+    assertThat(now.zooKeeperHosts()).containsExactly(HEIR);
     assertThat(now.members()).containsExactly(HEIR, OLD);
   }
 

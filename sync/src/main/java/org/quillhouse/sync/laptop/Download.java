@@ -23,7 +23,7 @@ final class Download {
 
   private final Clock clock;
   private final NodeConnection session;
-  private final int link;
+  private final int subscriptionId;
   private final LocalStory localStory;
   private final ArrayDeque<byte[]> waiting = new ArrayDeque<>(0);
 
@@ -32,10 +32,10 @@ final class Download {
 
   private long bytes;
 
-  Download(Clock clock, NodeConnection session, int link, LocalStory localStory) {
+  Download(Clock clock, NodeConnection session, int subscriptionId, LocalStory localStory) {
     this.clock = clock;
     this.session = session;
-    this.link = link;
+    this.subscriptionId = subscriptionId;
     this.localStory = localStory;
   }
 
@@ -83,8 +83,8 @@ final class Download {
   }
 
   /// A slice for each turn of a thread whose turns are long would starve the download.
-  private void goOnAfter(long restMillis) {
-    if (restMillis > LONG_TURN_MILLIS) {
+  private void goOnAfter(long delayMillis) {
+    if (delayMillis > LONG_TURN_MILLIS) {
       finish();
     } else {
       goOn();
@@ -111,6 +111,6 @@ final class Download {
 
   /// Before a chunk is applied, so that the next one travels meanwhile.
   private void askForMore() {
-    session.askToCatchUp(new Request.More(link));
+    session.askToCatchUp(new Request.More(subscriptionId));
   }
 }

@@ -48,7 +48,7 @@ final class LocalStory {
 
   private @Nullable Subscription subscription;
   private @Nullable StoryWatcher watcher;
-  private byte @Nullable [] whereabouts;
+  private byte @Nullable [] presenceBytes;
   private boolean loaded;
   private long unchangedSinceMillis;
 
@@ -116,16 +116,16 @@ final class LocalStory {
     return watcher != null;
   }
 
-  void here(byte[] newWhereabouts) {
-    whereabouts = newWhereabouts;
+  void here(byte[] newPresenceBytes) {
+    presenceBytes = newPresenceBytes;
     if (subscription != null) {
-      subscription.announce(newWhereabouts);
+      subscription.announce(newPresenceBytes);
     }
   }
 
   void leave() {
     watcher = null;
-    whereabouts = null;
+    presenceBytes = null;
   }
 
   /// Makes the edit that `make` applies to the replica, and returns its number.
@@ -154,15 +154,15 @@ final class LocalStory {
     return stored.recordTyped(parts);
   }
 
-  void linkTo(NodeConnection session) {
+  void subscribe(NodeConnection session) {
     subscription = new Subscription(context, session, this);
-    if (whereabouts != null) {
-      subscription.announce(whereabouts);
+    if (presenceBytes != null) {
+      subscription.announce(presenceBytes);
     }
   }
 
   /// @param tellNode false if the node already knows
-  void unlink(boolean tellNode) {
+  void unsubscribe(boolean tellNode) {
     if (subscription != null) {
       subscription.end(tellNode);
       subscription = null;
@@ -204,13 +204,13 @@ final class LocalStory {
       return false;
     }
     NodeConnection session = subscription.session();
-    unlink(true);
+    unsubscribe(true);
     CurrentAuthor current = owner.authorOf(story);
     current.giveUp();
     Author author = current.forNextEdit(stored::stepsOf);
     stored.rebase(step, author, this::offerNow);
     current.onMade(stored.stepsOf(author));
-    linkTo(session);
+    subscribe(session);
     return true;
   }
 
@@ -224,9 +224,9 @@ final class LocalStory {
     owner.onChange(this);
   }
 
-  void onCompany(List<Presence> presences) {
+  void onPresences(List<Presence> presences) {
     if (watcher != null) {
-      watcher.onCompany(presences);
+      watcher.onPresences(presences);
     }
   }
 

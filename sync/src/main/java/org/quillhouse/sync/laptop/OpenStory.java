@@ -97,11 +97,11 @@ public final class OpenStory {
   }
 
   /// Tells the others where the user is, and asks to hear where they are.
-  public void here(byte[] whereabouts) {
-    if (whereabouts.length == 0 || whereabouts.length > Protocol.MAX_WHEREABOUTS_BYTES) {
+  public void here(byte[] presenceBytes) {
+    if (presenceBytes.length == 0 || presenceBytes.length > Protocol.MAX_PRESENCE_BYTES) {
       throw new IllegalArgumentException("whereabouts are 1 to 400 bytes");
     }
-    open().here(whereabouts.clone());
+    open().here(presenceBytes.clone());
   }
 
   /// Unsaved edits are still sent.

@@ -22,5 +22,5 @@ public interface StoryWatcher extends ChangeListener {
   default void onLive() {}
 
   /// Who has come, moved or gone, once [OpenStory#here] has been called.
-  default void onCompany(List<Presence> presences) {}
+  default void onPresences(List<Presence> presences) {}
 }

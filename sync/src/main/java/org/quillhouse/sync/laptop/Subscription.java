@@ -161,8 +161,8 @@ final class Subscription implements NodeConnection.Stream {
     }
   }
 
-  void announce(byte[] whereabouts) {
-    session.send(new Request.Here(number, whereabouts));
+  void announce(byte[] presenceBytes) {
+    session.send(new Request.Here(number, presenceBytes));
   }
 
   /// Offers `author`'s new steps, together with any more that are made in this turn.
@@ -208,7 +208,7 @@ final class Subscription implements NodeConnection.Stream {
   }
 
   @Override
-  public void onReply(Reply.OnLink reply) {
+  public void onReply(Reply.OnSubscription reply) {
     switch (reply) {
       case Reply.Edits(_, byte[] batch) -> {
         if (editsTable == null) {
@@ -228,8 +228,8 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.Forked(_, long nonce, int step) ->
           localStory.rebase(new Id(new Author(context.settings().user(), nonce), step));
       case Reply.Reopen _ -> {
-        localStory.unlink(false);
-        localStory.linkTo(session);
+        localStory.unsubscribe(false);
+        localStory.subscribe(session);
       }
       case Reply.Elsewhere _ -> {
         elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
@@ -238,8 +238,12 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.SignedOff _ -> {}
       case Reply.Archived archived -> onArchived(archived);
       case Reply.Nearer(_, String node) -> session.onNearer(node);
-      case Reply.Company(_, var presences) -> localStory.onCompany(presences);
-      case Reply.Report _, Reply.Durable _, Reply.Differs _, Reply.Barred _, Reply.OverLimit _ ->
+      case Reply.Presences(_, var presences) -> localStory.onPresences(presences);
+      case Reply.Report _,
+          Reply.Durable _,
+          Reply.Differs _,
+          Reply.Quarantined _,
+          Reply.OverLimit _ ->
           throw new MalformedException("a reply that is meant for nodes");
     }
   }
@@ -271,7 +275,7 @@ final class Subscription implements NodeConnection.Stream {
     if (opens) {
       opening = inFlight.getLast();
     }
-    session.failover().reviewBy(dueAtMillis + session.failover().patienceMillis());
+    session.failover().reviewBy(dueAtMillis + session.failover().timeoutMillis());
   }
 
   private long fingerprintOfTransaction(Edit first) {

@@ -21,7 +21,7 @@ final class SubscriptionSlots {
   private final Clock clock;
   private final Collection<LocalStory> localStories;
   private final Predicate<LocalStory> isAwaited;
-  private final SequencedSet<LocalStory> linked = new LinkedHashSet<>();
+  private final SequencedSet<LocalStory> subscribed = new LinkedHashSet<>();
   private final SequencedSet<LocalStory> queued = new LinkedHashSet<>();
 
   private @Nullable NodeConnection session;
@@ -39,17 +39,17 @@ final class SubscriptionSlots {
 
   /// The connection before `next` has ended.
   void moveTo(@Nullable NodeConnection next) {
-    linked.forEach(localStory -> localStory.unlink(false));
-    linked.clear();
+    subscribed.forEach(localStory -> localStory.unsubscribe(false));
+    subscribed.clear();
     queued.clear();
     session = next;
     localStories.stream()
         .filter(LocalStory::isLoaded)
         .sorted(Comparator.comparing(localStory -> !isUrgent(localStory)))
-        .forEach(this::link);
+        .forEach(this::subscribe);
   }
 
-  void link(LocalStory localStory) {
+  void subscribe(LocalStory localStory) {
     if (session == null) {
       return;
     }
@@ -57,17 +57,17 @@ final class SubscriptionSlots {
       queued.add(localStory);
       hurry();
     } else {
-      linked.add(localStory);
-      localStory.linkTo(session);
+      subscribed.add(localStory);
+      localStory.subscribe(session);
     }
   }
 
   /// `localStory` has left memory.
   void remove(LocalStory localStory) {
-    localStory.unlink(true);
+    localStory.unsubscribe(true);
     queued.remove(localStory);
-    if (linked.remove(localStory) && !queued.isEmpty()) {
-      link(queued.removeFirst());
+    if (subscribed.remove(localStory) && !queued.isEmpty()) {
+      subscribe(queued.removeFirst());
     }
   }
 
@@ -87,13 +87,13 @@ final class SubscriptionSlots {
   private void swap(Predicate<LocalStory> entitled) {
     List<LocalStory> coming = queued.stream().filter(entitled).limit(SWAPS_PER_TURN).toList();
     List<LocalStory> going =
-        linked.stream().filter(c -> c.isLive() && !isUrgent(c)).limit(coming.size()).toList();
+        subscribed.stream().filter(c -> c.isLive() && !isUrgent(c)).limit(coming.size()).toList();
     for (int i = 0; i < going.size(); i++) {
-      going.get(i).unlink(true);
-      linked.remove(going.get(i));
+      going.get(i).unsubscribe(true);
+      subscribed.remove(going.get(i));
       queued.add(going.get(i));
       queued.remove(coming.get(i));
-      link(coming.get(i));
+      subscribe(coming.get(i));
     }
     if (!queued.isEmpty() && !turnScheduled) {
       turnScheduled = true;

@@ -47,7 +47,7 @@ public final class Backups {
   }
 
   public void list(int index, Consumer<Optional<Inventory>> asker) {
-    if (!context.isReady() || !shards.get(index).vouches()) {
+    if (!context.isReady() || !shards.get(index).isInSync()) {
       asker.accept(Optional.empty());
       return;
     }

@@ -64,17 +64,17 @@ final class RepairQueue {
   void copy(
       List<String> ids,
       String peer,
-      boolean fit,
+      boolean complete,
       BooleanSupplier isWanted,
       Consumer<Boolean> done) {
     if (ids.isEmpty()) {
       done.accept(true);
       return;
     }
-    int atOnce = fit ? MISSED_STORIES_AT_ONCE : STORIES_AT_ONCE;
+    int atOnce = complete ? MISSED_STORIES_AT_ONCE : STORIES_AT_ONCE;
     var order = new Order(peer, atOnce, isWanted, done, ids.size());
     ids.forEach(story -> waiting.add(new Job(order, story)));
-    starting.ringSoon();
+    starting.runSoon();
   }
 
   private void startMore() {
@@ -106,6 +106,6 @@ final class RepairQueue {
       // Later, because this may be the middle of closing a story's links.
       context.clock().schedule(0, () -> order.done.accept(!order.failed));
     }
-    starting.ringSoon();
+    starting.runSoon();
   }
 }

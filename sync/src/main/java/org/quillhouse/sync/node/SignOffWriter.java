@@ -18,9 +18,9 @@ import org.quillhouse.text.edit.Id;
 /// The edits are by [#USER], and the statement says which editor approved.
 final class SignOffWriter {
   static final String USER = "(sign-off)";
-  private static final int PATIENCE_MILLIS = 2_500;
+  private static final int TIMEOUT_MILLIS = 2_500;
   private static final int LOOK_AGAIN_MILLIS = 10;
-  private static final int MAX_PENS = 1_024;
+  private static final int MAX_NEXT_IDS = 1_024;
 
   private final class Entry {
     private final String statement;
@@ -30,7 +30,7 @@ final class SignOffWriter {
     Entry(String statement, Consumer<Boolean> asker) {
       this.statement = statement;
       this.asker = asker;
-      context.realClock().schedule(PATIENCE_MILLIS, () -> answer(false));
+      context.realClock().schedule(TIMEOUT_MILLIS, () -> answer(false));
     }
 
     void enter(HostedStory story) {
@@ -76,7 +76,7 @@ final class SignOffWriter {
 
   /// The next step of this node's author in each story, so that versions do not grow with each
   /// sign-off.
-  private final SequencedMap<String, Id> pens = new LinkedHashMap<>();
+  private final SequencedMap<String, Id> nextIds = new LinkedHashMap<>();
 
   SignOffWriter(NodeContext context, StoryCache stories) {
     this.context = context;
@@ -93,13 +93,13 @@ final class SignOffWriter {
 
   /// A copy that has lost this author's last step gets a new author, so no id is used twice.
   private Id nextStep(HostedStory story) {
-    Id step = pens.remove(story.id());
+    Id step = nextIds.remove(story.id());
     if (step == null || story.count(step.author()) != step.number()) {
       step = new Id(new Author(USER, context.random().nextLong()), 0);
     }
-    pens.putLast(story.id(), new Id(step.author(), step.number() + 1));
-    if (pens.size() > MAX_PENS) {
-      pens.pollFirstEntry();
+    nextIds.putLast(story.id(), new Id(step.author(), step.number() + 1));
+    if (nextIds.size() > MAX_NEXT_IDS) {
+      nextIds.pollFirstEntry();
     }
     return step;
   }

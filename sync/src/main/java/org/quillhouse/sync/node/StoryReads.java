@@ -13,7 +13,7 @@ import org.quillhouse.sync.node.story.StoryCache;
 
 /// Answers requests for a story's text, each exactly once and in bounded time.
 final class StoryReads {
-  private static final int PATIENCE_MILLIS = 2_500;
+  private static final int TIMEOUT_MILLIS = 2_500;
   private static final int MAX_WAITING = 10_000;
 
   private final class Read<T> {
@@ -24,7 +24,7 @@ final class StoryReads {
       this.asker = asker;
       waiting++;
       // On the clock that goes on after a failure, so that an answer always comes.
-      context.realClock().schedule(PATIENCE_MILLIS, () -> answer(new ReadResult.NotNow<>()));
+      context.realClock().schedule(TIMEOUT_MILLIS, () -> answer(new ReadResult.NotNow<>()));
     }
 
     void answer(ReadResult<T> result) {
@@ -42,7 +42,7 @@ final class StoryReads {
       answer(exists ? new ReadResult.Found<>(content) : new ReadResult.NoSuchStory<>());
     }
 
-    void passGate(HostedStory story, Function<HostedStory, T> part) {
+    void awaitReadQuorum(HostedStory story, Function<HostedStory, T> part) {
       if (asker != null) {
         withdraw = story.whenCurrent(() -> answer(story.saved().weight() > 0, part.apply(story)));
       }
@@ -64,7 +64,7 @@ final class StoryReads {
   <T> void saved(String id, Function<HostedStory, T> part, Consumer<ReadResult<T>> asker) {
     if (admits(asker)) {
       var read = new Read<>(asker);
-      stories.with(id, () -> read.asker != null, story -> read.passGate(story, part));
+      stories.with(id, () -> read.asker != null, story -> read.awaitReadQuorum(story, part));
     }
   }
 

@@ -4,13 +4,13 @@ import java.util.Comparator;
 
 /// How far a node's disk has got. Peers remember it, and so notice a disk that has gone back (R11).
 ///
-/// @param run rises with each start of the node
+/// @param incarnation rises with each start of the node
 /// @param writes the durable writes of stories in that run
-public record DiskProgress(long run, long writes) implements Comparable<DiskProgress> {
+public record DiskProgress(long incarnation, long writes) implements Comparable<DiskProgress> {
   public static final DiskProgress NONE = new DiskProgress(0, 0);
 
   private static final Comparator<DiskProgress> ORDER =
-      Comparator.comparingLong(DiskProgress::run).thenComparingLong(DiskProgress::writes);
+      Comparator.comparingLong(DiskProgress::incarnation).thenComparingLong(DiskProgress::writes);
 
   @Override
   public int compareTo(DiskProgress other) {

@@ -34,8 +34,8 @@ public final class Protocol {
   /// No batch may decode to more than this.
   public static final int MAX_BATCH_WEIGHT = 1 << 20;
 
-  public static final int MAX_LINKS_PER_LAPTOP = 1024;
-  public static final int MAX_WHEREABOUTS_BYTES = 400;
+  public static final int MAX_SUBSCRIPTIONS_PER_LAPTOP = 1024;
+  public static final int MAX_PRESENCE_BYTES = 400;
 
   /// A node is never silent to a laptop for longer than this.
   public static final int HEARTBEAT_MILLIS = 400;

@@ -10,8 +10,8 @@ import org.quillhouse.text.history.Version;
 /// What the node that was dialled says. A field named `placement` is a [Placement#fingerprint].
 public sealed interface Reply {
   /// A reply about one open story. One for a link that has been closed is ignored.
-  sealed interface OnLink extends Reply {
-    int link();
+  sealed interface OnSubscription extends Reply {
+    int subscriptionId();
   }
 
   /// A reply that a laptop never gets.
@@ -29,23 +29,24 @@ public sealed interface Reply {
   record Pong(long id) implements Reply {}
 
   /// Where a laptop had best go if this node fails it.
-  record Homes(int link, List<String> names) implements OnLink {}
+  record Homes(int subscriptionId, List<String> names) implements OnSubscription {}
 
   /// Saved edits that the asker lacked, as a standalone batch. Each is answered with
   /// [Request.More].
   ///
   /// @param remainingWeight roughly how much is still to come, for a progress bar
   /// @param page whether `batch` is one of the sender's pages, which a node may keep as its own
-  record Chunk(int link, long remainingWeight, boolean page, byte[] batch) implements OnLink {}
+  record Chunk(int subscriptionId, long remainingWeight, boolean page, byte[] batch)
+      implements OnSubscription {}
 
   /// The asker has caught up. From here on it gets [Edits], whose table starts as `authors`.
-  record Live(int link, List<Author> authors) implements OnLink {}
+  record Live(int subscriptionId, List<Author> authors) implements OnSubscription {}
 
   /// Edits that have just been saved.
-  record Edits(int link, byte[] batch) implements OnLink {}
+  record Edits(int subscriptionId, byte[] batch) implements OnSubscription {}
 
   /// The acknowledgement: how far authors of the laptop's own user are saved.
-  record Saved(int link, List<Ack> acks) implements OnLink {}
+  record Saved(int subscriptionId, List<Ack> acks) implements OnSubscription {}
 
   record Ack(long nonce, int count) {}
 
@@ -53,47 +54,50 @@ public sealed interface Reply {
   /// one offer. They are only in its memory, so this says where to go on, and nothing about saving.
   ///
   /// @param graceMillis how much longer than usual a transaction this large may take to be saved
-  record Receipt(int link, long nonce, int count, int graceMillis) implements OnLink {}
+  record Receipt(int subscriptionId, long nonce, int count, int graceMillis)
+      implements OnSubscription {}
 
   /// Some offered edits were not taken. The sender still has them.
-  record Refused(int link, boolean retryable, String reason) implements OnLink {}
+  record Refused(int subscriptionId, boolean retryable, String reason) implements OnSubscription {}
 
   /// The node has closed the link, and the asker should open another.
-  record Reopen(int link) implements OnLink {}
+  record Reopen(int subscriptionId) implements OnSubscription {}
 
   /// The node cannot reach two homes of the story. The link stays, but another node may do better.
-  record Elsewhere(int link) implements OnLink {}
+  record Elsewhere(int subscriptionId) implements OnSubscription {}
 
   /// The story's sign-offs have changed. It is only a hint: HTTP says what they are.
-  record SignedOff(int link) implements OnLink {}
+  record SignedOff(int subscriptionId) implements OnSubscription {}
 
   /// The story would be saved and seen sooner, and at less cost, on this node. It is only advice.
-  record Nearer(int link, String node) implements OnLink {}
+  record Nearer(int subscriptionId, String node) implements OnSubscription {}
 
   /// An operator has archived the story, and it takes no more edits. Unless it is `readable`, as it
   /// is to admins, the link is gone.
-  record Archived(int link, String successor, boolean readable) implements OnLink {}
+  record Archived(int subscriptionId, String successor, boolean readable)
+      implements OnSubscription {}
 
   /// What the laptop has for this step of its user's author will never be saved, and nor will the
   /// steps after it. Those before it are saved.
-  record Forked(int link, long nonce, int number) implements OnLink {}
+  record Forked(int subscriptionId, long nonce, int number) implements OnSubscription {}
 
   /// Who has come, moved or gone.
-  record Company(int link, List<Presence> presences) implements OnLink {}
+  record Presences(int subscriptionId, List<Presence> presences) implements OnSubscription {}
 
   /// Answers a [Request.Greet].
   ///
   /// @param remembered how far the asker's disk had got when this node last heard
-  record Greeted(long run, DiskProgress remembered, List<Placement> placements) implements ToNode {}
+  record Greeted(long incarnation, DiskProgress remembered, List<Placement> placements)
+      implements ToNode {}
 
   /// Answers a node's [Request.Ping], unless this node's disk is stuck.
-  record Pulse(DiskProgress progress) implements ToNode {}
+  record Heartbeat(DiskProgress progress) implements ToNode {}
 
   record Moved(List<Placement> placements) implements ToNode {}
 
   /// The sender's disk says that `node` has started this run (R15). It goes to every node, `node`
   /// included, ahead of any reply that may rest on what the new run has done.
-  record Started(String node, long run) implements ToNode {}
+  record Started(String node, long incarnation) implements ToNode {}
 
   /// All that this node has saved or has on its disk of a story, and what its word is worth.
   ///
@@ -104,42 +108,44 @@ public sealed interface Reply {
   /// @param disputed the same, for authors whose edits may never be saved
   /// @param pledged how far it has pledged any of those
   record Report(
-      int link,
+      int subscriptionId,
       long probe,
       long placement,
-      Completeness standing,
-      boolean vouches,
+      Completeness completeness,
+      boolean inSync,
       int laptops,
       Version saved,
       List<Vote> unsaved,
       List<Vote> disputed,
       List<Vote> pledged)
-      implements OnLink, ToNode {}
+      implements OnSubscription, ToNode {}
 
   /// A vouching home's word that its disk has these authors' edits (R5).
   ///
   /// @param pledged whether it will give them up for none but saved ones, or only votes for them
-  record Durable(int link, long placement, boolean pledged, List<Vote> votes)
-      implements OnLink, ToNode {}
+  record Durable(int subscriptionId, long placement, boolean pledged, List<Vote> votes)
+      implements OnSubscription, ToNode {}
 
-  /// A vouching home's answer to [Request.Bar]: it has `count` steps of the author, all saved, and
-  /// will vote for no more.
-  record Barred(int link, Author author, int count) implements OnLink, ToNode {}
+  /// A vouching home's answer to [Request.Quarantine]: it has `count` steps of the author, all
+  /// saved, and will vote for no more.
+  record Quarantined(int subscriptionId, Author author, int count)
+      implements OnSubscription, ToNode {}
 
   record Vote(Author author, int count, long checksum) {}
 
   /// This node has other content than was offered for the step `number` of `author`, or bars it.
-  record Differs(int link, Author author, int number) implements OnLink, ToNode {}
+  record Differs(int subscriptionId, Author author, int number) implements OnSubscription, ToNode {}
 
   /// The steps of `author` from `number` on do not fit in their user's share of the story.
-  record OverLimit(int link, Author author, int number, String reason) implements OnLink, ToNode {}
+  record OverLimit(int subscriptionId, Author author, int number, String reason)
+      implements OnSubscription, ToNode {}
 
   record Summaries(List<Summary> shards) implements ToNode {}
 
   /// How one shard stands.
   ///
   /// @param buckets the digest of each bucket, or none if the whole shard matches the asker's
-  record Summary(int shard, long placement, Completeness standing, List<Long> buckets) {}
+  record Summary(int shard, long placement, Completeness completeness, List<Long> buckets) {}
 
   record Listing(int shard, int bucket, List<StoryDigest> stories) implements ToNode {}
 

@@ -11,15 +11,14 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.protocol.Reply.Ack;
 import org.quillhouse.sync.protocol.Reply.Archived;
-import org.quillhouse.sync.protocol.Reply.Barred;
 import org.quillhouse.sync.protocol.Reply.Chunk;
-import org.quillhouse.sync.protocol.Reply.Company;
 import org.quillhouse.sync.protocol.Reply.Differs;
 import org.quillhouse.sync.protocol.Reply.Durable;
 import org.quillhouse.sync.protocol.Reply.Edits;
 import org.quillhouse.sync.protocol.Reply.Elsewhere;
 import org.quillhouse.sync.protocol.Reply.Forked;
 import org.quillhouse.sync.protocol.Reply.Greeted;
+import org.quillhouse.sync.protocol.Reply.Heartbeat;
 import org.quillhouse.sync.protocol.Reply.Holds;
 import org.quillhouse.sync.protocol.Reply.Homes;
 import org.quillhouse.sync.protocol.Reply.Listing;
@@ -29,7 +28,8 @@ import org.quillhouse.sync.protocol.Reply.Moved;
 import org.quillhouse.sync.protocol.Reply.Nearer;
 import org.quillhouse.sync.protocol.Reply.OverLimit;
 import org.quillhouse.sync.protocol.Reply.Pong;
-import org.quillhouse.sync.protocol.Reply.Pulse;
+import org.quillhouse.sync.protocol.Reply.Presences;
+import org.quillhouse.sync.protocol.Reply.Quarantined;
 import org.quillhouse.sync.protocol.Reply.Receipt;
 import org.quillhouse.sync.protocol.Reply.Refused;
 import org.quillhouse.sync.protocol.Reply.Rejected;
@@ -58,9 +58,9 @@ public final class ReplyCodec {
   private ReplyCodec() {}
 
   /// The bytes of a reply that was encoded for link 0, for another link.
-  public static byte[] forLink(int link, byte[] reply) {
+  public static byte[] forSubscription(int subscriptionId, byte[] reply) {
     var out = new ByteWriter();
-    begin(out, reply[0], link);
+    begin(out, reply[0], subscriptionId);
     byte[] head = out.toBytes();
     byte[] whole = Arrays.copyOf(head, head.length + reply.length - 2);
     System.arraycopy(reply, 2, whole, head.length, reply.length - 2);
@@ -70,12 +70,12 @@ public final class ReplyCodec {
   public static byte[] encode(Reply reply) {
     var out = new ByteWriter();
     switch (reply) {
-      case Edits(int link, byte[] batch) -> {
-        begin(out, 7, link);
+      case Edits(int subscriptionId, byte[] batch) -> {
+        begin(out, 7, subscriptionId);
         out.writeBytes(batch);
       }
-      case Saved(int link, var acks) -> {
-        begin(out, 8, link);
+      case Saved(int subscriptionId, var acks) -> {
+        begin(out, 8, subscriptionId);
         writeList(out, acks, ReplyCodec::writeAck);
       }
       case Welcome(String node, String user, UserRole role, var members) -> {
@@ -95,69 +95,69 @@ public final class ReplyCodec {
         out.writeString(reason);
       }
       case Pong(long id) -> begin(out, 3, id);
-      case Homes(int link, var names) -> {
-        begin(out, 4, link);
+      case Homes(int subscriptionId, var names) -> {
+        begin(out, 4, subscriptionId);
         writeList(out, names, ByteWriter::writeString);
       }
-      case Chunk(int link, long remainingWeight, boolean page, byte[] batch) -> {
-        begin(out, 5, link);
+      case Chunk(int subscriptionId, long remainingWeight, boolean page, byte[] batch) -> {
+        begin(out, 5, subscriptionId);
         out.writeVarint(remainingWeight);
         out.writeBoolean(page);
         out.writeBytes(batch);
       }
-      case Live(int link, var authors) -> {
-        begin(out, 6, link);
+      case Live(int subscriptionId, var authors) -> {
+        begin(out, 6, subscriptionId);
         writeList(out, authors, ByteWriter::writeAuthor);
       }
-      case Refused(int link, boolean retryable, String reason) -> {
-        begin(out, 9, link);
+      case Refused(int subscriptionId, boolean retryable, String reason) -> {
+        begin(out, 9, subscriptionId);
         out.writeBoolean(retryable);
         out.writeString(reason);
       }
-      case Reopen(int link) -> begin(out, 10, link);
-      case Elsewhere(int link) -> begin(out, 11, link);
-      case SignedOff(int link) -> begin(out, 48, link);
-      case Archived(int link, String successor, boolean readable) -> {
-        begin(out, 19, link);
+      case Reopen(int subscriptionId) -> begin(out, 10, subscriptionId);
+      case Elsewhere(int subscriptionId) -> begin(out, 11, subscriptionId);
+      case SignedOff(int subscriptionId) -> begin(out, 48, subscriptionId);
+      case Archived(int subscriptionId, String successor, boolean readable) -> {
+        begin(out, 19, subscriptionId);
         out.writeString(successor);
         out.writeBoolean(readable);
       }
-      case Nearer(int link, String node) -> {
-        begin(out, 13, link);
+      case Nearer(int subscriptionId, String node) -> {
+        begin(out, 13, subscriptionId);
         out.writeString(node);
       }
-      case Receipt(int link, long nonce, int count, int graceMillis) -> {
-        begin(out, 16, link);
+      case Receipt(int subscriptionId, long nonce, int count, int graceMillis) -> {
+        begin(out, 16, subscriptionId);
         out.writeLong(nonce);
         out.writeVarint(count);
         out.writeVarint(graceMillis);
       }
-      case Forked(int link, long nonce, int number) -> {
-        begin(out, 17, link);
+      case Forked(int subscriptionId, long nonce, int number) -> {
+        begin(out, 17, subscriptionId);
         out.writeLong(nonce);
         out.writeVarint(number);
       }
-      case Barred(int link, var author, int count) -> {
-        begin(out, 42, link);
+      case Quarantined(int subscriptionId, var author, int count) -> {
+        begin(out, 42, subscriptionId);
         out.writeAuthor(author);
         out.writeVarint(count);
       }
-      case Company(int link, var presences) -> {
-        begin(out, 12, link);
+      case Presences(int subscriptionId, var presences) -> {
+        begin(out, 12, subscriptionId);
         writeList(out, presences, ValueCodecs::writePresence);
       }
-      case Greeted(long run, DiskProgress remembered, var placements) -> {
+      case Greeted(long incarnation, DiskProgress remembered, var placements) -> {
         out.writeByte(32);
-        out.writeVarint(run);
+        out.writeVarint(incarnation);
         ValueCodecs.writeProgress(out, remembered);
         writeList(out, placements, ValueCodecs::writePlacement);
       }
-      case Started(String node, long run) -> {
+      case Started(String node, long incarnation) -> {
         out.writeByte(41);
         out.writeString(node);
-        out.writeVarint(run);
+        out.writeVarint(incarnation);
       }
-      case Pulse(DiskProgress progress) -> {
+      case Heartbeat(DiskProgress progress) -> {
         out.writeByte(33);
         ValueCodecs.writeProgress(out, progress);
       }
@@ -166,30 +166,30 @@ public final class ReplyCodec {
         writeList(out, placements, ValueCodecs::writePlacement);
       }
       case Report report -> {
-        begin(out, 35, report.link());
+        begin(out, 35, report.subscriptionId());
         out.writeVarint(report.probe());
         out.writeLong(report.placement());
-        out.writeVarint(report.standing().ordinal());
-        out.writeBoolean(report.vouches());
+        out.writeVarint(report.completeness().ordinal());
+        out.writeBoolean(report.inSync());
         out.writeVarint(report.laptops());
         report.saved().write(out);
         writeList(out, report.unsaved(), ReplyCodec::writeVote);
         writeList(out, report.disputed(), ReplyCodec::writeVote);
         writeList(out, report.pledged(), ReplyCodec::writeVote);
       }
-      case Durable(int link, long placement, boolean pledged, var votes) -> {
-        begin(out, 36, link);
+      case Durable(int subscriptionId, long placement, boolean pledged, var votes) -> {
+        begin(out, 36, subscriptionId);
         out.writeLong(placement);
         out.writeBoolean(pledged);
         writeList(out, votes, ReplyCodec::writeVote);
       }
-      case Differs(int link, var author, int number) -> {
-        begin(out, 37, link);
+      case Differs(int subscriptionId, var author, int number) -> {
+        begin(out, 37, subscriptionId);
         out.writeAuthor(author);
         out.writeVarint(number);
       }
-      case OverLimit(int link, var author, int number, String reason) -> {
-        begin(out, 49, link);
+      case OverLimit(int subscriptionId, var author, int number, String reason) -> {
+        begin(out, 49, subscriptionId);
         out.writeAuthor(author);
         out.writeVarint(number);
         out.writeString(reason);
@@ -235,7 +235,7 @@ public final class ReplyCodec {
           case 9 -> new Refused(in.readInt(), in.readBoolean(), in.readString());
           case 10 -> new Reopen(in.readInt());
           case 11 -> new Elsewhere(in.readInt());
-          case 12 -> new Company(in.readInt(), readList(in, ValueCodecs::readPresence));
+          case 12 -> new Presences(in.readInt(), readList(in, ValueCodecs::readPresence));
           case 13 -> new Nearer(in.readInt(), in.readString());
           case 14 -> new Members(readList(in, ValueCodecs::readMember));
           case 16 -> new Receipt(in.readInt(), in.readLong(), in.readInt(), in.readInt());
@@ -246,7 +246,7 @@ public final class ReplyCodec {
                   in.readVarint(),
                   ValueCodecs.readProgress(in),
                   readList(in, ValueCodecs::readPlacement));
-          case 33 -> new Pulse(ValueCodecs.readProgress(in));
+          case 33 -> new Heartbeat(ValueCodecs.readProgress(in));
           case 34 -> new Moved(readList(in, ValueCodecs::readPlacement));
           case 35 ->
               new Report(
@@ -276,7 +276,7 @@ public final class ReplyCodec {
                   readList(in, ReplyCodec::readStoryDigest));
           case 40 -> new Holds(readShard(in), in.readLong());
           case 41 -> new Started(in.readString(), in.readVarint());
-          case 42 -> new Barred(in.readInt(), in.readAuthor(), in.readInt());
+          case 42 -> new Quarantined(in.readInt(), in.readAuthor(), in.readInt());
           case 48 -> new SignedOff(in.readInt());
           default -> throw new MalformedException("unknown kind of reply: " + kind);
         };
@@ -306,7 +306,7 @@ public final class ReplyCodec {
   private static void writeSummary(ByteWriter out, Summary summary) {
     out.writeVarint(summary.shard());
     out.writeLong(summary.placement());
-    out.writeVarint(summary.standing().ordinal());
+    out.writeVarint(summary.completeness().ordinal());
     writeList(out, summary.buckets(), ByteWriter::writeLong);
   }
 

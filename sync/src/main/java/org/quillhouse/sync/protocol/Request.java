@@ -9,8 +9,8 @@ import org.quillhouse.text.history.Version;
 public sealed interface Request {
   /// A request about one open story. The asker numbers its links, and never reuses a number on a
   /// connection.
-  sealed interface OnLink extends Request {
-    int link();
+  sealed interface OnSubscription extends Request {
+    int subscriptionId();
   }
 
   /// A request that a laptop may not make.
@@ -22,64 +22,67 @@ public sealed interface Request {
   record Ping(long id) implements Request {}
 
   /// Asks for the saved edits that `version` lacks, and then for each one as it is saved.
-  record Open(int link, String story, Version version) implements OnLink {}
+  record Open(int subscriptionId, String story, Version version) implements OnSubscription {}
 
-  record Close(int link) implements OnLink {}
+  record Close(int subscriptionId) implements OnSubscription {}
 
   /// Makes room for one more [Reply.Chunk].
-  record More(int link) implements OnLink {}
+  record More(int subscriptionId) implements OnSubscription {}
 
   /// A laptop's edits, to be saved.
   ///
   /// @param standalone whether `batch` names its own authors, or adds to the link's table
-  record Offer(int link, boolean standalone, byte[] batch) implements OnLink {}
+  record Offer(int subscriptionId, boolean standalone, byte[] batch) implements OnSubscription {}
 
   /// Comes before the first of the offers that a large transaction takes.
   ///
   /// @param fingerprint of all of it, made in any way that the laptop keeps to. An unfinished
   ///   upload is taken up only with the same one, since its parts are then not sent again to be
   ///   compared.
-  record Upload(int link, long fingerprint) implements OnLink {}
+  record Upload(int subscriptionId, long fingerprint) implements OnSubscription {}
 
   /// Says where the user is in the story, and asks to hear where the others are.
-  record Here(int link, byte[] whereabouts) implements OnLink {}
+  record Here(int subscriptionId, byte[] presenceBytes) implements OnSubscription {}
 
   /// Edits that a node has taken in, and passes on to a home to be saved.
   ///
   /// @param batch standalone
   /// @param checksums for each edit, the sender's checksum of its author's steps up to its end
-  record Forward(int link, byte[] batch, List<Long> checksums) implements OnLink, FromNode {}
+  record Forward(int subscriptionId, byte[] batch, List<Long> checksums)
+      implements OnSubscription, FromNode {}
 
   /// Says that two homes have voted for these steps, and asks the receiver to pledge them (R5).
   ///
   /// @param batch standalone: the steps themselves, if the receiver may have others, and then there
   ///   is one vote; otherwise no edits
-  record Second(int link, long placement, List<Reply.Vote> votes, byte[] batch)
-      implements OnLink, FromNode {}
+  record Second(int subscriptionId, long placement, List<Reply.Vote> votes, byte[] batch)
+      implements OnSubscription, FromNode {}
 
   /// Asks a home to vote for no more steps of an author that has given one id two contents (R5).
-  record Bar(int link, Author author) implements OnLink, FromNode {}
+  record Quarantine(int subscriptionId, Author author) implements OnSubscription, FromNode {}
 
   /// A node's first message.
   ///
-  /// @param run of the sender, as in its [DiskProgress]
+  /// @param incarnation of the sender, as in its [DiskProgress]
   /// @param remembered how far the greeted node's disk had got, as the sender remembers
-  record Greet(int protocol, Member from, long run, DiskProgress remembered) implements FromNode {}
+  record Greet(int protocol, Member from, long incarnation, DiskProgress remembered)
+      implements FromNode {}
 
   /// Asks for a [Reply.Report].
   ///
   /// @param urgent whether a person is waiting, so that a home that does not vouch for the story
   ///   yet should catch up on it before the rest of its shard
-  record Probe(int link, long id, boolean urgent) implements OnLink, FromNode {}
+  record Probe(int subscriptionId, long id, boolean urgent) implements OnSubscription, FromNode {}
 
   /// Says whether anybody is waiting at the asker. Until it says so, votes and edits may come late.
-  record Pace(int link, boolean hurried) implements OnLink, FromNode {}
+  record Pace(int subscriptionId, boolean awaited) implements OnSubscription, FromNode {}
 
   /// A guest says that `user`, whose edits it is about to offer, has an editor's token.
-  record Editor(int link, String user) implements OnLink, FromNode {}
+  record Editor(int subscriptionId, String user) implements OnSubscription, FromNode {}
 
   /// Passes on the [Here] of the asker's laptops.
-  record Announce(int link, List<Presence> presences) implements OnLink, FromNode {}
+  record Announce(int subscriptionId, List<Presence> presences)
+      implements OnSubscription, FromNode {}
 
   /// Asks for a [Reply.Summary] of each shard, giving the asker's own digest of it.
   record Compare(List<ShardDigest> shards) implements FromNode {}

@@ -6,7 +6,6 @@ import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.protocol.Request.Announce;
-import org.quillhouse.sync.protocol.Request.Bar;
 import org.quillhouse.sync.protocol.Request.Close;
 import org.quillhouse.sync.protocol.Request.Compare;
 import org.quillhouse.sync.protocol.Request.Editor;
@@ -22,6 +21,7 @@ import org.quillhouse.sync.protocol.Request.Open;
 import org.quillhouse.sync.protocol.Request.Pace;
 import org.quillhouse.sync.protocol.Request.Ping;
 import org.quillhouse.sync.protocol.Request.Probe;
+import org.quillhouse.sync.protocol.Request.Quarantine;
 import org.quillhouse.sync.protocol.Request.Second;
 import org.quillhouse.sync.protocol.Request.ShardDigest;
 import org.quillhouse.sync.protocol.Request.TellSignedOff;
@@ -43,61 +43,61 @@ public final class RequestCodec {
         out.writeString(token);
       }
       case Ping(long id) -> begin(out, 2, id);
-      case Open(int link, String story, Version version) -> {
-        begin(out, 3, link);
+      case Open(int subscriptionId, String story, Version version) -> {
+        begin(out, 3, subscriptionId);
         out.writeString(story);
         version.write(out);
       }
-      case Close(int link) -> begin(out, 4, link);
-      case More(int link) -> begin(out, 5, link);
-      case Offer(int link, boolean standalone, byte[] batch) -> {
-        begin(out, standalone ? 7 : 6, link);
+      case Close(int subscriptionId) -> begin(out, 4, subscriptionId);
+      case More(int subscriptionId) -> begin(out, 5, subscriptionId);
+      case Offer(int subscriptionId, boolean standalone, byte[] batch) -> {
+        begin(out, standalone ? 7 : 6, subscriptionId);
         out.writeBytes(batch);
       }
-      case Upload(int link, long fingerprint) -> {
-        begin(out, 12, link);
+      case Upload(int subscriptionId, long fingerprint) -> {
+        begin(out, 12, subscriptionId);
         out.writeLong(fingerprint);
       }
-      case Here(int link, byte[] whereabouts) -> {
-        begin(out, 8, link);
-        out.writeBytes(whereabouts);
+      case Here(int subscriptionId, byte[] presenceBytes) -> {
+        begin(out, 8, subscriptionId);
+        out.writeBytes(presenceBytes);
       }
-      case Second(int link, long placement, var votes, byte[] batch) -> {
-        begin(out, 39, link);
+      case Second(int subscriptionId, long placement, var votes, byte[] batch) -> {
+        begin(out, 39, subscriptionId);
         out.writeLong(placement);
         writeList(out, votes, ReplyCodec::writeVote);
         out.writeBytes(batch);
       }
-      case Forward(int link, byte[] batch, var checksums) -> {
-        begin(out, 41, link);
+      case Forward(int subscriptionId, byte[] batch, var checksums) -> {
+        begin(out, 41, subscriptionId);
         out.writeBytes(batch);
         writeList(out, checksums, ByteWriter::writeLong);
       }
-      case Bar(int link, var author) -> {
-        begin(out, 40, link);
+      case Quarantine(int subscriptionId, var author) -> {
+        begin(out, 40, subscriptionId);
         out.writeAuthor(author);
       }
-      case Greet(int protocol, var from, long run, var remembered) -> {
+      case Greet(int protocol, var from, long incarnation, var remembered) -> {
         begin(out, 32, protocol);
         ValueCodecs.writeMember(out, from);
-        out.writeVarint(run);
+        out.writeVarint(incarnation);
         ValueCodecs.writeProgress(out, remembered);
       }
-      case Probe(int link, long id, boolean urgent) -> {
-        begin(out, 33, link);
+      case Probe(int subscriptionId, long id, boolean urgent) -> {
+        begin(out, 33, subscriptionId);
         out.writeVarint(id);
         out.writeBoolean(urgent);
       }
-      case Pace(int link, boolean hurried) -> {
-        begin(out, 38, link);
+      case Pace(int subscriptionId, boolean hurried) -> {
+        begin(out, 38, subscriptionId);
         out.writeBoolean(hurried);
       }
-      case Editor(int link, String user) -> {
-        begin(out, 49, link);
+      case Editor(int subscriptionId, String user) -> {
+        begin(out, 49, subscriptionId);
         out.writeString(user);
       }
-      case Announce(int link, var presences) -> {
-        begin(out, 34, link);
+      case Announce(int subscriptionId, var presences) -> {
+        begin(out, 34, subscriptionId);
         writeList(out, presences, ValueCodecs::writePresence);
       }
       case Compare(var shards) -> {
@@ -150,7 +150,7 @@ public final class RequestCodec {
           case 39 ->
               new Second(
                   in.readInt(), in.readLong(), readList(in, ReplyCodec::readVote), in.readBytes());
-          case 40 -> new Bar(in.readInt(), in.readAuthor());
+          case 40 -> new Quarantine(in.readInt(), in.readAuthor());
           case 41 -> new Forward(in.readInt(), in.readBytes(), readList(in, ByteReader::readLong));
           case 47 -> new TellSignedOff(in.readString());
           case 49 -> new Editor(in.readInt(), in.readString());

@@ -64,7 +64,7 @@ public final class ValueCodecs {
   }
 
   public static void writeProgress(ByteWriter out, DiskProgress progress) {
-    out.writeVarint(progress.run());
+    out.writeVarint(progress.incarnation());
     out.writeVarint(progress.writes());
   }
 
@@ -76,7 +76,7 @@ public final class ValueCodecs {
     out.writeLong(presence.key());
     out.writeVarint(presence.revision());
     out.writeString(presence.user());
-    out.writeBytes(presence.whereabouts());
+    out.writeBytes(presence.presenceBytes());
   }
 
   static Presence readPresence(ByteReader in) {

@@ -57,7 +57,7 @@ class LaptopKeepsEditsTest {
     node.say(new Reply.Reopen(1));
 
     assertThat(node.heard)
-        .filteredOn(request -> request instanceof Request.Open open && open.link() == 2)
+        .filteredOn(request -> request instanceof Request.Open open && open.subscriptionId() == 2)
         .singleElement()
         .matches(open -> RequestCodec.encode(open).length < Protocol.MAX_REQUEST_BYTES)
         .matches(open -> ((Request.Open) open).version().count(own) == 1);

@@ -61,7 +61,7 @@ class GoldenMessagesTest {
             new Reply.Reopen(1),
             new Reply.Elsewhere(1),
             new Reply.SignedOff(1),
-            new Reply.Company(1, company),
+            new Reply.Presences(1, company),
             new Reply.Nearer(1, "n2"),
             new Reply.Receipt(1, 7, 300, 2),
             new Reply.Forked(1, 7, 300),

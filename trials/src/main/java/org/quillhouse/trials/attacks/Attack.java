@@ -85,17 +85,19 @@ public enum Attack {
 
   private static void crowdARoom(Attacker attacker) {
     List<AttackSocket> crowd = gather(attacker, () -> attacker.open(attacker.busyStory));
-    var whereabouts = new byte[Protocol.MAX_WHEREABOUTS_BYTES];
+    var whereabouts = new byte[Protocol.MAX_PRESENCE_BYTES];
     for (AttackSocket socket : crowd) {
-      for (int link = LINK + 1; link <= 10; link++) {
-        socket.send(new Request.Open(link, attacker.busyStory, Version.EMPTY));
+      for (int subscriptionId = LINK + 1; subscriptionId <= 10; subscriptionId++) {
+        socket.send(new Request.Open(subscriptionId, attacker.busyStory, Version.EMPTY));
       }
     }
     for (byte move = 0; move < 10 && attacker.hasTime(); move++) {
       Arrays.fill(whereabouts, move);
       for (AttackSocket socket : crowd) {
-        for (int link = LINK; link <= (move == 1 ? 10 : LINK); link++) {
-          socket.send(new Request.Here(link, whereabouts));
+        for (int subscriptionId = LINK;
+            subscriptionId <= (move == 1 ? 10 : LINK);
+            subscriptionId++) {
+          socket.send(new Request.Here(subscriptionId, whereabouts));
         }
       }
       attacker.pause(300);
@@ -105,8 +107,10 @@ public enum Attack {
   private static void openEmptyStories(Attacker attacker) {
     for (int opens = 0; attacker.hasTime() && !attacker.wasRefused(); ) {
       Optional<AttackSocket> socket = attacker.signIn();
-      for (int link = 1; link <= 500 && socket.isPresent() && attacker.hasTime(); link++) {
-        socket.get().send(new Request.Open(link, attacker.newStory(), Version.EMPTY));
+      for (int subscriptionId = 1;
+          subscriptionId <= 500 && socket.isPresent() && attacker.hasTime();
+          subscriptionId++) {
+        socket.get().send(new Request.Open(subscriptionId, attacker.newStory(), Version.EMPTY));
         attacker.pause(++opens > FREE_OPENS ? OPEN_GAP_MILLIS : 0);
       }
     }

@@ -40,7 +40,7 @@ import org.quillhouse.text.TextSnapshot;
 /// `editor` has that role.
 final class InProcessCluster implements Clock, NodeListener {
   private static final long HEAP_BYTES = 512L << 20;
-  private static final int PATIENCE_MILLIS = 20_000;
+  private static final int TIMEOUT_MILLIS = 20_000;
 
   private record Event(long dueMillis, long order, Runnable task) {}
 
@@ -123,7 +123,7 @@ final class InProcessCluster implements Clock, NodeListener {
 
   /// @throws IllegalStateException if that takes twenty seconds of the nodes' time
   void runUntil(BooleanSupplier isDone) {
-    for (long endMillis = nowMillis + PATIENCE_MILLIS; !isDone.getAsBoolean(); ) {
+    for (long endMillis = nowMillis + TIMEOUT_MILLIS; !isDone.getAsBoolean(); ) {
       Event event = events.remove();
       nowMillis = event.dueMillis();
       if (nowMillis > endMillis) {

@@ -44,7 +44,7 @@ final class ConvergenceProbe {
   private static final double[] AGAIN_SECONDS = {6, 8, 10, 15, 20, 30, 45, 60};
 
   private static final int STORIES_AT_ONCE = 64;
-  private static final int PATIENCE_SECONDS = 20;
+  private static final int TIMEOUT_SECONDS = 20;
 
   private final ClusterDirectory cluster;
   private final Workload workload;
@@ -172,7 +172,7 @@ final class ConvergenceProbe {
     for (HistoryEntry.Look look = matched.remove(story);
         look != null;
         look = matched.remove(story)) {
-      long deadlineMicros = recorder.after(PATIENCE_SECONDS);
+      long deadlineMicros = recorder.after(TIMEOUT_SECONDS);
       HistoryEntry.Read read = HttpReaders.read(cluster, nextNode(), story.id(), recorder);
       while (read.status() == 503 && recorder.nowMicros() < deadlineMicros) {
         recorder.sleep(0.2);
@@ -199,7 +199,7 @@ final class ConvergenceProbe {
   private CompletableFuture<Copy> copyOn(Journalist journalist, TrackedStory story) {
     return journalist
         .send("digest", "story", story.id(), "since", true)
-        .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .handle((reply, _) ->
             reply == null || reply.has("error")
                 ? new Copy(reply == null ? "no reply" : "error", null)

@@ -11,12 +11,12 @@ final class ModelNode {
   // On disk.
   int content;
   boolean pledged;
-  boolean barred;
+  boolean quarantined;
 
   /// 0 for the founders' placement, and 1 once it has heard of the move.
   int placement;
 
-  boolean fit;
+  boolean complete;
 
   /// Whether its fit mark came in a copied folder, which has yet to catch up (R16).
   boolean copied;
@@ -26,7 +26,7 @@ final class ModelNode {
 
   // In memory.
   boolean knowsSaved;
-  boolean vouches;
+  boolean inSync;
 
   /// A set of nodes, as bits.
   int caughtUpWith;
@@ -36,35 +36,35 @@ final class ModelNode {
   ModelNode(BitPacker in) {
     content = in.take(2);
     pledged = in.takeFlag();
-    barred = in.takeFlag();
+    quarantined = in.takeFlag();
     placement = in.take(1);
-    fit = in.takeFlag();
+    complete = in.takeFlag();
     copied = in.takeFlag();
     askedToJoin = in.takeFlag();
     knowsSaved = in.takeFlag();
-    vouches = in.takeFlag();
+    inSync = in.takeFlag();
     caughtUpWith = in.take(4);
   }
 
   void packInto(BitPacker out) {
-    out.put(content, 2).put(pledged).put(barred).put(placement, 1).put(fit).put(copied);
-    out.put(askedToJoin).put(knowsSaved).put(vouches).put(caughtUpWith, 4);
+    out.put(content, 2).put(pledged).put(quarantined).put(placement, 1).put(complete).put(copied);
+    out.put(askedToJoin).put(knowsSaved).put(inSync).put(caughtUpWith, 4);
   }
 
   /// Whether it may stand in for a disk that has been lost, and so must take no side in a fork.
   boolean isCopying() {
-    return !fit || copied;
+    return !complete || copied;
   }
 
   void restart() {
     knowsSaved = false;
-    vouches = false;
+    inSync = false;
     caughtUpWith = 0;
   }
 
   void setAside() {
     content = NOTHING;
-    barred = true;
+    quarantined = true;
   }
 
   void pledge(int pledgedContent) {
@@ -74,13 +74,13 @@ final class ModelNode {
 
   /// One that does not vouch yet may stand in for a lost pledge, so it pledges what is saved.
   void learnSaved(int savedContent) {
-    pledged = (pledged && content == savedContent) || !vouches;
+    pledged = (pledged && content == savedContent) || !inSync;
     replaceContent(savedContent);
     knowsSaved = true;
   }
 
   private void replaceContent(int other) {
-    barred |= content != NOTHING && content != other;
+    quarantined |= content != NOTHING && content != other;
     content = other;
   }
 }

@@ -70,8 +70,8 @@ final class ModelState {
   static ModelState first() {
     var state = new ModelState(0, 0);
     for (int home = A; home <= C; home++) {
-      state.nodes[home].fit = true;
-      state.nodes[home].vouches = true;
+      state.nodes[home].complete = true;
+      state.nodes[home].inSync = true;
     }
     return state;
   }

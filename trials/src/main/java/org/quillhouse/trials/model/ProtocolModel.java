@@ -116,7 +116,7 @@ final class ProtocolModel {
             catchUp(state, node, peer, steps);
           }
         }
-        vouch(state, node, steps);
+        becomeInSync(state, node, steps);
       }
     }
     if (scenario.has(MOVE)) {
@@ -135,7 +135,7 @@ final class ProtocolModel {
   /// A home logs, and votes for, the first content that it gets.
   private void takeOffer(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
-    if (self.content == NOTHING && !self.barred && !self.isCopying()) {
+    if (self.content == NOTHING && !self.quarantined && !self.isCopying()) {
       steps.external("%s logs X from a laptop", home, next -> next.nodes[home].content = X);
       if (lastContent == Y) {
         steps.external("%s logs Y from a laptop", home, next -> next.nodes[home].content = Y);
@@ -203,7 +203,7 @@ final class ProtocolModel {
   private void yieldToTwoHomes(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
     Predicate<ModelNode> objects =
-        it -> it.content == NOTHING ? it.barred : it.content != self.content;
+        it -> it.content == NOTHING ? it.quarantined : it.content != self.content;
     if (self.content != NOTHING
         && !self.pledged
         && !self.knowsSaved
@@ -216,7 +216,7 @@ final class ProtocolModel {
   private void follow(ModelState state, int home, int peer, Steps steps) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
-    if (other.content != NOTHING && self.content == NOTHING && !self.barred) {
+    if (other.content != NOTHING && self.content == NOTHING && !self.quarantined) {
       steps.automatic(
           "%s logs what %s has", home, peer, next -> next.nodes[home].content = other.content);
     }
@@ -228,14 +228,14 @@ final class ProtocolModel {
     if (other.pledged && isSource(state, home, peer)) {
       pledge(state, home, other.content, steps);
     }
-    if ((self.content | other.content) == (X | Y) && !self.knowsSaved && !self.barred) {
+    if ((self.content | other.content) == (X | Y) && !self.knowsSaved && !self.quarantined) {
       boolean takesNoSide = self.isCopying() && !self.pledged && !scenario.has(TAKE_SIDES);
       steps.automatic(
           "%s bars the author, since %s has other content",
           home,
           peer,
           next -> {
-            next.nodes[home].barred = true;
+            next.nodes[home].quarantined = true;
             if (takesNoSide) {
               next.nodes[home].setAside();
             }
@@ -248,7 +248,7 @@ final class ProtocolModel {
     for (int each = A; each <= lastNode; each++) {
       int home = each;
       ModelNode voter = state.nodes[home];
-      if (voter.vouches && voter.placement == state.guestPlacement && voter.content == X) {
+      if (voter.inSync && voter.placement == state.guestPlacement && voter.content == X) {
         steps.external(
             voter.pledged ? "the guest gets %s's pledge" : "the guest gets %s's vote",
             home,
@@ -324,19 +324,19 @@ final class ProtocolModel {
 
   /// Whose word speaks for a seat: another home's, and the former home's to a true newcomer.
   private static boolean isSource(ModelState state, int home, int peer) {
-    return state.isHome(peer) || (!state.nodes[home].fit && state.nodes[home].askedToJoin);
+    return state.isHome(peer) || (!state.nodes[home].complete && state.nodes[home].askedToJoin);
   }
 
   private void catchUp(ModelState state, int home, int peer, Steps steps) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
-    boolean isGoodEnough = self.fit ? other.fit || !self.copied : !other.isCopying();
+    boolean isGoodEnough = self.complete ? other.complete || !self.copied : !other.isCopying();
     boolean hasPledge =
         !other.pledged
             || self.knowsSaved
             || (self.pledged && self.content == other.content)
             || scenario.has(FORGET_PLEDGES);
-    if (!self.vouches
+    if (!self.inSync
         && isSource(state, home, peer)
         && isGoodEnough
         && holdsAll(self, other)
@@ -362,7 +362,7 @@ final class ProtocolModel {
   private static boolean holdsAll(ModelNode self, ModelNode other) {
     return self.knowsSaved
         || (!other.knowsSaved
-            && (other.content == NOTHING || other.content == self.content || self.barred));
+            && (other.content == NOTHING || other.content == self.content || self.quarantined));
   }
 
   /// Whether a word from `node` comes after the news that the victim has started again.
@@ -371,22 +371,22 @@ final class ProtocolModel {
         && (node == state.victim || contains(state.knowOfRestart, node));
   }
 
-  private void vouch(ModelState state, int home, Steps steps) {
+  private void becomeInSync(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
     int homes = Integer.bitCount(self.caughtUpWith & homesAt(self.placement));
     int sources = Integer.bitCount(self.caughtUpWith);
     boolean isEnough =
-        self.fit
+        self.complete
             ? homes >= (self.copied ? 2 : 1)
             : sources >= (scenario.has(COPY_FROM_ONE) ? 1 : 2);
-    if (!self.vouches && isEnough) {
+    if (!self.inSync && isEnough) {
       steps.automatic(
-          self.fit && homes == 1 ? "%s VOUCHES, without the silent home" : "%s VOUCHES",
+          self.complete && homes == 1 ? "%s VOUCHES, without the silent home" : "%s VOUCHES",
           home,
           next -> {
             ModelNode node = next.nodes[home];
-            node.vouches = true;
-            node.fit = true;
+            node.inSync = true;
+            node.complete = true;
             node.copied = false;
             node.caughtUpWith = 0;
           });
@@ -407,7 +407,7 @@ final class ProtocolModel {
     }
     ModelNode former = state.nodes[C];
     if (former.placement == 1
-        && former.fit
+        && former.complete
         && (scenario.has(DELETE_EARLY) || count(state, 1, it -> holdsAll(it, former)) == 3)) {
       steps.automatic(
           "%s deletes the shard",
@@ -428,7 +428,7 @@ final class ProtocolModel {
             ModelNode self = next.nodes[node];
             self.placement = 1;
             self.caughtUpWith = 0;
-            self.vouches &= next.isHome(node) || scenario.has(MIX_PLACEMENTS);
+            self.inSync &= next.isHome(node) || scenario.has(MIX_PLACEMENTS);
           });
     }
   }
@@ -438,15 +438,15 @@ final class ProtocolModel {
   private void restart(ModelState state, int node, Steps steps) {
     // To keep moves small, a home that vouched does so again at once. That only allows more
     // answers.
-    boolean vouchesAtOnce = scenario.has(MOVE) && state.nodes[node].vouches;
+    boolean isInSyncAtOnce = scenario.has(MOVE) && state.nodes[node].inSync;
     steps.external(
         "%s restarts",
         node,
         next -> {
           ModelNode self = next.nodes[node];
           self.restart();
-          self.vouches = vouchesAtOnce;
-          self.copied |= scenario.has(RESTORES_SNAPSHOTS) && self.fit && !vouchesAtOnce;
+          self.inSync = isInSyncAtOnce;
+          self.copied |= scenario.has(RESTORES_SNAPSHOTS) && self.complete && !isInSyncAtOnce;
         });
   }
 
@@ -461,7 +461,7 @@ final class ProtocolModel {
           node, next -> replaceDisk(next, node, new ModelNode()));
     }
     ModelNode now = state.nodes[node];
-    if (scenario.has(ROLLBACK) && now.fit) {
+    if (scenario.has(ROLLBACK) && now.complete) {
       for (int placement = 0; placement <= now.placement; placement++) {
         rollBack(node, NOTHING, placement, steps);
         rollBack(node, now.content, placement, steps);
@@ -486,7 +486,7 @@ final class ProtocolModel {
           "%s comes back with an OLD disk, which no peer remembers",
           node,
           withoutMark.andThen(next -> {
-            next.nodes[node].fit = true;
+            next.nodes[node].complete = true;
             next.nodes[node].copied = isSeen;
           }));
     }
@@ -520,6 +520,6 @@ final class ProtocolModel {
   }
 
   private boolean counts(ModelNode node, int placement) {
-    return node.vouches && (node.placement == placement || scenario.has(MIX_PLACEMENTS));
+    return node.inSync && (node.placement == placement || scenario.has(MIX_PLACEMENTS));
   }
 }

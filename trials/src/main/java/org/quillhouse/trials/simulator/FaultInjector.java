@@ -256,9 +256,9 @@ final class FaultInjector {
       case TOKEN_REVOKED -> revoke(person.user);
       case FORGERY -> {
         if (random.oneIn(4)) {
-          hostileClient.forgeTransaction(story, forgeryTargets(story));
+          hostileClient.equivocateInTransaction(story, equivocationTargets(story));
         } else {
-          hostileClient.forge(story, forgeryTargets(story));
+          hostileClient.equivocate(story, equivocationTargets(story));
         }
       }
       case SPLIT_VOTE -> splitVote(story);
@@ -283,7 +283,7 @@ final class FaultInjector {
     return home.isGone() || random.oneIn(4) ? random.pick(cluster.servers()) : home;
   }
 
-  private List<SimServer> forgeryTargets(String story) {
+  private List<SimServer> equivocationTargets(String story) {
     return random.nextBoolean()
         ? cluster.placementOf(story).names().stream().map(cluster::server).toList()
         : Stream.generate(() -> aimAt(story)).limit(random.nextInt(2, 5)).toList();
@@ -303,7 +303,7 @@ final class FaultInjector {
     List<SimHost> others = List.of(supporter.host, decider.host);
     var cuts = List.of(new SimNetwork.Cut(one, others), new SimNetwork.Cut(others, one));
     cuts.forEach(world.network::cut);
-    hostileClient.forge(story, List.of(decider, dissenter));
+    hostileClient.equivocate(story, List.of(decider, dissenter));
     after(
         100 + random.scaled(10, 600),
         () -> {
@@ -351,7 +351,7 @@ final class FaultInjector {
             },
             () -> {
               // With one content only, so that something is saved whoever else is typing.
-              hostileClient.forge(story, staying);
+              hostileClient.equivocate(story, staying);
               return split(List.of(newcomer), List.of(met));
             },
             () -> {

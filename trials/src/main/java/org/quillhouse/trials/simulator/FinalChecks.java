@@ -127,7 +127,7 @@ final class FinalChecks {
                     + had);
       }
     }
-    if (world.shape.hasForgers()) {
+    if (world.shape.hasEquivocators()) {
       allCopiesMatch();
     }
   }

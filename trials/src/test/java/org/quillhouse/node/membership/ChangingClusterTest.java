@@ -134,10 +134,10 @@ class ChangingClusterTest {
   @Order(4)
   void aRolledBackZooKeeperIsPutRight() {
     List<Placement> before = placements("n4");
-    List<Node> keepers = nodes("n1", "n2", "n3");
-    cluster.kill(keepers);
-    keepers.forEach(keeper -> Folders.replace(zooKeeperOf(keeper), backupOf(keeper)));
-    keepers.forEach(cluster::start);
+    List<Node> zooKeeperHosts = nodes("n1", "n2", "n3");
+    cluster.kill(zooKeeperHosts);
+    zooKeeperHosts.forEach(keeper -> Folders.replace(zooKeeperOf(keeper), backupOf(keeper)));
+    zooKeeperHosts.forEach(cluster::start);
 
     awaitJoined("n1", "n2", "n3", "n4", "n5");
     awaitSettled();
@@ -149,10 +149,10 @@ class ChangingClusterTest {
   @Order(5)
   void aWipedZooKeeperIsRefilled() {
     List<Placement> before = placements("n4");
-    List<Node> keepers = nodes("n1", "n2", "n3");
-    cluster.kill(keepers);
-    keepers.forEach(keeper -> Folders.delete(zooKeeperOf(keeper)));
-    keepers.forEach(cluster::start);
+    List<Node> zooKeeperHosts = nodes("n1", "n2", "n3");
+    cluster.kill(zooKeeperHosts);
+    zooKeeperHosts.forEach(keeper -> Folders.delete(zooKeeperOf(keeper)));
+    zooKeeperHosts.forEach(cluster::start);
 
     awaitJoined("n1", "n2", "n3", "n4", "n5");
     awaitSettled();

@@ -6,7 +6,7 @@ import java.util.concurrent.locks.LockSupport;
 /// Waits for real processes, which have no clock that a test could advance.
 final class Eventually {
   /// Only ends a hang. It promises nothing about speed.
-  private static final Duration PATIENCE = Duration.ofSeconds(90);
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   private static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -20,7 +20,7 @@ final class Eventually {
         assertions.run();
         return;
       } catch (AssertionError notYet) {
-        if (System.nanoTime() - start > PATIENCE.toNanos()) {
+        if (System.nanoTime() - start > TIMEOUT.toNanos()) {
           throw notYet;
         }
         LockSupport.parkNanos(PAUSE.toNanos());

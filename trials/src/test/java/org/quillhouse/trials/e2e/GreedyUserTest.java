@@ -100,7 +100,7 @@ final class GreedyUserTest {
     try (var watcher =
         RawSocket.reading(cluster.node("n2"), cluster.token("ben", "reader"), BUSY)) {
       watcher.send(new Request.Here(RawSocket.LINK, new byte[1]));
-      assertThat(watcher.await(Reply.Company.class).presences()).hasSizeBetween(1, 16);
+      assertThat(watcher.await(Reply.Presences.class).presences()).hasSizeBetween(1, 16);
     }
   }
 

@@ -126,7 +126,7 @@ final class RawSocket implements AutoCloseable {
       assertThat(reply)
           .isNotInstanceOfAny(Reply.Rejected.class, Reply.Refused.class, Reply.Saved.class);
       if (reply instanceof Reply.Chunk chunk) {
-        send(new Request.More(chunk.link()));
+        send(new Request.More(chunk.subscriptionId()));
       }
     }
     throw new AssertionError("no " + kind.getSimpleName() + " came");

@@ -18,7 +18,7 @@ import org.quillhouse.trials.simulator.world.SimSocket;
 /// memory. The `MessageTap` fails a test if either is acknowledged for words that the cluster
 /// lacks.
 class ClonedLaptopTest {
-  private static final String USER = ReferenceText.FORGER + "-clone";
+  private static final String USER = ReferenceText.EQUIVOCATOR + "-clone";
   private static final long SAME_AUTHORS = 7;
 
   private final ScriptedCluster scene = new ScriptedCluster(3, 1);

@@ -72,8 +72,8 @@ class EquivocationTest {
     screen = List.copyOf(ana.openStories()).getFirst();
     backup = decider.durableState().copy();
 
-    hostileClient.forge(STORY, decider, FORGER, "guilty");
-    hostileClient.forge(STORY, dissenter, FORGER, "exempt");
+    hostileClient.equivocate(STORY, decider, FORGER, "guilty");
+    hostileClient.equivocate(STORY, dissenter, FORGER, "exempt");
     pass(1);
     assertThat(screen.replica().text()).isEqualTo("guilty");
 
@@ -150,7 +150,7 @@ class EquivocationTest {
       pass(5);
     }
 
-    cluster.servers().forEach(home -> hostileClient.forge(STORY, home, FORGER, "exempt"));
+    cluster.servers().forEach(home -> hostileClient.equivocate(STORY, home, FORGER, "exempt"));
 
     pass(10);
     assertEverybodyHasWhatAnaWasShown();

@@ -14,7 +14,7 @@ import org.quillhouse.trials.simulator.world.SimNetwork;
 /// under the same ids. The laptop would make all its edits again, and that end would be there
 /// twice.
 class ForkedRunTest {
-  private static final String USER = ReferenceText.FORGER + "-clone";
+  private static final String USER = ReferenceText.EQUIVOCATOR + "-clone";
   private static final long SAME_AUTHORS = 7;
 
   private final ScriptedCluster scene = new ScriptedCluster(6, 1);

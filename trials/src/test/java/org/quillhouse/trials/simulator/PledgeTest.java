@@ -27,8 +27,8 @@ class PledgeTest {
     scene.partition(List.of(scene.b));
     scene.pass(2_000);
     var forger = new Author("forger", 1);
-    hostileClient.forge(STORY, scene.c, forger, "guilty");
-    hostileClient.forge(STORY, scene.b, forger, "exempt");
+    hostileClient.equivocate(STORY, scene.c, forger, "guilty");
+    hostileClient.equivocate(STORY, scene.b, forger, "exempt");
     scene.pass(1_000);
     hostileClient.leave();
     scene.world.signOffs.signOff(STORY, scene.c);

@@ -127,7 +127,7 @@ class RareMovesTest {
                 .map(each -> each.host)
                 .toList());
     world.network.cut(cut);
-    new HostileClient(world).forge(STORY, rolledBack, new Author("forger", 1), "stop press");
+    new HostileClient(world).equivocate(STORY, rolledBack, new Author("forger", 1), "stop press");
     time.runFor(50 * EventQueue.MILLI);
     savers.forEach(each -> each.crash(true));
     rolledBack.replaceDisk(backup);

@@ -43,7 +43,7 @@ class RolledBackDiskTest {
     time.runFor(2 * EventQueue.SECOND);
     DurableState backup = rolledBack.durableState().copy();
     behind.crash(true);
-    new HostileClient(world).forge(STORY, rolledBack, new Author("forger", 1), "stop press");
+    new HostileClient(world).equivocate(STORY, rolledBack, new Author("forger", 1), "stop press");
     time.runFor(EventQueue.SECOND);
     witness.crash(true);
     rolledBack.crash(true);

@@ -66,7 +66,7 @@ final class ScriptedCluster {
   /// A new author offers these words to `server` once, and never again.
   Author offer(SimServer server, String words) {
     var author = new Author("forger", ++authors);
-    hostileClient.forge(STORY, server, author, words);
+    hostileClient.equivocate(STORY, server, author, words);
     return author;
   }
 

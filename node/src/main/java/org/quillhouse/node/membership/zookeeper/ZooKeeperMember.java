@@ -27,12 +27,12 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
   private final Thread thread;
   private volatile @Nullable Exception failure;
 
-  ZooKeeperMember(NodeConfig config, List<Member> keepers, Path folder)
+  ZooKeeperMember(NodeConfig config, List<Member> zooKeeperHosts, Path folder)
       throws IOException, QuorumPeerConfig.ConfigException {
     Files.createDirectories(folder);
     Files.writeString(folder.resolve("myid"), ZooKeeperSettings.serverId(config.self()) + "\n");
     var settings = new QuorumPeerConfig();
-    settings.parseProperties(ZooKeeperSettings.member(config, keepers, folder));
+    settings.parseProperties(ZooKeeperSettings.member(config, zooKeeperHosts, folder));
     thread = Thread.ofPlatform().name("zookeeper").daemon().unstarted(() -> run(settings));
   }
 

@@ -33,16 +33,16 @@ public final class ZooKeeperSupervisor implements Runnable {
   private static final int ASK_MILLIS = 250;
 
   /// Two members wait this long for the third before they ask whether they can do without it.
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private static final int REDIAL_SECONDS = 5;
   private static final int SHUT_OUT_SECONDS = 20;
   private static final int TIDY_SECONDS = 3_600;
 
   private final NodeConfig config;
-  private final Supplier<List<Member>> wantedKeepers;
+  private final Supplier<List<Member>> wantedHosts;
   private final Supplier<List<Member>> allMembers;
-  private final LastZxidFile told;
+  private final LastZxidFile lastZxid;
   private final NodeClient neighbours;
   private final ZooKeeperFolder folder;
   private volatile Supplier<ZxidReport> zxidReport;
@@ -52,21 +52,21 @@ public final class ZooKeeperSupervisor implements Runnable {
 
   public ZooKeeperSupervisor(
       NodeConfig config,
-      Supplier<List<Member>> wantedKeepers,
+      Supplier<List<Member>> wantedHosts,
       Supplier<List<Member>> allMembers,
-      LastZxidFile told,
+      LastZxidFile lastZxid,
       NodeClient neighbours) {
     this.config = config;
-    this.wantedKeepers = wantedKeepers;
+    this.wantedHosts = wantedHosts;
     this.allMembers = allMembers;
-    this.told = told;
+    this.lastZxid = lastZxid;
     this.neighbours = neighbours;
     this.folder = new ZooKeeperFolder(config);
     this.copied = config.restoresSnapshots();
-    this.zxidReport = recalling(Part.NONE, ZxidReport.LOST);
+    this.zxidReport = reporting(Part.NONE, ZxidReport.LOST);
   }
 
-  public ZxidReport recollect() {
+  public ZxidReport reportZxids() {
     return zxidReport.get();
   }
 
@@ -79,15 +79,15 @@ public final class ZooKeeperSupervisor implements Runnable {
   public void run() {
     try {
       while (true) {
-        List<Member> keepers = wantedKeepers.get();
+        List<Member> zooKeeperHosts = wantedHosts.get();
         try {
-          if (keepers.contains(config.self())) {
-            takePart(keepers);
+          if (zooKeeperHosts.contains(config.self())) {
+            takePart(zooKeeperHosts);
           }
         } catch (IOException | ConfigException | RuntimeException e) {
           complain(e);
         }
-        zxidReport = recalling(Part.NONE, ZxidReport.LOST);
+        zxidReport = reporting(Part.NONE, ZxidReport.LOST);
         connections = 0;
         Thread.sleep(1_000);
       }
@@ -96,30 +96,32 @@ public final class ZooKeeperSupervisor implements Runnable {
     }
   }
 
-  private void takePart(List<Member> keepers)
+  private void takePart(List<Member> zooKeeperHosts)
       throws IOException, ConfigException, InterruptedException {
     copied |= !folder.checkSeal();
     long heldZxid = folder.lastZxid();
-    zxidReport = recalling(Part.WAITING, heldZxid);
-    if (awaitAdmission(keepers, heldZxid) && keep(keepers, heldZxid) == Ending.EMPTY_IT) {
+    zxidReport = reporting(Part.WAITING, heldZxid);
+    if (awaitAdmission(zooKeeperHosts, heldZxid)
+        && keep(zooKeeperHosts, heldZxid) == Ending.EMPTY_IT) {
       folder.empty("cannot join the others");
     }
   }
 
   /// Returns false if the list of keepers changes first.
-  private boolean awaitAdmission(List<Member> keepers, long heldZxid) throws InterruptedException {
-    List<String> names = keepers.stream().map(Member::name).toList();
+  private boolean awaitAdmission(List<Member> zooKeeperHosts, long heldZxid)
+      throws InterruptedException {
+    List<String> names = zooKeeperHosts.stream().map(Member::name).toList();
     long startNanos = System.nanoTime();
     boolean explained = false;
-    while (wantedKeepers.get().equals(keepers)) {
-      boolean overdue = System.nanoTime() - startNanos > PATIENCE.toNanos();
-      if (isAdmitted(keepers, overdue)) {
+    while (wantedHosts.get().equals(zooKeeperHosts)) {
+      boolean overdue = System.nanoTime() - startNanos > TIMEOUT.toNanos();
+      if (isAdmitted(zooKeeperHosts, overdue)) {
         // Another may have started meanwhile. Each says so before it asks again, so one will know.
-        zxidReport = recalling(Part.VOTING, heldZxid);
-        if (isAdmitted(keepers, overdue)) {
+        zxidReport = reporting(Part.VOTING, heldZxid);
+        if (isAdmitted(zooKeeperHosts, overdue)) {
           return true;
         }
-        zxidReport = recalling(Part.WAITING, heldZxid);
+        zxidReport = reporting(Part.WAITING, heldZxid);
       }
       if (overdue && !explained) {
         explained = true;
@@ -130,10 +132,11 @@ public final class ZooKeeperSupervisor implements Runnable {
     return false;
   }
 
-  private boolean isAdmitted(List<Member> keepers, boolean overdue) {
+  private boolean isAdmitted(List<Member> zooKeeperHosts, boolean overdue) {
     var rejoinPolicy =
         new RejoinPolicy(
-            keepers.stream().map(Member::name).toList(), ask(overdue ? allMembers.get() : keepers));
+            zooKeeperHosts.stream().map(Member::name).toList(),
+            ask(overdue ? allMembers.get() : zooKeeperHosts));
     return (overdue || rejoinPolicy.isWhole()) && rejoinPolicy.admits(config.self().name());
   }
 
@@ -144,7 +147,7 @@ public final class ZooKeeperSupervisor implements Runnable {
         asked.put(other.name(), neighbours.get(other, PATH, ZxidReport.class));
       }
     }
-    var answers = new HashMap<>(Map.of(config.self().name(), recollect()));
+    var answers = new HashMap<>(Map.of(config.self().name(), reportZxids()));
     asked.forEach((name, answer) -> answer.join().ifPresent(it -> answers.put(name, it)));
     return answers;
   }
@@ -154,19 +157,19 @@ public final class ZooKeeperSupervisor implements Runnable {
     EMPTY_IT
   }
 
-  private Ending keep(List<Member> keepers, long heldZxid)
+  private Ending keep(List<Member> zooKeeperHosts, long heldZxid)
       throws IOException, ConfigException, InterruptedException {
-    try (var member = new ZooKeeperMember(config, keepers, folder.path())) {
+    try (var member = new ZooKeeperMember(config, zooKeeperHosts, folder.path())) {
       zxidReport =
           () ->
               new ZxidReport(
-                  told.zxid(),
+                  lastZxid.zxid(),
                   member.isServing() ? Part.SERVING : Part.VOTING,
                   member.lastZxid().orElse(heldZxid),
                   copied);
       member.start();
       int aloneSeconds = 0;
-      for (long seconds = 1; wantedKeepers.get().equals(keepers); seconds++) {
+      for (long seconds = 1; wantedHosts.get().equals(zooKeeperHosts); seconds++) {
         Thread.sleep(1_000);
         Exception failure = member.failure();
         if (failure != null) {
@@ -182,7 +185,8 @@ public final class ZooKeeperSupervisor implements Runnable {
         if (aloneSeconds % REDIAL_SECONDS == REDIAL_SECONDS - 1) {
           member.redial();
         }
-        if (aloneSeconds % SHUT_OUT_SECONDS == SHUT_OUT_SECONDS - 1 && isShutOut(member, keepers)) {
+        if (aloneSeconds % SHUT_OUT_SECONDS == SHUT_OUT_SECONDS - 1
+            && isShutOut(member, zooKeeperHosts)) {
           return Ending.EMPTY_IT;
         }
         if (seconds % TIDY_SECONDS == 60) {
@@ -190,22 +194,23 @@ public final class ZooKeeperSupervisor implements Runnable {
         }
       }
     }
-    LOG.info("ZooKeeper now runs in {}", wantedKeepers.get().stream().map(Member::name).toList());
+    LOG.info("ZooKeeper now runs in {}", wantedHosts.get().stream().map(Member::name).toList());
     return Ending.START_AGAIN;
   }
 
   /// A member never follows a leader of an older epoch than its own, and that is what it finds if
   /// the other two went back unnoticed while it was away. Being alone proves nothing.
-  private boolean isShutOut(ZooKeeperMember member, List<Member> keepers) throws IOException {
+  private boolean isShutOut(ZooKeeperMember member, List<Member> zooKeeperHosts)
+      throws IOException {
     long ownEpoch = member.acceptedEpoch();
-    return ask(keepers).values().stream()
+    return ask(zooKeeperHosts).values().stream()
             .anyMatch(it ->
                 it.part() == Part.SERVING && ZxidUtils.getEpochFromZxid(it.heldZxid()) < ownEpoch)
         && !member.isServing();
   }
 
-  private Supplier<ZxidReport> recalling(Part part, long heldZxid) {
-    return () -> new ZxidReport(told.zxid(), part, heldZxid, copied);
+  private Supplier<ZxidReport> reporting(Part part, long heldZxid) {
+    return () -> new ZxidReport(lastZxid.zxid(), part, heldZxid, copied);
   }
 
   private void complain(Exception trouble) {

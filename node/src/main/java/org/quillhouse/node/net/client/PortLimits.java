@@ -8,10 +8,14 @@ import org.quillhouse.node.net.UnauthenticatedPool;
 /// one connection's bytes.
 ///
 /// @param unsentBytes for all lanes together, since one user's readers may all be on one
-/// @param strangerMillis for a handshake, a request or a Hello to arrive
+/// @param unauthenticatedMillis for a handshake, a request or a Hello to arrive
 /// @param frameMillis for any later frame to arrive
 record PortLimits(
-    int strangers, int laptops, long unsentBytes, int strangerMillis, int frameMillis) {
+    int unauthenticated,
+    int laptops,
+    long unsentBytes,
+    int unauthenticatedMillis,
+    int frameMillis) {
   private static final int MAX_LAPTOPS = 16_384;
 
   /// Kept back for the disk, other nodes and ZooKeeper: a node that cannot open a file has failed.
@@ -21,18 +25,23 @@ record PortLimits(
     int connections =
         Math.clamp(
             maxFiles() - RESERVED_FILES, 256, MAX_LAPTOPS + 2 * UnauthenticatedPool.MAX_CLIENTS);
-    int strangers = Math.min(UnauthenticatedPool.MAX_CLIENTS, connections / 6);
-    return new PortLimits(strangers, connections - 2 * strangers, 128 << 20, 10_000, 30_000);
+    int unauthenticated = Math.min(UnauthenticatedPool.MAX_CLIENTS, connections / 6);
+    return new PortLimits(
+        unauthenticated, connections - 2 * unauthenticated, 128 << 20, 10_000, 30_000);
   }
 
   /// Strangers count twice: those that were let in may all become laptops.
   int connections() {
-    return laptops + 2 * strangers;
+    return laptops + 2 * unauthenticated;
   }
 
-  PortLimits sharedBy(int lanes) {
+  PortLimits sharedBy(int ioLoops) {
     return new PortLimits(
-        strangers / lanes, laptops / lanes, unsentBytes, strangerMillis, frameMillis);
+        unauthenticated / ioLoops,
+        laptops / ioLoops,
+        unsentBytes,
+        unauthenticatedMillis,
+        frameMillis);
   }
 
   private static long maxFiles() {

@@ -87,7 +87,7 @@ public final class GossipMap {
     if (Files.exists(data.resolve(FILE))) {
       try {
         entries.putAll(Json.read(data.resolve(FILE), Stored.class).orders());
-        post.accept(bulletinOf(Map.copyOf(entries)));
+        post.accept(gossipOf(Map.copyOf(entries)));
       } catch (SetupException e) {
         LOG.warn("{}; the other nodes have copies", e.getMessage());
       }
@@ -110,7 +110,7 @@ public final class GossipMap {
   }
 
   /// Returns the nodes that have `order` on disk, once they are `enough` or time is up.
-  public Set<String> put(Map<String, Entry> order, Predicate<Set<String>> enough, Duration patience)
+  public Set<String> put(Map<String, Entry> order, Predicate<Set<String>> enough, Duration timeout)
       throws InterruptedException {
     // Nodes post only when they have news, so an order that is repeated needs something new in it.
     var news = new HashMap<>(order);
@@ -120,7 +120,7 @@ public final class GossipMap {
     waits.add(wait);
     try {
       take(news);
-      long endNanos = System.nanoTime() + patience.toNanos();
+      long endNanos = System.nanoTime() + timeout.toNanos();
       while (!enough.test(wait.holders) && System.nanoTime() - endNanos < 0) {
         Thread.sleep(20);
       }
@@ -130,7 +130,7 @@ public final class GossipMap {
     }
   }
 
-  public void onBulletin(byte[] bulletin) {
+  public void onGossip(byte[] bulletin) {
     var in = new ByteReader(bulletin);
     String sender = in.readString();
     var theirs = new TreeMap<String, Entry>();
@@ -157,7 +157,7 @@ public final class GossipMap {
     try {
       write(data, all);
       confirm(self, all);
-      post.accept(bulletinOf(all));
+      post.accept(gossipOf(all));
     } catch (IOException e) {
       LOG.warn("Cannot write {}: {}", data.resolve(FILE), e.toString());
     }
@@ -179,7 +179,7 @@ public final class GossipMap {
         });
   }
 
-  private byte[] bulletinOf(Map<String, Entry> all) {
+  private byte[] gossipOf(Map<String, Entry> all) {
     var out = new ByteWriter();
     out.writeString(self);
     out.writeVarint(all.size());

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /// only once it has proved itself. Called on the core's thread, except for [#listen].
 public final class PeerNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
-  private static final int INTRODUCTION_MILLIS = 10_000;
+  private static final int HANDSHAKE_MILLIS = 10_000;
   private static final int QUIET_MILLIS = 10_000;
 
   /// Few reads in a row, so that a shard being copied does not keep other nodes waiting.
@@ -49,7 +49,7 @@ public final class PeerNetwork implements Network {
   private final Gossip gossip = new Gossip();
   private final UnauthenticatedPool<PeerConnection> unproven =
       new UnauthenticatedPool<>(
-          UnauthenticatedPool.MAX_PEERS, peer -> peer.dismiss(DropReason.CROWDED));
+          UnauthenticatedPool.MAX_PEERS, peer -> peer.drop(DropReason.CROWDED));
   private final Set<PeerConnection> open = new HashSet<>();
   private long nextWarningMillis;
   private boolean sweeping;
@@ -71,7 +71,7 @@ public final class PeerNetwork implements Network {
   }
 
   /// Has `reader` hear other nodes' bulletins. It must be called before [#listen].
-  public void readBulletins(Consumer<byte[]> reader) {
+  public void readGossip(Consumer<byte[]> reader) {
     gossip.setReader(reader);
   }
 
@@ -168,11 +168,11 @@ public final class PeerNetwork implements Network {
   // One timer serves all callers, so a flood of them leaves nothing behind.
   private void sweep(List<PeerConnection> waiting) {
     core.schedule(
-        INTRODUCTION_MILLIS / 2,
+        HANDSHAKE_MILLIS / 2,
         () -> {
           waiting.stream()
               .filter(peer -> !peer.isEstablished())
-              .forEach(peer -> peer.dismiss(DropReason.TOO_SLOW));
+              .forEach(peer -> peer.drop(DropReason.TOO_SLOW));
           sweeping = unproven.size() > 0;
           if (sweeping) {
             sweep(unproven.all());

@@ -77,7 +77,7 @@ public final class StoryIndex implements Closeable {
   /// Passages are looked for in this much of a story, which is all of most. All is searched.
   private static final int KEPT_CHARS = 8_000;
 
-  private static final Duration PATIENCE = Duration.ofMillis(700);
+  private static final Duration TIMEOUT = Duration.ofMillis(700);
   private static final Sort LATEST_FIRST =
       new Sort(LongField.newSortField(CHANGED, true, SortedNumericSelector.Type.MIN));
   private static final FieldType UNRANKED_TEXT = unrankedText();
@@ -185,7 +185,7 @@ public final class StoryIndex implements Closeable {
     try {
       var searcher = new IndexSearcher(shared.getIndexReader());
       searcher.setQueryCache(null);
-      searcher.setTimeout(new QueryTimeoutImpl(PATIENCE.toMillis()));
+      searcher.setTimeout(new QueryTimeoutImpl(TIMEOUT.toMillis()));
       var latest = new TopFieldCollectorManager(LATEST_FIRST, question.limit(), question.limit());
       StoredFields stored = searcher.storedFields();
       var summaries = new ArrayList<StorySummary>();

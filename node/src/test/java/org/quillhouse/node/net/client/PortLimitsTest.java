@@ -73,7 +73,7 @@ final class PortLimitsTest {
     for (Socket socket : sockets) {
       socket.close();
     }
-    await(() -> port.connections() + port.strangers() == 0);
+    await(() -> port.connections() + port.unauthenticated() == 0);
     await(() -> port.unsentBytes() == 0 && port.unfinishedBytes() == 0);
     assertThat(broken).isEmpty();
     port.stop();
@@ -88,10 +88,10 @@ final class PortLimitsTest {
     for (int flood = 1; flood <= 5 * STRANGERS; flood++) {
       open("127.0.0.2");
       int opened = 1 + flood;
-      await(() -> port.strangers() + drops.count(DropReason.CROWDED) == opened);
+      await(() -> port.unauthenticated() + drops.count(DropReason.CROWDED) == opened);
     }
 
-    assertThat(port.strangers()).isEqualTo(STRANGERS);
+    assertThat(port.unauthenticated()).isEqualTo(STRANGERS);
     assertThat(ask(slowButHonest, "GET /small HTTP/1.1\r\n\r\n")).contains(" 200 ");
   }
 
@@ -186,7 +186,7 @@ final class PortLimitsTest {
     assertThat(drops.count(DropReason.MALFORMED)).isOne();
   }
 
-  private void listen(int patienceMillis) {
+  private void listen(int timeoutMillis) {
     var routes =
         List.of(
             Route.open("/small", _ -> ApiResponse.text("")),
@@ -204,7 +204,7 @@ final class PortLimitsTest {
             },
             quotas,
             drops);
-    var limits = new PortLimits(STRANGERS, LAPTOPS, BYTES, patienceMillis, patienceMillis);
+    var limits = new PortLimits(STRANGERS, LAPTOPS, BYTES, timeoutMillis, timeoutMillis);
     port = new PublicPort(core, plan, 1, limits);
     port.listen(config.address());
   }

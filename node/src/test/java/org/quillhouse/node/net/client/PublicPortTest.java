@@ -43,7 +43,7 @@ import org.quillhouse.sync.quota.Quotas;
 /// The lanes and the core's loop on real sockets, with a test in the place of the core's decisions.
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass(name = "after {0} others")
-@ValueSource(ints = {0, PublicPort.STRANGERS_ON_THE_CORE})
+@ValueSource(ints = {0, PublicPort.UNAUTHENTICATED_ON_THE_CORE})
 final class PublicPortTest {
   private final List<Throwable> broken = new CopyOnWriteArrayList<>();
   private final CoreLoop core = new CoreLoop(broken::add);
@@ -136,9 +136,9 @@ final class PublicPortTest {
     var passed = new LinkedBlockingQueue<Long>();
     receiver =
         listening(message -> {
-          mostWaiting.accumulateAndGet(core.intakeBytes(), Math::max);
+          mostWaiting.accumulateAndGet(core.queuedBytes(), Math::max);
           if (message[0] == 1) {
-            passed.add(core.intakeBytes());
+            passed.add(core.queuedBytes());
           }
           handled.incrementAndGet();
           LockSupport.parkNanos(50_000);

@@ -62,11 +62,11 @@ final class PeerNetworkTest {
     }
     assertThat(core.ask(call::queuedBytes)).isZero();
 
-    core.execute(() -> accepted.join().sendUnhurried(new byte[] {7}));
+    core.execute(() -> accepted.join().sendDeferred(new byte[] {7}));
     assertThat(caller.messages.take()).containsExactly(7);
 
     core.execute(() -> {
-      call.sendUnhurried(new byte[] {8});
+      call.sendDeferred(new byte[] {8});
       call.close();
       call.send(new byte[] {9});
     });

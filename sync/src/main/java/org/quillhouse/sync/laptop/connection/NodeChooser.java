@@ -30,7 +30,7 @@ public final class NodeChooser {
   private final Map<String, Long> urlDoubtedAt = new HashMap<>();
   private final Map<String, Long> rackDoubtedAt = new HashMap<>();
   private List<String> urls;
-  private boolean isDoorsTurn = true;
+  private boolean isLoadBalancersTurn = true;
 
   public NodeChooser(List<String> given, boolean only, RandomGenerator random) {
     this.given = given;
@@ -45,7 +45,7 @@ public final class NodeChooser {
     if (lately(urlDoubtedAt.get(first), nowMillis) != NEVER) {
       return Objects.requireNonNull(choose(List.of(), null, nowMillis));
     }
-    isDoorsTurn = false;
+    isLoadBalancersTurn = false;
     return first;
   }
 
@@ -76,15 +76,16 @@ public final class NodeChooser {
   void trust(String url) {
     urlDoubtedAt.remove(url);
     rackDoubtedAt.remove(rackOf(url));
-    isDoorsTurn = true;
+    isLoadBalancersTurn = true;
   }
 
   /// The best URL, leaving out the node at `except`; null if there is no other.
   @Nullable String choose(List<String> homes, @Nullable String except, long nowMillis) {
-    List<String> doors = urls.stream().filter(this::isDoor).toList();
-    List<String> nodes = urls.stream().filter(url -> !isDoor(url) && !url.equals(except)).toList();
-    boolean byDoor = nodes.isEmpty() || (isDoorsTurn && !doors.isEmpty());
-    isDoorsTurn = !byDoor;
+    List<String> doors = urls.stream().filter(this::isLoadBalancer).toList();
+    List<String> nodes =
+        urls.stream().filter(url -> !isLoadBalancer(url) && !url.equals(except)).toList();
+    boolean byDoor = nodes.isEmpty() || (isLoadBalancersTurn && !doors.isEmpty());
+    isLoadBalancersTurn = !byDoor;
     var best = new ArrayList<String>();
     Rank bestRank = null;
     for (String url : byDoor ? doors : nodes) {
@@ -113,7 +114,7 @@ public final class NodeChooser {
         .findFirst();
   }
 
-  private boolean isDoor(String url) {
+  private boolean isLoadBalancer(String url) {
     Member member = memberAt.get(url);
     return member == null || !member.url().equals(url);
   }

@@ -8,7 +8,7 @@ import java.util.Arrays;
 /// one answer that sat out an outage would stretch the wait for the next twenty.
 final class RoundTripEstimator {
   private static final int SAMPLES = 5;
-  private static final long LEAST_PATIENCE_MILLIS = 150;
+  private static final long MIN_TIMEOUT_MILLIS = 150;
 
   /// Slower answers count as this, so that a laptop never gets used to an outage.
   private static final long LONGEST_SAMPLE_MILLIS = 1_200;
@@ -33,7 +33,7 @@ final class RoundTripEstimator {
   }
 
   /// After this long an acknowledgement is overdue.
-  long patienceMillis() {
-    return Math.max(LEAST_PATIENCE_MILLIS, usualMillis * 5 / 2);
+  long timeoutMillis() {
+    return Math.max(MIN_TIMEOUT_MILLIS, usualMillis * 5 / 2);
   }
 }

@@ -25,11 +25,12 @@ public final class Cluster {
 
     /// Tells `done` whether this node's disk now has all that `peer` has of `stories`.
     ///
-    /// @param fit whether this node had the shard already, so that it lacks little of each story
+    /// @param complete whether this node had the shard already, so that it lacks little of each
+    ///   story
     void copy(
         List<String> stories,
         String peer,
-        boolean fit,
+        boolean complete,
         BooleanSupplier isWanted,
         Consumer<Boolean> done);
 

@@ -16,7 +16,7 @@ import org.quillhouse.sync.protocol.ValueCodecs;
 /// The last run alone would not do: an old disk that started, and died before it had heard anybody,
 /// would look newer than all that its peers remember.
 public final class Incarnations {
-  private static final int MAX_RUNS = 1_000;
+  private static final int MAX_INCARNATIONS = 1_000;
   private static final long RUNS_PER_MILLI = 1_000_000;
 
   /// In order. Nothing before the first is asked about.
@@ -38,24 +38,26 @@ public final class Incarnations {
 
   /// Call it just as the new run is begun, so that one write has both.
   void restore(NodeMetadata metadata) {
-    runs.addAll(metadata.earlierRuns);
+    runs.addAll(metadata.earlierIncarnations);
     runs.add(metadata.progress);
-    if (runs.size() > MAX_RUNS) {
+    if (runs.size() > MAX_INCARNATIONS) {
       runs.removeFirst();
     }
     write();
   }
 
   boolean includes(DiskProgress remembered) {
-    return remembered.run() == commit.run()
+    return remembered.incarnation() == commit.incarnation()
         || remembered.compareTo(runs.getFirst()) <= 0
         || runs.stream()
-            .anyMatch(run -> run.run() == remembered.run() && run.writes() >= remembered.writes());
+            .anyMatch(run ->
+                run.incarnation() == remembered.incarnation()
+                    && run.writes() >= remembered.writes());
   }
 
   /// The whole disk is being refilled, which makes good all that any earlier run has lost.
   void beginAgain() {
-    List<DiskProgress> onlyThis = List.of(new DiskProgress(commit.run(), 0));
+    List<DiskProgress> onlyThis = List.of(new DiskProgress(commit.incarnation(), 0));
     if (!runs.equals(onlyThis)) {
       runs.clear();
       runs.addAll(onlyThis);

@@ -33,9 +33,9 @@ public final class Peers {
     this.self = context.self();
   }
 
-  public void restore(List<Member> chartered, NodeMetadata metadata) {
+  public void restore(List<Member> configured, NodeMetadata metadata) {
     metadata.peerProgress.forEach((name, progress) -> get(name).restore(progress));
-    use(metadata.members.isEmpty() ? chartered : metadata.members);
+    use(metadata.members.isEmpty() ? configured : metadata.members);
   }
 
   public Peer get(String name) {
@@ -63,25 +63,25 @@ public final class Peers {
   }
 
   /// A node that has proved itself is a member, even if the register has not said so yet.
-  public Peer onGreetedBy(Member member, long run) {
+  public Peer onGreetedBy(Member member, long incarnation) {
     if (!members.contains(member)) {
       setMembers(with(members, member));
     }
     Peer peer = get(member.name());
-    peer.onGreeting(run);
+    peer.onGreeting(incarnation);
     return peer;
   }
 
   /// The latest run of each other node that this node's disk knows of.
-  public List<Reply.Started> latestRuns() {
-    return peers.values().stream().flatMap(peer -> peer.latestRun().stream()).toList();
+  public List<Reply.Started> latestIncarnations() {
+    return peers.values().stream().flatMap(peer -> peer.latestIncarnation().stream()).toList();
   }
 
   /// A connection to an earlier run may be half open, with votes on it that no disk has (R15).
   void onStarted(Reply.Started news) {
     Peer peer = peers.get(news.node());
     if (peer != null) {
-      peer.hangUpIfOlderThan(news.run());
+      peer.hangUpIfOlderThan(news.incarnation());
     }
   }
 
@@ -94,8 +94,8 @@ public final class Peers {
         .anyMatch(peer -> peer.wasReachedLately() && !peer.rack().equals(self.rack()));
   }
 
-  boolean haveHadTheirSay() {
-    return peers.values().stream().allMatch(Peer::hasHadItsSay);
+  boolean haveConnectedOrTimedOut() {
+    return peers.values().stream().allMatch(Peer::hasConnectedOrTimedOut);
   }
 
   public void tick(long elapsedMillis) {

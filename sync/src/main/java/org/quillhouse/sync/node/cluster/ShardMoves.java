@@ -20,7 +20,7 @@ import org.quillhouse.sync.protocol.Request;
 /// handing over as a former one (R14). All that it has gathered is void when the placement changes.
 final class ShardMoves {
   /// How long a home's word that it is fit is good for.
-  private static final int FIT_FOR_MILLIS = 1_000;
+  private static final int COMPLETE_FOR_MILLIS = 1_000;
 
   private static final int REPEAT_MILLIS = 1_000;
 
@@ -34,7 +34,7 @@ final class ShardMoves {
   private final Cluster cluster;
 
   /// When each home last said that it is fit under this placement.
-  private final Map<String, Long> fitAtMillis = new HashMap<>();
+  private final Map<String, Long> completeAtMillis = new HashMap<>();
 
   /// The connection on which each home said that it holds all that this node has.
   private final Map<String, Integer> heldOnConnection = new HashMap<>();
@@ -65,7 +65,7 @@ final class ShardMoves {
   }
 
   void reset() {
-    fitAtMillis.clear();
+    completeAtMillis.clear();
     heldOnConnection.clear();
     handingOver.clear();
     rivals.clear();
@@ -75,12 +75,12 @@ final class ShardMoves {
   }
 
   void onSummary(String peer, Reply.Summary summary) {
-    fitAtMillis.remove(peer);
-    if (summary.standing() != Completeness.FIT) {
+    completeAtMillis.remove(peer);
+    if (summary.completeness() != Completeness.COMPLETE) {
       return;
     }
     if (summary.placement() == shard.fingerprint()) {
-      fitAtMillis.put(peer, context.clock().nowMillis());
+      completeAtMillis.put(peer, context.clock().nowMillis());
     } else if (rivals.containsKey(summary.placement())) {
       rivalTakenBy.put(peer, rivals.get(summary.placement()));
     }
@@ -96,7 +96,7 @@ final class ShardMoves {
     if (!mayStillBeCopying(leaving, lostAfterMillis)) {
       needed.remove(leaving);
     }
-    if (!needed.stream().allMatch(this::isFit)) {
+    if (!needed.stream().allMatch(this::isComplete)) {
       needed.forEach(home -> cluster.peer(home).antiEntropy.inquire(shard));
     } else if (context.clock().nowMillis() >= proposeAtMillis) {
       proposeAtMillis = context.clock().nowMillis() + REPEAT_MILLIS;
@@ -136,7 +136,7 @@ final class ShardMoves {
   }
 
   void tick() {
-    if (!rivals.isEmpty() && shard.completeness() == Completeness.FIT) {
+    if (!rivals.isEmpty() && shard.completeness() == Completeness.COMPLETE) {
       lookForSupport();
     } else if (!rivals.isEmpty() && shard.mayWithdraw()) {
       considerGivingWay();
@@ -161,7 +161,7 @@ final class ShardMoves {
     if (replaced != null && !replaced.equals(context.name())) {
       others.add(replaced);
     }
-    if (others.stream().anyMatch(this::isFit)) {
+    if (others.stream().anyMatch(this::isComplete)) {
       overruleRival();
     } else {
       others.forEach(other -> cluster.peer(other).antiEntropy.inquire(shard));
@@ -191,7 +191,8 @@ final class ShardMoves {
   /// old home took.
   private void considerGivingWay() {
     Placement own = shard.placement();
-    if (own.newest().since() != own.number() || own.namesBefore().stream().noneMatch(this::isFit)) {
+    if (own.newest().since() != own.number()
+        || own.namesBefore().stream().noneMatch(this::isComplete)) {
       return;
     }
     own.namesBefore().stream()
@@ -220,9 +221,9 @@ final class ShardMoves {
     return shard.isSettled() && !shard.isHome() && shard.isStored();
   }
 
-  private boolean isFit(String home) {
-    Long said = fitAtMillis.get(home);
-    return said != null && context.clock().nowMillis() - said <= FIT_FOR_MILLIS;
+  private boolean isComplete(String home) {
+    Long said = completeAtMillis.get(home);
+    return said != null && context.clock().nowMillis() - said <= COMPLETE_FOR_MILLIS;
   }
 
   private boolean holds(String home) {

@@ -66,7 +66,7 @@ public final class ShardTable {
       shards.forEach(Shard::onFolderCopied);
       if (!metadata.progress.equals(DiskProgress.NONE)) {
         noteLostDisk(DiskState.REPLACED);
-        if (metadata.fit.isEmpty()) {
+        if (metadata.complete.isEmpty()) {
           onCopyAccepted();
         }
       }
@@ -96,7 +96,7 @@ public final class ShardTable {
     catchingUp.clear();
     for (Shard shard : shards) {
       shard.tick();
-      if (shard.isHome() && !shard.vouches()) {
+      if (shard.isHome() && !shard.isInSync()) {
         catchingUp.add(shard);
       }
     }
@@ -135,11 +135,11 @@ public final class ShardTable {
       noteLostDisk(DiskState.RECORDING_ROLLBACK);
       // Peers forget what they believed of this node when their connection ends.
       cluster.owner().closeNodes();
-      shards.forEach(Shard::onDiskFoundOld);
+      shards.forEach(Shard::onDiskFoundRolledBack);
     }
-    if (remembered.run() > commit.run()) {
+    if (remembered.incarnation() > commit.incarnation()) {
       // The clock has gone back as well, and the next start must not look old again.
-      commit.beginRun(Incarnations.runAfter(remembered.run(), context), () -> {});
+      commit.beginIncarnation(Incarnations.runAfter(remembered.incarnation(), context), () -> {});
     }
     incarnations.beginAgain();
   }

@@ -45,7 +45,7 @@ public final class BacklogThrottle {
   private final RandomGenerator random;
   private final TypingActivity typingActivity;
   private final ByteBudget budget;
-  private final Consumer<List<Edit>> intake;
+  private final Consumer<List<Edit>> admission;
   private final CoalescingTimer timer;
   private final ArrayDeque<Edit> waiting = new ArrayDeque<>();
 
@@ -60,12 +60,12 @@ public final class BacklogThrottle {
       RandomGenerator random,
       TypingActivity typingActivity,
       ByteBudget budget,
-      Consumer<List<Edit>> intake) {
+      Consumer<List<Edit>> admission) {
     this.clock = clock;
     this.random = random;
     this.typingActivity = typingActivity;
     this.budget = budget;
-    this.intake = intake;
+    this.admission = admission;
     this.timer = new CoalescingTimer(clock, this::review);
   }
 
@@ -76,14 +76,14 @@ public final class BacklogThrottle {
         || !typingActivity.isCrowdTyping(clock.nowMillis())
         || !budget.tryTake(bytes(edits))) {
       release(waiting.size());
-      intake.accept(edits);
+      admission.accept(edits);
       return;
     }
     waiting.addAll(edits);
     mostWaiting = Math.max(begins ? 0 : mostWaiting, waiting.size());
     if (begins) {
       stretch = random.nextDouble();
-      timer.ringWithin(NOTICE_MILLIS);
+      timer.runWithin(NOTICE_MILLIS);
       release(TypingActivity.STREAK_EDITS);
     }
   }
@@ -101,7 +101,7 @@ public final class BacklogThrottle {
       release(SLICE_EDITS);
     }
     if (!waiting.isEmpty()) {
-      timer.ringWithin(Math.max(1, dueMillis(now) - now));
+      timer.runWithin(Math.max(1, dueMillis(now) - now));
     }
   }
 
@@ -115,7 +115,7 @@ public final class BacklogThrottle {
   private void release(int count) {
     if (!waiting.isEmpty()) {
       lastSliceMillis = clock.nowMillis();
-      intake.accept(take(count));
+      admission.accept(take(count));
     }
   }
 

@@ -17,20 +17,20 @@ public final class RackPreference {
 
   private final Clock clock;
   private final String ownRack;
-  private final Supplier<List<String>> soundRacks;
+  private final Supplier<List<String>> healthyRacks;
   private final UnaryOperator<String> rackOf;
   private long allAtMillis = Long.MIN_VALUE;
 
-  /// @param soundRacks where the story's other homes are, if they vouch for it and answer
+  /// @param healthyRacks where the story's other homes are, if they vouch for it and answer
   /// @param rackOf gives the rack of a node by its name
   public RackPreference(
       Clock clock,
       String ownRack,
-      Supplier<List<String>> soundRacks,
+      Supplier<List<String>> healthyRacks,
       UnaryOperator<String> rackOf) {
     this.clock = clock;
     this.ownRack = ownRack;
-    this.soundRacks = soundRacks;
+    this.healthyRacks = healthyRacks;
     this.rackOf = rackOf;
   }
 
@@ -40,7 +40,7 @@ public final class RackPreference {
       allAtMillis = now + STANDBY_MILLIS;
       return _ -> true;
     }
-    List<String> served = soundRacks.get();
+    List<String> served = healthyRacks.get();
     return guest -> {
       String rack = rackOf.apply(guest);
       return rack.equals(ownRack) || !served.contains(rack);

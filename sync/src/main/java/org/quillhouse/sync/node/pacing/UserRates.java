@@ -31,11 +31,11 @@ public final class UserRates {
   }
 
   /// The limit for which the user's offers and downloads must wait, if any.
-  public @Nullable Limit overdrawn(String user) {
-    if (weight.isOverdrawn(user)) {
+  public @Nullable Limit exceededLimit(String user) {
+    if (weight.isOverLimit(user)) {
       return Limit.WEIGHT_PER_SECOND;
     }
-    return coreMillis.isOverdrawn(user) ? Limit.CORE_MILLIS_PER_SECOND : null;
+    return coreMillis.isOverLimit(user) ? Limit.CORE_MILLIS_PER_SECOND : null;
   }
 
   /// The limit for which the user is not listened to at all, if any.

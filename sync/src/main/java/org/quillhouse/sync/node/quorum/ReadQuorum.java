@@ -29,13 +29,13 @@ public final class ReadQuorum {
   }
 
   private final Meters meters;
-  private final List<PendingReports> seats = new ArrayList<>();
+  private final List<PendingReports> slots = new ArrayList<>();
   private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
 
   public ReadQuorum(StoryReplica replica, Meters meters) {
     this.meters = meters;
-    while (seats.size() < Placement.HOMES) {
-      seats.add(
+    while (slots.size() < Placement.HOMES) {
+      slots.add(
           new PendingReports(report ->
               Stream.concat(
                   PendingReports.each(
@@ -65,9 +65,9 @@ public final class ReadQuorum {
   }
 
   /// The caller has checked that `report` is at its own placement.
-  public void hear(int seat, Report report) {
-    if (report.vouches() && !waiting.isEmpty()) {
-      seats.get(seat).hear(report);
+  public void hear(int slot, Report report) {
+    if (report.inSync() && !waiting.isEmpty()) {
+      slots.get(slot).hear(report);
     }
   }
 
@@ -75,7 +75,7 @@ public final class ReadQuorum {
     if (waiting.isEmpty()) {
       return;
     }
-    seats.forEach(PendingReports::check);
+    slots.forEach(PendingReports::check);
     while (!waiting.isEmpty() && witnesses(waiting.getFirst().probe) >= 2) {
       Ticket first = waiting.getFirst();
       withdraw(first);
@@ -85,10 +85,10 @@ public final class ReadQuorum {
 
   /// The seats have changed hands, so those who wait must hear from two homes anew.
   public void forgetReports() {
-    seats.forEach(PendingReports::clear);
+    slots.forEach(PendingReports::clear);
   }
 
   private long witnesses(long probe) {
-    return seats.stream().filter(seat -> seat.answers(probe)).count();
+    return slots.stream().filter(slot -> slot.answers(probe)).count();
   }
 }

@@ -24,7 +24,7 @@ public final class WriteQuorum {
   /// Votes can outrun the edits that they are for. Later ones say more, so a few are enough.
   private static final int MAX_EARLY_VOTES = 16;
 
-  private record EarlyVote(int seat, Vote vote, boolean pledged) {}
+  private record EarlyVote(int slot, Vote vote, boolean pledged) {}
 
   /// Hears that the track's steps from `from` up to `to` have just got their second vote.
   public interface Listener {
@@ -63,17 +63,17 @@ public final class WriteQuorum {
     this.listener = listener;
   }
 
-  public void vote(int seat, Vote vote, boolean pledged) {
+  public void vote(int slot, Vote vote, boolean pledged) {
     if (vote.count() <= replica.saved().count(vote.author())) {
       return;
     }
     Ballot ballot = ballots.computeIfAbsent(vote.author(), _ -> new Ballot());
-    if (!tryCount(ballot, seat, vote, pledged)) {
+    if (!tryCount(ballot, slot, vote, pledged)) {
       if (ballot.early.size() == MAX_EARLY_VOTES) {
         // The oldest will be met first, and the newest may be the last word.
-        ballot.early.remove(lastSuperseded(ballot.early, seat));
+        ballot.early.remove(lastSuperseded(ballot.early, slot));
       }
-      ballot.early.add(new EarlyVote(seat, vote, pledged));
+      ballot.early.add(new EarlyVote(slot, vote, pledged));
     }
   }
 
@@ -83,7 +83,7 @@ public final class WriteQuorum {
     if (ballot == null) {
       return;
     }
-    ballot.early.removeIf(early -> tryCount(ballot, early.seat(), early.vote(), early.pledged()));
+    ballot.early.removeIf(early -> tryCount(ballot, early.slot(), early.vote(), early.pledged()));
     if (ballot.early.isEmpty() && ballot.highest() <= replica.saved().count(author)) {
       ballots.remove(author);
     }
@@ -100,18 +100,18 @@ public final class WriteQuorum {
     }
   }
 
-  public boolean hasVoted(int seat, Author author, int count) {
+  public boolean hasVoted(int slot, Author author, int count) {
     Ballot ballot = ballots.get(author);
-    return ballot != null && ballot.confirmed[seat] >= count;
+    return ballot != null && ballot.confirmed[slot] >= count;
   }
 
   /// A home whose connection has ended may come back with another disk.
-  public void forget(int seat) {
+  public void forget(int slot) {
     for (Ballot ballot : ballots.values()) {
-      ballot.confirmed[seat] = 0;
-      ballot.voted[seat] = 0;
-      ballot.pledged[seat] = 0;
-      ballot.early.removeIf(early -> early.seat() == seat);
+      ballot.confirmed[slot] = 0;
+      ballot.voted[slot] = 0;
+      ballot.pledged[slot] = 0;
+      ballot.early.removeIf(early -> early.slot() == slot);
     }
   }
 
@@ -143,7 +143,7 @@ public final class WriteQuorum {
   }
 
   /// Returns false if the copy has not got far enough to check the vote.
-  private boolean tryCount(Ballot ballot, int seat, Vote vote, boolean pledged) {
+  private boolean tryCount(Ballot ballot, int slot, Vote vote, boolean pledged) {
     AuthorProgress authorProgress = replica.find(vote.author());
     if (authorProgress == null || vote.count() > authorProgress.applied()) {
       return false;
@@ -151,9 +151,9 @@ public final class WriteQuorum {
     if (vote.count() > authorProgress.saved()
         && authorProgress.sumAt(vote.count()) == vote.checksum()) {
       int secondedBefore = Math.max(secondHighest(ballot.confirmed), authorProgress.saved());
-      ballot.confirmed[seat] = Math.max(ballot.confirmed[seat], vote.count());
+      ballot.confirmed[slot] = Math.max(ballot.confirmed[slot], vote.count());
       int[] kind = pledged ? ballot.pledged : ballot.voted;
-      kind[seat] = Math.max(kind[seat], vote.count());
+      kind[slot] = Math.max(kind[slot], vote.count());
       checkState(ballot.agreed() <= secondHighest(ballot.confirmed), "one home saves nothing");
       if (ballot.agreed() > authorProgress.saved()) {
         carried.add(authorProgress);
@@ -167,12 +167,12 @@ public final class WriteQuorum {
   }
 
   /// The index of the newest vote after which its seat has voted again, or is now voting.
-  private static int lastSuperseded(List<EarlyVote> early, int votingSeat) {
+  private static int lastSuperseded(List<EarlyVote> early, int votingSlot) {
     var votedLater = new boolean[Placement.HOMES];
-    votedLater[votingSeat] = true;
+    votedLater[votingSlot] = true;
     int index = early.size() - 1;
-    while (!votedLater[early.get(index).seat()]) {
-      votedLater[early.get(index--).seat()] = true;
+    while (!votedLater[early.get(index).slot()]) {
+      votedLater[early.get(index--).slot()] = true;
     }
     return index;
   }

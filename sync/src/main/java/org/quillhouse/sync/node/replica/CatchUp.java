@@ -31,26 +31,26 @@ public final class CatchUp {
   }
 
   /// The next chunk, of which there must be one.
-  public Reply.Chunk next(int link) {
+  public Reply.Chunk next(int subscriptionId) {
     packedWeight = 0;
     while (nextPage < pages.size()) {
       SnapshotPages.Page page = pages.get(nextPage++);
       if (!has.covers(page.reach())) {
         lacksTail = true;
-        return chunk(link, page, true);
+        return chunk(subscriptionId, page, true);
       }
     }
     if (lacksTail) {
       lacksTail = false;
       SnapshotPages.Page tail = pages.recentTail();
       if (!has.covers(tail.reach())) {
-        return chunk(link, tail, false);
+        return chunk(subscriptionId, tail, false);
       }
     }
     List<Edit> edits = saved.lacking(has, SnapshotPages.PAGE_WEIGHT);
     SnapshotPages.Page rest = SnapshotPages.Page.pack(edits);
     packedWeight = rest.weight();
-    return chunk(link, rest, false);
+    return chunk(subscriptionId, rest, false);
   }
 
   /// How much work the last chunk was, which is none if it was packed already.
@@ -58,9 +58,9 @@ public final class CatchUp {
     return packedWeight;
   }
 
-  private Reply.Chunk chunk(int link, SnapshotPages.Page page, boolean sealed) {
+  private Reply.Chunk chunk(int subscriptionId, SnapshotPages.Page page, boolean sealed) {
     has = has.union(page.reach());
     long remaining = isDone() ? 0 : 1 + pages.weightFrom(nextPage);
-    return new Reply.Chunk(link, remaining, sealed, page.batch());
+    return new Reply.Chunk(subscriptionId, remaining, sealed, page.batch());
   }
 }

@@ -67,7 +67,7 @@ public record LoadedReplica(
               .counts()
               .forEach((author, count) -> replica.get(author).markPledgeDurable(count));
         }
-        case BARRED -> DiskLayout.barred(List.of(entry)).forEach(replica::bar);
+        case BARRED -> DiskLayout.quarantined(List.of(entry)).forEach(replica::quarantine);
       }
     }
     reservation.startOver();

@@ -90,7 +90,7 @@ public final class StoryLog implements GroupCommit.Writer {
 
   public void setAside(List<Edit> edits) {
     aside.addAll(edits);
-    bar();
+    quarantine();
   }
 
   public void pledge(AuthorProgress authorProgress) {
@@ -98,7 +98,7 @@ public final class StoryLog implements GroupCommit.Writer {
     enqueue();
   }
 
-  public void bar() {
+  public void quarantine() {
     disputes++;
     snapshot();
   }
@@ -190,9 +190,9 @@ public final class StoryLog implements GroupCommit.Writer {
     gatherRecord(changes, replica.unsaved(_ -> true));
     gatherPledges(
         changes, replica.unsettled().stream().filter(it -> it.pledged() > it.saved()).toList());
-    if (!replica.barred().isEmpty()) {
+    if (!replica.quarantined().isEmpty()) {
       var out = new ByteWriter();
-      ValueCodecs.writeList(out, List.copyOf(replica.barred()), ByteWriter::writeAuthor);
+      ValueCodecs.writeList(out, List.copyOf(replica.quarantined()), ByteWriter::writeAuthor);
       changes.add(put(Section.BARRED, 0, out.toBytes()));
     }
     if (!aside.isEmpty()) {

@@ -50,7 +50,7 @@ public final class StoryReplica implements KnownSteps {
 
     void onSetAside(List<Edit> edits);
 
-    void onBarred();
+    void onQuarantined();
   }
 
   /// Less than this takes no time worth allowing for.
@@ -65,7 +65,7 @@ public final class StoryReplica implements KnownSteps {
   private final TransactionAssembler arriving = new TransactionAssembler(saved);
   private final Map<Author, AuthorProgress> authorProgresses = new LinkedHashMap<>();
   private final Set<AuthorProgress> unsettled = new LinkedHashSet<>();
-  private final Set<Author> barred = new LinkedHashSet<>();
+  private final Set<Author> quarantined = new LinkedHashSet<>();
   private @Nullable Listener listener;
   private long arrivals;
   private long digest;
@@ -102,17 +102,17 @@ public final class StoryReplica implements KnownSteps {
 
   /// The authors of whom no more is taken unless another home has pledged or saved it. See
   /// `Equivocations`.
-  public Set<Author> barred() {
-    return barred;
+  public Set<Author> quarantined() {
+    return quarantined;
   }
 
-  public void bar(Author author) {
-    if (!barred.add(author)) {
+  public void quarantine(Author author) {
+    if (!quarantined.add(author)) {
       return;
     }
-    usage.countBarred(author);
+    usage.countQuarantined(author);
     if (listener != null) {
-      listener.onBarred();
+      listener.onQuarantined();
     }
   }
 
@@ -353,7 +353,7 @@ public final class StoryReplica implements KnownSteps {
   public void setAside(Author author, int from) {
     List<Edit> aside = takeBack(track(author), from);
     if (!aside.isEmpty()) {
-      bar(author);
+      quarantine(author);
       if (listener != null) {
         listener.onSetAside(aside);
       }

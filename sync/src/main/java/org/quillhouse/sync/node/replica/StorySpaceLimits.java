@@ -65,7 +65,7 @@ public final class StorySpaceLimits {
     StoryUsage.Account own = replica.usage().of(last.author().user());
     StoryUsage.Account all = replica.usage().total();
     // Each dispute holds up the story's readers for a moment, and its bar is kept for good.
-    if (own.barredAuthors() >= maxDisputes) {
+    if (own.quarantinedAuthors() >= maxDisputes) {
       return new Excess(Limit.DISPUTES_PER_STORY, false);
     }
     long bytes = 0;

@@ -18,7 +18,7 @@ public final class StoryUsage {
     private long largePendingBytes;
     private int savedAuthors;
     private int newAuthors;
-    private int barredAuthors;
+    private int quarantinedAuthors;
 
     /// About the memory that the saved edits take, in the history and in the pages.
     public long savedBytes() {
@@ -46,8 +46,8 @@ public final class StoryUsage {
     }
 
     /// Those that have given one id two contents. See `Equivocations`.
-    int barredAuthors() {
-      return barredAuthors;
+    int quarantinedAuthors() {
+      return quarantinedAuthors;
     }
 
     private void addUnsaved(AuthorProgress.Unsaved entry, int mostBytes, int sign) {
@@ -103,9 +103,9 @@ public final class StoryUsage {
     total.addUnsaved(entry, mostBytes, sign);
   }
 
-  void countBarred(Author author) {
-    account(author.user()).barredAuthors++;
-    total.barredAuthors++;
+  void countQuarantined(Author author) {
+    account(author.user()).quarantinedAuthors++;
+    total.quarantinedAuthors++;
   }
 
   /// Must follow every change to how far `authorProgress` is applied or saved.

@@ -82,11 +82,11 @@ public final class DiskLayout {
   public static List<Disk.Change> firstMarks(String node, List<Member> founders) {
     return Placement.first(founders).stream()
         .filter(placement -> placement.hasHome(node))
-        .<Disk.Change>map(placement -> new Disk.Put(fitMark(placement.shard()), NOTHING))
+        .<Disk.Change>map(placement -> new Disk.Put(completeMark(placement.shard()), NOTHING))
         .toList();
   }
 
-  public static byte[] fitMark(int shard) {
+  public static byte[] completeMark(int shard) {
     return fact(Fact.FIT, shard);
   }
 
@@ -136,7 +136,7 @@ public final class DiskLayout {
   }
 
   /// The authors that are barred in a story, from the entries under its [#storyPrefix].
-  public static List<Author> barred(List<Disk.Entry> entries) {
+  public static List<Author> quarantined(List<Disk.Entry> entries) {
     return entries.stream()
         .filter(entry -> sectionOf(entry.key()) == Section.BARRED)
         .map(entry -> ValueCodecs.readList(new ByteReader(entry.value()), ByteReader::readAuthor))

@@ -17,13 +17,13 @@ import org.quillhouse.text.codec.ByteReader;
 /// What a node reads of itself and the cluster when it starts. An empty disk gives the defaults.
 public final class NodeMetadata {
   public DiskProgress progress = DiskProgress.NONE;
-  public List<DiskProgress> earlierRuns = List.of();
+  public List<DiskProgress> earlierIncarnations = List.of();
   public boolean lostDisk;
   public boolean copiedFolder;
   public List<Member> members = List.of();
   public final Map<String, DiskProgress> peerProgress = new TreeMap<>();
   public final Map<Integer, Placement> placements = new HashMap<>();
-  public final Set<Integer> fit = new HashSet<>();
+  public final Set<Integer> complete = new HashSet<>();
   public final Set<Integer> copied = new HashSet<>();
 
   /// For each shard that this node has asked to join, the number of the placement that it proposed.
@@ -40,7 +40,8 @@ public final class NodeMetadata {
     String name = DiskLayout.nameOf(entry.key());
     switch (DiskLayout.factOf(entry.key())) {
       case PROGRESS -> progress = ValueCodecs.readProgress(in);
-      case EARLIER_RUNS -> earlierRuns = ValueCodecs.readList(in, ValueCodecs::readProgress);
+      case EARLIER_RUNS ->
+          earlierIncarnations = ValueCodecs.readList(in, ValueCodecs::readProgress);
       case LOST_DISK -> lostDisk = true;
       case COPIED_FOLDER -> copiedFolder = true;
       case JOINING -> joining.put(Integer.valueOf(name), in.readInt());
@@ -48,7 +49,7 @@ public final class NodeMetadata {
       case PEER_PROGRESS -> peerProgress.put(name, ValueCodecs.readProgress(in));
       case PLACEMENT -> placements.put(Integer.valueOf(name), ValueCodecs.readPlacement(in));
       case FIT -> {
-        fit.add(Integer.valueOf(name));
+        complete.add(Integer.valueOf(name));
         if (entry.value().length > 0 && in.readByte() == DiskLayout.COPIED_MARK[0]) {
           copied.add(Integer.valueOf(name));
         }

@@ -37,7 +37,7 @@ import org.quillhouse.text.history.PartialTransaction;
 /// unsaved a moment later, and relays it.
 final class EditAdmission {
   /// A vote may be as late as this without anything being wrong.
-  private static final int RELAY_AFTER_MILLIS = Connection.UNHURRIED_MILLIS + 150;
+  private static final int RELAY_AFTER_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
 
   private static final long MAX_STORY_UNSAVED_BYTES = 24L << 20;
   private static final long MAX_NODE_UNSAVED_BYTES = 64L << 20;
@@ -342,7 +342,7 @@ final class EditAdmission {
     // A duplicate goes on too: the node that first took it may have died before telling all homes.
     if (last.end() > saved) {
       outbox.addAll(parts);
-      forwarding.ringSoon();
+      forwarding.runSoon();
     }
   }
 
@@ -363,7 +363,7 @@ final class EditAdmission {
   private int firstUnacceptable(List<Edit> parts) {
     Edit first = parts.getFirst();
     int different = replica.firstDifference(parts);
-    if (different >= 0 || !replica.barred().contains(first.author())) {
+    if (different >= 0 || !replica.quarantined().contains(first.author())) {
       return different;
     }
     int firstNew = Math.max(first.number(), replica.count(first.author()));
@@ -419,7 +419,7 @@ final class EditAdmission {
     story.upstreams.offer(round.stream().filter(replica::endsUnsaved).toList());
     round.clear();
     if (!outbox.isEmpty()) {
-      forwarding.ringWithin(EditLists.ROUND_MILLIS);
+      forwarding.runWithin(EditLists.ROUND_MILLIS);
     }
   }
 }

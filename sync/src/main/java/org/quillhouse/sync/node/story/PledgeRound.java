@@ -27,7 +27,7 @@ import org.quillhouse.text.edit.Transactions;
 /// ask only for steps that are overdue, and then again until those are saved.
 final class PledgeRound {
   /// A vote may be as late as this without anything being wrong.
-  private static final int OVERDUE_MILLIS = Connection.UNHURRIED_MILLIS + 150;
+  private static final int OVERDUE_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
 
   /// @param isTimed whether the steps came from a laptop on this node, so that the wait says
   ///   something about how late third votes are
@@ -147,10 +147,10 @@ final class PledgeRound {
   }
 
   private void awaitThirdVote(AuthorProgress authorProgress, int count, boolean isTimed) {
-    boolean mayCome = story.upstreams.soundHomes() == Placement.HOMES;
+    boolean mayCome = story.upstreams.healthyHomes() == Placement.HOMES;
     long waitMillis = mayCome ? delay.millis() : 0;
     waits.add(new Wait(authorProgress, count, clock.nowMillis() + waitMillis, isTimed && mayCome));
-    timer.ringWithin(waitMillis);
+    timer.runWithin(waitMillis);
   }
 
   private void askForLate() {
@@ -166,7 +166,7 @@ final class PledgeRound {
       }
     }
     if (!waits.isEmpty()) {
-      timer.ringWithin(waits.element().untilMillis() - clock.nowMillis());
+      timer.runWithin(waits.element().untilMillis() - clock.nowMillis());
     }
     if (!late.isEmpty() && !story.isDropped()) {
       ask(late);

@@ -32,7 +32,7 @@ final class PresenceTable {
   /// @param via the link of the laptop or of its node; null if a home passed it on
   private record Entry(Presence presence, @Nullable Subscriber via, long heardMillis) {
     boolean isGone() {
-      return presence.whereabouts().length == 0;
+      return presence.presenceBytes().length == 0;
     }
 
     boolean isLocal() {
@@ -57,9 +57,9 @@ final class PresenceTable {
     this.flushing = new CoalescingTimer(context.clock(), this::flush);
   }
 
-  void onHere(Subscriber laptop, byte[] whereabouts) {
-    if (whereabouts.length == 0 || whereabouts.length > Protocol.MAX_WHEREABOUTS_BYTES) {
-      throw new MalformedException("whereabouts of " + whereabouts.length + " bytes");
+  void onHere(Subscriber laptop, byte[] presenceBytes) {
+    if (presenceBytes.length == 0 || presenceBytes.length > Protocol.MAX_PRESENCE_BYTES) {
+      throw new MalformedException("whereabouts of " + presenceBytes.length + " bytes");
     }
     Long key = keysOfLaptops.get(laptop);
     if (key == null) {
@@ -69,7 +69,7 @@ final class PresenceTable {
     }
     Entry old = entries.get(key);
     int revision = old == null ? 0 : old.presence().revision() + 2;
-    put(new Presence(key, revision, laptop.caller(), whereabouts), laptop);
+    put(new Presence(key, revision, laptop.caller(), presenceBytes), laptop);
   }
 
   void onAnnounce(Subscriber from, List<Presence> presences) {
@@ -130,12 +130,12 @@ final class PresenceTable {
   }
 
   private void renew(Entry entry) {
-    revise(entry, 2, entry.presence().whereabouts());
+    revise(entry, 2, entry.presence().presenceBytes());
   }
 
-  private void revise(Entry entry, int step, byte[] whereabouts) {
+  private void revise(Entry entry, int step, byte[] presenceBytes) {
     Presence was = entry.presence();
-    put(new Presence(was.key(), was.revision() + step, was.user(), whereabouts), entry.via());
+    put(new Presence(was.key(), was.revision() + step, was.user(), presenceBytes), entry.via());
   }
 
   private void put(Presence presence, @Nullable Subscriber via) {
@@ -152,9 +152,10 @@ final class PresenceTable {
     }
     if (via != null) {
       forNodes.put(presence.key(), entry);
-      flushing.ringWithin(FLUSH_MILLIS);
+      flushing.runWithin(FLUSH_MILLIS);
     }
-    if (!Arrays.equals(presence.whereabouts(), old == null ? GONE : old.presence().whereabouts())) {
+    if (!Arrays.equals(
+        presence.presenceBytes(), old == null ? GONE : old.presence().presenceBytes())) {
       tellLaptops(presence);
     }
   }
@@ -169,7 +170,7 @@ final class PresenceTable {
 
   private void tellLaptops(Presence presence) {
     forLaptops.put(presence.key(), presence);
-    flushing.ringWithin(FLUSH_MILLIS);
+    flushing.runWithin(FLUSH_MILLIS);
   }
 
   private void flush() {
@@ -202,6 +203,6 @@ final class PresenceTable {
   }
 
   private static byte[] encode(List<Presence> presences) {
-    return ReplyCodec.encode(new Reply.Company(0, presences));
+    return ReplyCodec.encode(new Reply.Presences(0, presences));
   }
 }

@@ -18,25 +18,25 @@ final class Voter {
 
   /// True when the shard is `ReplicaState.IN_SYNC`, or this one story has met the same conditions
   /// ahead of it.
-  private boolean vouches;
+  private boolean inSync;
 
   Voter(HostedStory story) {
     this.story = story;
     this.shard = story.shard;
-    this.vouches = shard.vouches();
+    this.inSync = shard.isInSync();
   }
 
-  boolean vouches() {
-    return vouches;
+  boolean isInSync() {
+    return inSync;
   }
 
   /// Starts vouching if the shard, or this story alone, has now caught up.
   void consider() {
-    if (vouches || !story.isHome() || !shard.isSettled()) {
+    if (inSync || !story.isHome() || !shard.isSettled()) {
       return;
     }
-    if (shard.isEnoughToVouch(story.upstreams.copiedFrom()) || shard.vouches()) {
-      vouches = true;
+    if (shard.isEnoughToBeInSync(story.upstreams.copiedFrom()) || shard.isInSync()) {
+      inSync = true;
       shard.onStoryVouched();
       speakUp();
     }
@@ -44,27 +44,27 @@ final class Voter {
 
   /// Whatever was true before the placement or the node's standing changed must be shown again.
   void reconsider() {
-    vouches = shard.vouches();
+    inSync = shard.isInSync();
     speakUp();
   }
 
   /// Votes for how far this node's disk has these authors.
   void vote(List<Vote> reached) {
-    if (vouches) {
+    if (inSync) {
       announce(plainVotes(reached), false);
     }
   }
 
   /// Announces pledges that are on this node's disk.
   void pledge(List<Vote> pledged) {
-    if (vouches) {
+    if (inSync) {
       announce(pledged, true);
     }
   }
 
   /// A home that has just linked has missed the votes for what is still unsaved.
   void repeatVotes(Subscriber subscriber) {
-    if (vouches) {
+    if (inSync) {
       tell(subscriber, plainVotes(story.replica.openVotes()), false);
       tell(subscriber, story.replica.openPledges(), true);
     }
@@ -79,7 +79,7 @@ final class Voter {
           authorProgress == null
               ? 0
               : Math.max(authorProgress.saved(), authorProgress.pledgedOnDisk());
-      if (vouches && authorProgress != null && count >= vote.count()) {
+      if (inSync && authorProgress != null && count >= vote.count()) {
         pledges.add(authorProgress.voteAt(Math.max(authorProgress.saved(), vote.count())));
       }
     }
@@ -92,7 +92,7 @@ final class Voter {
     reportToAll();
   }
 
-  Report report(int link, long probe) {
+  Report report(int subscriptionId, long probe) {
     var unsaved = new ArrayList<Vote>();
     var disputed = new ArrayList<Vote>();
     for (Vote vote : story.replica.openVotes()) {
@@ -108,11 +108,11 @@ final class Voter {
     }
 
     return new Report(
-        link,
+        subscriptionId,
         probe,
         shard.fingerprint(),
         shard.completeness(),
-        vouches,
+        inSync,
         story.audience.laptops().size(),
         story.replica.saved().version(),
         unsaved,
@@ -122,8 +122,8 @@ final class Voter {
 
   /// This node may be one of the two homes that it must hear.
   void reportToSelf(long probe) {
-    if (vouches && !story.readQuorum.isEmpty()) {
-      story.readQuorum.hear(shard.seat(), report(0, probe));
+    if (inSync && !story.readQuorum.isEmpty()) {
+      story.readQuorum.hear(shard.slot(), report(0, probe));
       story.readQuorum.check();
     }
   }
@@ -159,10 +159,10 @@ final class Voter {
   }
 
   private void announce(List<Vote> votes, boolean pledged) {
-    checkState(vouches && story.isHome(), "only a home that is in sync votes");
+    checkState(inSync && story.isHome(), "only a home that is in sync votes");
     if (!votes.isEmpty()) {
       story.audience.nodes().forEach(subscriber -> tell(subscriber, votes, pledged));
-      votes.forEach(vote -> story.writeQuorum.vote(shard.seat(), vote, pledged));
+      votes.forEach(vote -> story.writeQuorum.vote(shard.slot(), vote, pledged));
     }
   }
 

@@ -24,15 +24,15 @@ class AntiEntropyTest {
     node.restart();
     node.b.connect();
     node.c.connect();
-    node.c.matches(Completeness.FIT);
+    node.c.matches(Completeness.COMPLETE);
   }
 
   @Test
   void equalShardsCostOneDigest() {
-    node.b.matches(Completeness.FIT);
+    node.b.matches(Completeness.COMPLETE);
 
     assertThat(node.b.requests).noneMatch(Request.ListBucket.class::isInstance);
-    assertThat(node.shard().vouches()).isTrue();
+    assertThat(node.shard().isInSync()).isTrue();
   }
 
   @Test
@@ -49,22 +49,22 @@ class AntiEntropyTest {
     ClusterFixture.CopyOrder order = peerHasTheStory();
     assertThat(order.stories()).containsExactly(STORY);
     assertThat(order.peer()).isEqualTo("b");
-    assertThat(node.shard().vouches()).isFalse();
+    assertThat(node.shard().isInSync()).isFalse();
 
     order.done().accept(true);
 
-    assertThat(node.shard().vouches()).isTrue();
+    assertThat(node.shard().isInSync()).isTrue();
   }
 
   @Test
   void aFailedCopyProvesNothingAndIsTriedAgain() {
     peerHasTheStory().done().accept(false);
-    assertThat(node.shard().vouches()).isFalse();
+    assertThat(node.shard().isInSync()).isFalse();
 
     node.pass(200);
     peerHasTheStory().done().accept(true);
 
-    assertThat(node.shard().vouches()).isTrue();
+    assertThat(node.shard().isInSync()).isTrue();
   }
 
   @Test
@@ -74,7 +74,7 @@ class AntiEntropyTest {
     node.b.disconnect();
     order.done().accept(true);
 
-    assertThat(node.shard().vouches()).isFalse();
+    assertThat(node.shard().isInSync()).isFalse();
   }
 
   @Test
@@ -82,14 +82,15 @@ class AntiEntropyTest {
     long other = node.shard().placement().renumber().fingerprint();
 
     node.b.reply(
-        new Reply.Summaries(List.of(new Reply.Summary(SHARD, other, Completeness.FIT, List.of()))));
+        new Reply.Summaries(
+            List.of(new Reply.Summary(SHARD, other, Completeness.COMPLETE, List.of()))));
 
-    assertThat(node.shard().vouches()).isFalse();
+    assertThat(node.shard().isInSync()).isFalse();
   }
 
   @Test
   void roundsGoOnWithNobodyReadingOrTyping() {
-    node.b.matches(Completeness.FIT);
+    node.b.matches(Completeness.COMPLETE);
     node.b.requests.clear();
 
     node.pass(1_100);
@@ -101,7 +102,7 @@ class AntiEntropyTest {
   private ClusterFixture.CopyOrder peerHasTheStory() {
     var digests = new ShardDigests();
     digests.change(STORY, 0, 42);
-    node.b.summarize(Completeness.FIT, digests.all());
+    node.b.summarize(Completeness.COMPLETE, digests.all());
     node.b.reply(new Reply.Listing(SHARD, BUCKET, List.of(new Reply.StoryDigest(STORY, 42))));
     return node.copyOrders.getLast();
   }

@@ -76,14 +76,14 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     /// Answers the dial, and says that it has the node's present run on its disk.
     void connect() {
       connect(DiskProgress.NONE);
-      reply(new Reply.Started("a", commit.run()));
+      reply(new Reply.Started("a", commit.incarnation()));
     }
 
     /// @param remembered how far it believes that the node's disk has got
     void connect(DiskProgress remembered) {
       connected = true;
       reply(new Reply.Greeted(1, remembered, List.of()));
-      reply(new Reply.Pulse(new DiskProgress(1, 0)));
+      reply(new Reply.Heartbeat(new DiskProgress(1, 0)));
     }
 
     void disconnect() {
@@ -128,12 +128,12 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   /// Starts on a disk that an earlier run left with a whole copy of [#SHARD].
   void restart() {
     metadata.progress = new DiskProgress(RUN - 1, 5);
-    metadata.fit.add(SHARD);
+    metadata.complete.add(SHARD);
     start();
   }
 
   void start() {
-    commit.beginRun(RUN, context::markReady);
+    commit.beginIncarnation(RUN, context::markReady);
     cluster
         .shards()
         .restore(
@@ -159,7 +159,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
       cluster.peers().tick(NodeContext.TICK_MILLIS);
       for (ScriptedPeer peer : List.of(b, c)) {
         if (peer.connected) {
-          peer.reply(new Reply.Pulse(new DiskProgress(1, 0)));
+          peer.reply(new Reply.Heartbeat(new DiskProgress(1, 0)));
         }
       }
     }
@@ -211,7 +211,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   public void copy(
       List<String> stories,
       String peer,
-      boolean fit,
+      boolean complete,
       BooleanSupplier isWanted,
       Consumer<Boolean> done) {
     copyOrders.add(new CopyOrder(stories, peer, done));

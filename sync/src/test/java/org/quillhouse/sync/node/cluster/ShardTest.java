@@ -17,11 +17,11 @@ class ShardTest {
     node.b.connect();
     node.c.connect();
 
-    node.b.matches(Completeness.FIT);
+    node.b.matches(Completeness.COMPLETE);
     node.pass(5_000);
     assertThat(node.shard().state()).isEqualTo(ReplicaState.CATCHING_UP);
 
-    node.c.matches(Completeness.FIT);
+    node.c.matches(Completeness.COMPLETE);
     assertThat(node.shard().state()).isEqualTo(ReplicaState.IN_SYNC);
   }
 
@@ -29,13 +29,13 @@ class ShardTest {
   void aRestartedHomeGoesAheadWithOneWhenTheOtherHasBeenSilentForASecond() {
     node.restart();
     node.b.connect();
-    node.b.matches(Completeness.FIT);
+    node.b.matches(Completeness.COMPLETE);
 
     node.pass(800);
-    assertThat(node.shard().vouches()).isFalse();
+    assertThat(node.shard().isInSync()).isFalse();
 
     node.pass(300);
-    assertThat(node.shard().vouches()).isTrue();
+    assertThat(node.shard().isInSync()).isTrue();
   }
 
   @Test
@@ -43,12 +43,12 @@ class ShardTest {
     node.restart();
     node.b.connect();
     node.c.connect();
-    node.b.matches(Completeness.FIT);
+    node.b.matches(Completeness.COMPLETE);
 
     node.b.disconnect();
-    node.c.matches(Completeness.FIT);
+    node.c.matches(Completeness.COMPLETE);
 
-    assertThat(node.shard().vouches()).isFalse();
+    assertThat(node.shard().isInSync()).isFalse();
   }
 
   @Test
@@ -57,7 +57,7 @@ class ShardTest {
     node.restart();
     node.b.connect();
     node.pass(200);
-    node.b.matches(Completeness.FIT);
+    node.b.matches(Completeness.COMPLETE);
 
     node.pass(60_000);
 
@@ -70,12 +70,12 @@ class ShardTest {
     startEmptyAndConnect();
     node.stallDisk();
 
-    node.b.matches(Completeness.FIT);
-    node.c.matches(Completeness.FIT);
-    assertThat(node.shard().vouches()).isFalse();
+    node.b.matches(Completeness.COMPLETE);
+    node.c.matches(Completeness.COMPLETE);
+    assertThat(node.shard().isInSync()).isFalse();
 
     node.resumeDisk();
-    assertThat(node.shard().vouches()).isTrue();
+    assertThat(node.shard().isInSync()).isTrue();
   }
 
   @Test
@@ -83,20 +83,20 @@ class ShardTest {
     node.start();
     node.b.connect();
     node.c.connect(DiskProgress.NONE);
-    node.b.matches(Completeness.FIT);
-    node.c.matches(Completeness.FIT);
-    assertThat(node.shard().vouches()).isFalse();
+    node.b.matches(Completeness.COMPLETE);
+    node.c.matches(Completeness.COMPLETE);
+    assertThat(node.shard().isInSync()).isFalse();
 
     node.c.reply(new Reply.Started("a", ClusterFixture.RUN));
 
-    assertThat(node.shard().vouches()).isTrue();
+    assertThat(node.shard().isInSync()).isTrue();
   }
 
   @Test
   void twoLostDisksWaitForAnOperator() {
     startEmptyAndConnect();
-    node.b.matches(Completeness.FIT);
-    node.c.matches(Completeness.UNFIT);
+    node.b.matches(Completeness.COMPLETE);
+    node.c.matches(Completeness.INCOMPLETE);
     node.pass(60_000);
     assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
 
@@ -113,7 +113,7 @@ class ShardTest {
     node.b.connect(new DiskProgress(ClusterFixture.RUN - 1, 6));
 
     assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
-    assertThat(node.shard().completeness()).isEqualTo(Completeness.UNFIT);
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.INCOMPLETE);
   }
 
   @Test
@@ -121,16 +121,16 @@ class ShardTest {
     node.restart();
     node.b.connect();
     node.c.connect();
-    node.b.matches(Completeness.FIT);
-    node.c.matches(Completeness.FIT);
+    node.b.matches(Completeness.COMPLETE);
+    node.c.matches(Completeness.COMPLETE);
     node.stallDisk();
 
     node.cluster().learn(node.shard().placement().replace("c", "d"));
     node.pass(500);
-    assertThat(node.shard().vouches()).isFalse();
+    assertThat(node.shard().isInSync()).isFalse();
 
     node.resumeDisk();
-    assertThat(node.shard().vouches()).isTrue();
+    assertThat(node.shard().isInSync()).isTrue();
   }
 
   private void startEmptyAndConnect() {

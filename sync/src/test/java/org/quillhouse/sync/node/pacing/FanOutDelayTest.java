@@ -10,21 +10,21 @@ class FanOutDelayTest {
 
   private final SaveLatency saveLatency = new SaveLatency();
   private final FanOutDelay fanOutDelay = new FanOutDelay(1, saveLatency);
-  private final long quickRest = fanOutDelay.restMillis(CROWD);
+  private final long quickRest = fanOutDelay.delayMillis(CROWD);
 
   @Test
   void aCrowdIsServedLessOftenWhileSavesAreSlow() {
     saveEachMillisecond(20);
-    assertThat(fanOutDelay.restMillis(CROWD)).isEqualTo(20);
+    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(20);
 
     saveEachMillisecond(1);
-    assertThat(fanOutDelay.restMillis(CROWD)).isEqualTo(quickRest);
+    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickRest);
   }
 
   @Test
   void aFewReadersNeverWait() {
     saveEachMillisecond(20);
-    assertThat(fanOutDelay.restMillis(3)).isZero();
+    assertThat(fanOutDelay.delayMillis(3)).isZero();
   }
 
   @Test
@@ -32,7 +32,7 @@ class FanOutDelayTest {
     for (int edit = 0; edit < 40_000; edit++) {
       saveLatency.onSaved(1_000, 130);
     }
-    assertThat(fanOutDelay.restMillis(CROWD)).isEqualTo(quickRest);
+    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickRest);
   }
 
   @Test
@@ -41,7 +41,7 @@ class FanOutDelayTest {
     for (int tick = 0; tick < 30_000 / NodeContext.TICK_MILLIS; tick++) {
       saveLatency.tick();
     }
-    assertThat(fanOutDelay.restMillis(CROWD)).isEqualTo(quickRest);
+    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickRest);
   }
 
   private void saveEachMillisecond(int waitedMillis) {

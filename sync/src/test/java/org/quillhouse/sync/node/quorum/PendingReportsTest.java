@@ -51,6 +51,15 @@ class PendingReportsTest {
   private void hear() {
     pendingReports.hear(
         new Report(
-            1, 1, 1, Completeness.FIT, true, 0, Version.EMPTY, List.of(), List.of(), List.of()));
+            1,
+            1,
+            1,
+            Completeness.COMPLETE,
+            true,
+            0,
+            Version.EMPTY,
+            List.of(),
+            List.of(),
+            List.of()));
   }
 }

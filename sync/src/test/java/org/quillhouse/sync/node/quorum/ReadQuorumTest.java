@@ -58,7 +58,16 @@ class ReadQuorumTest {
     hear(
         1,
         new Report(
-            1, 1, 0, Completeness.FIT, false, 0, Version.EMPTY, List.of(), List.of(), List.of()));
+            1,
+            1,
+            0,
+            Completeness.COMPLETE,
+            false,
+            0,
+            Version.EMPTY,
+            List.of(),
+            List.of(),
+            List.of()));
 
     assertThat(answered).isEmpty();
   }
@@ -134,6 +143,7 @@ class ReadQuorumTest {
   }
 
   private static Report report(long probe, Version saved, List<Vote> unsaved) {
-    return new Report(1, probe, 0, Completeness.FIT, true, 0, saved, unsaved, List.of(), List.of());
+    return new Report(
+        1, probe, 0, Completeness.COMPLETE, true, 0, saved, unsaved, List.of(), List.of());
   }
 }

@@ -174,7 +174,7 @@ class WriteQuorumTest {
 
     assertThat(savedText()).isEqualTo("exempt");
     assertThat(copy.unsaved(_ -> true)).containsExactly(bystander);
-    assertThat(copy.barred()).containsExactly(ANA);
+    assertThat(copy.quarantined()).containsExactly(ANA);
     assertThat(copy.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander));
   }
 
@@ -236,14 +236,14 @@ class WriteQuorumTest {
   }
 
   /// `edit` is all of its author's steps so far.
-  private void pledge(int seat, Edit edit) {
-    writeQuorum.vote(seat, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), true);
+  private void pledge(int slot, Edit edit) {
+    writeQuorum.vote(slot, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), true);
     writeQuorum.settle();
     copy.checkInvariants();
   }
 
-  private void vote(int seat, Edit edit) {
-    writeQuorum.vote(seat, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), false);
+  private void vote(int slot, Edit edit) {
+    writeQuorum.vote(slot, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), false);
     writeQuorum.settle();
     copy.checkInvariants();
   }

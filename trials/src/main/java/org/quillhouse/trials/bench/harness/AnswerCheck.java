@@ -19,7 +19,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 public final class AnswerCheck {
   private static final String USER = "auditor";
   private static final int AT_ONCE = 48;
-  private static final long PATIENCE_SECONDS = 60;
+  private static final long TIMEOUT_SECONDS = 60;
 
   /// A story as it ought to be everywhere.
   private record Truth(String id, Version version, String text, List<Node> homes) {}
@@ -88,7 +88,7 @@ public final class AnswerCheck {
     Truth truth = truths.get(copy.id());
     BoundedWaits.until(
         () -> truth != null && copy.version().equals(truth.version()),
-        PATIENCE_SECONDS,
+        TIMEOUT_SECONDS,
         "a laptop has other edits of " + copy.id() + " than the cluster");
     if (truth == null || !copy.text().equals(truth.text())) {
       throw new BenchFailure("two copies of " + copy.id() + " have the same edits, and differ");
@@ -104,7 +104,7 @@ public final class AnswerCheck {
               ? truth.version().isEmpty()
               : answer.status() == 200 && answer.body().equals(truth.text());
         },
-        PATIENCE_SECONDS,
+        TIMEOUT_SECONDS,
         home.name() + "'s copy of " + truth.id() + " differs");
   }
 

@@ -145,7 +145,7 @@ public final class Checker {
   /// Each content counts as an insert whose laptop died before it could say more.
   private void forged(HistoryEntry.Forged forged) {
     StoryHistory story = story(forged.story());
-    story.forgeries.add(forged);
+    story.equivocations.add(forged);
     var forger = new LaptopLife("forger", 0, false);
     forged
         .contents()

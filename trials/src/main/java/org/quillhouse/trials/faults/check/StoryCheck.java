@@ -50,7 +50,7 @@ final class StoryCheck {
     }
     story.views.forEach(this::checkView);
     story.disks.forEach(this::checkDisks);
-    story.forgeries.forEach(this::checkForgery);
+    story.equivocations.forEach(this::checkEquivocation);
     new FieldCheck(story, findings).run();
     new OrderCheck(story.id, findings).run(characters.values());
   }
@@ -176,7 +176,7 @@ final class StoryCheck {
         : edit.savedMicros < view.askedMicros();
   }
 
-  private void checkForgery(HistoryEntry.Forged forged) {
+  private void checkEquivocation(HistoryEntry.Forged forged) {
     findings.checked(Guarantee.EXACTLY_ONCE, 1);
     List<TrackedCharacter> shown =
         spell(String.join("", forged.contents()), forged).stream()

@@ -23,7 +23,7 @@ public final class StoryHistory {
   public final List<ObservedText> views = new ArrayList<>();
   public final List<Arrival> arrivals = new ArrayList<>();
   public final List<HistoryEntry.Disks> disks = new ArrayList<>();
-  public final List<HistoryEntry.Forged> forgeries = new ArrayList<>();
+  public final List<HistoryEntry.Forged> equivocations = new ArrayList<>();
   public final List<FieldChange> fieldChanges = new ArrayList<>();
   public final List<FieldsRead> fieldsRead = new ArrayList<>();
   public @Nullable String lastText;

@@ -25,7 +25,7 @@ import org.quillhouse.trials.faults.workload.HttpReaders;
 /// its edits again.
 public final class DurabilityAudit {
   private static final int READS_AT_ONCE = 32;
-  private static final int PATIENCE_SECONDS = 120;
+  private static final int TIMEOUT_SECONDS = 120;
 
   private final ClusterDirectory cluster;
   private final List<Node> nodes;
@@ -63,7 +63,7 @@ public final class DurabilityAudit {
 
   /// Reads each story until some node answers, on record.
   void read(List<String> stories) {
-    long deadlineMicros = recorder.after(PATIENCE_SECONDS);
+    long deadlineMicros = recorder.after(TIMEOUT_SECONDS);
     Parallel.forEach(
         stories,
         READS_AT_ONCE,
@@ -79,7 +79,7 @@ public final class DurabilityAudit {
   }
 
   private List<HistoryEntry.LastText> lastTexts(Checker checker) {
-    long deadlineMicros = recorder.after(PATIENCE_SECONDS);
+    long deadlineMicros = recorder.after(TIMEOUT_SECONDS);
     var texts = new ConcurrentLinkedQueue<HistoryEntry.LastText>();
     Parallel.forEach(
         checker.editedStories(),

@@ -20,12 +20,12 @@ final class ZooKeeperPartitions {
 
   private final Machines machines;
   private final Recorder recorder;
-  private final List<Node> keepers;
+  private final List<Node> zooKeeperHosts;
 
   ZooKeeperPartitions(FaultContext context, Machines machines) {
     this.machines = machines;
     recorder = context.recorder();
-    keepers = machines.all().stream().filter(machines::runsZooKeeper).toList();
+    zooKeeperHosts = machines.all().stream().filter(machines::runsZooKeeper).toList();
   }
 
   void run() {
@@ -35,24 +35,26 @@ final class ZooKeeperPartitions {
     toEachInTurn(one -> machines.mute(machines.allBut(one), one));
     // Its clients still reach it, and must find out that it is of no use.
     toEachInTurn(one -> machines.cut(one, othersOf(one.getFirst())));
-    during(() -> keepers.forEach(it -> machines.cut(List.of(it), othersOf(it))), List.of());
+    during(() -> zooKeeperHosts.forEach(it -> machines.cut(List.of(it), othersOf(it))), List.of());
     if (!lastEmptyings().equals(emptiedBefore)) {
       recorder.incident(Guarantee.HEALS, "a cut made a member of ZooKeeper throw its files away");
     }
   }
 
   private List<String> lastEmptyings() {
-    return keepers.stream().map(it -> machines.lastLogged(it, "Starting it again, empty")).toList();
+    return zooKeeperHosts.stream()
+        .map(it -> machines.lastLogged(it, "Starting it again, empty"))
+        .toList();
   }
 
   private void toEachInTurn(Consumer<List<Node>> cut) {
-    for (Node keeper : keepers) {
+    for (Node keeper : zooKeeperHosts) {
       during(() -> cut.accept(List.of(keeper)), machines.allBut(List.of(keeper)));
     }
   }
 
   private List<Node> othersOf(Node keeper) {
-    return keepers.stream().filter(other -> !other.equals(keeper)).toList();
+    return zooKeeperHosts.stream().filter(other -> !other.equals(keeper)).toList();
   }
 
   private void during(Runnable cut, List<Node> majority) {

@@ -27,7 +27,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 public final class BareSocket implements AutoCloseable {
   public static final int LINK = 1;
 
-  private static final int PATIENCE_SECONDS = 3;
+  private static final int TIMEOUT_SECONDS = 3;
   private static final int SAVE_SECONDS = 30;
 
   private final WebSocket socket;
@@ -125,6 +125,6 @@ public final class BareSocket implements AutoCloseable {
   }
 
   private static <T> @Nullable T soon(CompletableFuture<T> result) {
-    return result.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).exceptionally(_ -> null).join();
+    return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(_ -> null).join();
   }
 }

@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// @param turns decides when a request may start
 public record RecordingClient(
     ClusterDirectory cluster, Recorder recorder, String token, Supplier<Node> nodes, Turns turns) {
-  static final int PATIENCE_SECONDS = 120;
+  static final int TIMEOUT_SECONDS = 120;
 
   /// What lets a request start.
   public interface Turns {
@@ -49,7 +49,7 @@ public record RecordingClient(
 
   /// Asks one node after another until one says more than "not now", or two minutes have passed.
   public Call insist(CallKind purpose, String subject, JsonNode request) {
-    long deadlineMicros = recorder.after(PATIENCE_SECONDS);
+    long deadlineMicros = recorder.after(TIMEOUT_SECONDS);
     Call call = ask(purpose, subject, request);
     while (call.wasPutOff() && recorder.nowMicros() < deadlineMicros) {
       recorder.sleep(0.2);

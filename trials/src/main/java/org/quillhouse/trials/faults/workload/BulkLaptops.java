@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 /// Only their refusals go on record. Whoever types here does it so that the text can be worked out
 /// beforehand, and every copy is held against that. One thread calls it.
 public final class BulkLaptops implements AutoCloseable {
-  private static final int PATIENCE_SECONDS = 120;
+  private static final int TIMEOUT_SECONDS = 120;
   private static final int STORIES_AT_ONCE = 8;
 
   private record Copy(String laptop, String story) {}
@@ -124,10 +124,10 @@ public final class BulkLaptops implements AutoCloseable {
 
   /// Ends the run if it does not happen in time.
   public void await(Guarantee guarantee, String what, BooleanSupplier happened) {
-    long deadlineMicros = recorder.after(PATIENCE_SECONDS);
+    long deadlineMicros = recorder.after(TIMEOUT_SECONDS);
     while (!happened.getAsBoolean()) {
       if (recorder.nowMicros() > deadlineMicros) {
-        recorder.incident(guarantee, "waited " + PATIENCE_SECONDS + " s for " + what);
+        recorder.incident(guarantee, "waited " + TIMEOUT_SECONDS + " s for " + what);
         throw new IllegalStateException("it is no use without " + what);
       }
       recorder.sleep(0.005);
@@ -192,7 +192,7 @@ public final class BulkLaptops implements AutoCloseable {
   }
 
   private String savedText(Node node, String story) {
-    long deadlineMicros = recorder.after(PATIENCE_SECONDS);
+    long deadlineMicros = recorder.after(TIMEOUT_SECONDS);
     Answer answer = cluster.text(node, story);
     while ((answer.status() == 0 || answer.status() == 503)
         && recorder.nowMicros() < deadlineMicros) {

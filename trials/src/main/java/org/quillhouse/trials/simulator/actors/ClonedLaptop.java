@@ -69,7 +69,7 @@ public final class ClonedLaptop {
 
   /// Starts two or three copies of one laptop, which then go their own ways.
   public static void startCopies(World world, String story, SeededRandom random) {
-    String user = ReferenceText.FORGER + "-clone" + world.clones.size();
+    String user = ReferenceText.EQUIVOCATOR + "-clone" + world.clones.size();
     long seed = random.nextLong();
     int gapMicros = random.scaled(1_000, 400_000);
     for (int copies = random.oneIn(4) ? 3 : 2; copies > 0; copies--) {
@@ -136,8 +136,8 @@ public final class ClonedLaptop {
     return open != null
         && open.unsaved() > 0
         && world.cluster.servers().stream()
-            .flatMap(
-                server -> DiskLayout.barred(server.durableState().read(reference.prefix)).stream())
+            .flatMap(server ->
+                DiskLayout.quarantined(server.durableState().read(reference.prefix)).stream())
             .anyMatch(author -> author.user().equals(user) && goesBeyondSaved(author));
   }
 

@@ -29,7 +29,7 @@ public final class HostileClient {
   private final World world;
   private final SeededRandom random;
   private final List<SimProcess> lives = new ArrayList<>();
-  private final List<SimProcess> forgers = new ArrayList<>();
+  private final List<SimProcess> equivocators = new ArrayList<>();
 
   public HostileClient(World world) {
     this.world = world;
@@ -37,8 +37,8 @@ public final class HostileClient {
   }
 
   /// Gives the same ids other contents at each of `servers`, after a beginning that they share.
-  public void forge(String story, List<SimServer> servers) {
-    var author = new Author(ReferenceText.FORGER + random.nextInt(2), random.nextLong());
+  public void equivocate(String story, List<SimServer> servers) {
+    var author = new Author(ReferenceText.EQUIVOCATOR + random.nextInt(2), random.nextLong());
     var conflictingEdits =
         new ConflictingEdits(
             author, world.oracle.script(story).anyPublishedCharacter(random), random);
@@ -50,7 +50,7 @@ public final class HostileClient {
               .toList();
       int cut = random.nextInt(steps.size());
       SimProcess process = newLife();
-      forgers.add(process);
+      equivocators.add(process);
       Connection connection = open(process, server, author.user(), story);
       long atMicros = 100 * EventQueue.MILLI + random.nextInt(spreadMicros);
       if (cut > 0) {
@@ -63,15 +63,15 @@ public final class HostileClient {
   }
 
   /// Gives `author`'s first steps this content at one server.
-  public void forge(String story, SimServer server, Author author, String text) {
+  public void equivocate(String story, SimServer server, Author author, String text) {
     var edit = new Edit.Insert(author, 0, new CausalStamp(0, List.of()), null, Side.RIGHT, text);
     offer(open(newLife(), server, author.user(), story), List.of(edit));
   }
 
   /// Sends each of `servers` a transaction in two offers. They begin alike, and then one differs
   /// from another, or stops short, or begins a second transaction inside the first.
-  public void forgeTransaction(String story, List<SimServer> servers) {
-    var author = new Author(ReferenceText.FORGER + random.nextInt(2), random.nextLong());
+  public void equivocateInTransaction(String story, List<SimServer> servers) {
+    var author = new Author(ReferenceText.EQUIVOCATOR + random.nextInt(2), random.nextLong());
     var first =
         new Edit.Insert(author, 0, new CausalStamp(0, List.of(), 5), null, Side.RIGHT, "==");
     int spreadMicros = random.scaled(10, 300_000);
@@ -81,7 +81,7 @@ public final class HostileClient {
           random.oneIn(6) ? new CausalStamp(0, List.of(), random.nextInt(2, 9)) : null;
       var rest = new Edit.Insert(author, 2, nested, new Id(author, 1), Side.RIGHT, text);
       SimProcess process = newLife();
-      forgers.add(process);
+      equivocators.add(process);
       Connection connection = open(process, server, author.user(), story);
       long atMicros = 100 * EventQueue.MILLI + random.nextInt(spreadMicros);
       world.time.after(atMicros, () -> offer(connection, List.of(first)));
@@ -113,7 +113,7 @@ public final class HostileClient {
   /// Offers valid edits that cost far more than their bytes to all of `servers` at once: the same
   /// letters deleted again and again, or more authors than one user may have.
   public void waste(String story, List<SimServer> servers) {
-    String user = ReferenceText.FORGER + "-wasteful";
+    String user = ReferenceText.EQUIVOCATOR + "-wasteful";
     boolean byAuthors = random.oneIn(4);
     for (SimServer server : servers) {
       var edits = new ArrayList<Edit>();
@@ -134,7 +134,7 @@ public final class HostileClient {
         }
       }
       SimProcess process = newLife();
-      forgers.add(process);
+      equivocators.add(process);
       offer(open(process, server, user, story), edits);
     }
   }
@@ -143,10 +143,12 @@ public final class HostileClient {
   public void neverRead(String story, SimServer server) {
     SimProcess process = newLife();
     Connection connection = open(process, server, "deaf", story);
-    for (int link = LINK + random.scaled(1, 12); link > LINK; link--) {
-      connection.send(RequestCodec.encode(new Request.Open(link, story, Version.EMPTY)));
+    for (int subscriptionId = LINK + random.scaled(1, 12);
+        subscriptionId > LINK;
+        subscriptionId--) {
+      connection.send(RequestCodec.encode(new Request.Open(subscriptionId, story, Version.EMPTY)));
       for (int more = 0; more < 8; more++) {
-        byte[] message = RequestCodec.encode(new Request.More(link));
+        byte[] message = RequestCodec.encode(new Request.More(subscriptionId));
         world.time.after(more * 100L * EventQueue.MILLI, () -> connection.send(message));
       }
     }
@@ -155,7 +157,7 @@ public final class HostileClient {
 
   /// A forgery that is stuck in a stalled connection would be typing, whenever it got through.
   public void stopForging() {
-    for (SimProcess process : forgers) {
+    for (SimProcess process : equivocators) {
       List.copyOf(process.host.sockets).forEach(SimSocket::reset);
       end(process);
     }

@@ -91,7 +91,7 @@ final class SimDisk implements Disk {
     if (underWay != null) {
       boolean destructive = durableState.apply(underWay);
       underWay = null;
-      server.neverFit.removeIf(shard -> durableState.has(DiskLayout.fitMark(shard)));
+      server.neverComplete.removeIf(shard -> durableState.has(DiskLayout.completeMark(shard)));
       world.time.note(() -> server + " has on disk " + world.oracle.describe(durableState));
       world.oracle.checkWhole(durableState, server + "'s disk");
       if (destructive) {

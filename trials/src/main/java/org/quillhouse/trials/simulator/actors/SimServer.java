@@ -46,7 +46,7 @@ public final class SimServer {
   public final SimHost host;
 
   /// The shards that it has joined, and has not been fit for since.
-  public final Set<Integer> neverFit = new HashSet<>();
+  public final Set<Integer> neverComplete = new HashSet<>();
 
   /// The shards in which it was taken for lost, and so replaced without being heard.
   public final Set<Integer> givenUp = new HashSet<>();
@@ -255,7 +255,7 @@ public final class SimServer {
   }
 
   private void onJoined(Placement placement) {
-    neverFit.add(placement.shard());
+    neverComplete.add(placement.shard());
     givenUp.remove(placement.shard());
     world.cluster.onGranted(placement);
   }

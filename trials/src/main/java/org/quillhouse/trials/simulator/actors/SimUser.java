@@ -305,9 +305,9 @@ public final class SimUser {
     public void changed(int at, int deleted, String inserted) {}
 
     @Override
-    public void onCompany(List<Presence> presences) {
+    public void onPresences(List<Presence> presences) {
       for (Presence presence : presences) {
-        var said = new String(presence.whereabouts(), StandardCharsets.UTF_8);
+        var said = new String(presence.presenceBytes(), StandardCharsets.UTF_8);
         Violation.unless(
             said.isEmpty() || said.startsWith(presence.user() + " "),
             () -> host + " sees " + presence.user() + " at another's caret");

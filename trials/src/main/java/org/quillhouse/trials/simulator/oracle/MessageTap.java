@@ -61,9 +61,9 @@ public final class MessageTap implements SimSocket.Observer {
   public void onRequest(byte[] message) {
     Request request = RequestCodec.decode(message);
     if (request instanceof Request.Open open) {
-      links.put(open.link(), new Link(open, oracle.due(open.story())));
-    } else if (request instanceof Request.Offer offer && ReferenceText.isForger(user)) {
-      Link link = Objects.requireNonNull(links.get(offer.link()));
+      links.put(open.subscriptionId(), new Link(open, oracle.due(open.story())));
+    } else if (request instanceof Request.Offer offer && ReferenceText.mayEquivocate(user)) {
+      Link link = Objects.requireNonNull(links.get(offer.subscriptionId()));
       AuthorTable authors = offer.standalone() ? new AuthorTable() : link.offerAuthors;
       link.offered.addAll(Batch.decode(offer.batch(), authors, Protocol.MAX_BATCH_WEIGHT));
     }
@@ -81,8 +81,8 @@ public final class MessageTap implements SimSocket.Observer {
     } else if (reply instanceof Reply.Pong) {
       Violation.unless(
           toldMembers.equals(members.get()), () -> node + " keeps new members from a laptop");
-    } else if (reply instanceof Reply.OnLink onLink) {
-      onReply(Objects.requireNonNull(links.get(onLink.link())), onLink);
+    } else if (reply instanceof Reply.OnSubscription onLink) {
+      onReply(Objects.requireNonNull(links.get(onLink.subscriptionId())), onLink);
     }
   }
 
@@ -98,7 +98,7 @@ public final class MessageTap implements SimSocket.Observer {
     oracle.onPublished(link.story, acknowledged, node);
   }
 
-  private void onReply(Link link, Reply.OnLink reply) {
+  private void onReply(Link link, Reply.OnSubscription reply) {
     switch (reply) {
       case Reply.Saved saved -> {
         for (Reply.Ack ack : saved.acks()) {
@@ -129,11 +129,15 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Elsewhere _ -> coverage.count("sent: go elsewhere");
       case Reply.Archived _ -> throw new IllegalStateException("no story is archived here");
       case Reply.Nearer _ -> coverage.count("sent: a nearer node");
-      case Reply.Company _ -> coverage.count("sent: company");
+      case Reply.Presences _ -> coverage.count("sent: company");
       case Reply.Receipt _ -> coverage.count("sent: a receipt for a part");
       case Reply.Forked _ -> coverage.count("sent: forked");
       case Reply.Homes _, Reply.SignedOff _ -> {}
-      case Reply.Report _, Reply.Durable _, Reply.Differs _, Reply.Barred _, Reply.OverLimit _ ->
+      case Reply.Report _,
+          Reply.Durable _,
+          Reply.Differs _,
+          Reply.Quarantined _,
+          Reply.OverLimit _ ->
           throw new Violation(node + " tells a laptop " + reply);
     }
   }

@@ -98,7 +98,7 @@ public final class Oracle {
   /// `node` gives these edits out as saved.
   public void onPublished(String story, List<Edit> edits, String node) {
     for (Edit edit : edits) {
-      if (ReferenceText.isForger(edit.author())
+      if (ReferenceText.mayEquivocate(edit.author())
           && edit.end() > script(story).count(edit.author())) {
         // The first content to be given out is the only one from then on.
         script(story).add(edit, null, null);
@@ -171,7 +171,7 @@ public final class Oracle {
       DurableState disk, ReferenceText reference, Author author, int count) {
     DiskContents contents = disk.holding(reference.prefix);
     return contents.count(author) >= count
-        && (!ReferenceText.isForger(author)
+        && (!ReferenceText.mayEquivocate(author)
             || contents.editsOf(author).stream().allMatch(edit -> reference.agrees(edit, count)));
   }
 }

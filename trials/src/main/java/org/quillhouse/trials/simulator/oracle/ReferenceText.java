@@ -33,7 +33,7 @@ import org.quillhouse.trials.simulator.world.Violation;
 /// rule R2 outright, and walks it. So the text costs O(all that was typed), once for each version.
 public final class ReferenceText {
   /// How the name of each user who may give one id two contents begins.
-  public static final String FORGER = "forger";
+  public static final String EQUIVOCATOR = "forger";
 
   private static final class Step {
     final Id id;
@@ -84,12 +84,12 @@ public final class ReferenceText {
   }
 
   /// Whether the user may give one id two contents, so that only a node's word says which counts.
-  static boolean isForger(String user) {
-    return user.startsWith(FORGER);
+  static boolean mayEquivocate(String user) {
+    return user.startsWith(EQUIVOCATOR);
   }
 
-  static boolean isForger(Author author) {
-    return isForger(author.user());
+  static boolean mayEquivocate(Author author) {
+    return mayEquivocate(author.user());
   }
 
   int count(Author author) {

@@ -31,10 +31,13 @@ public final class MessageFormatter {
 
   private static String of(Request request) {
     if (request instanceof Request.Offer offer) {
-      return "Offer[link=" + offer.link() + "] " + (offer.standalone() ? of(offer.batch()) : "");
+      return "Offer[link="
+          + offer.subscriptionId()
+          + "] "
+          + (offer.standalone() ? of(offer.batch()) : "");
     }
     if (request instanceof Request.Forward forward) {
-      return "Forward[link=" + forward.link() + "] " + of(forward.batch());
+      return "Forward[link=" + forward.subscriptionId() + "] " + of(forward.batch());
     }
     return request instanceof Request.Ping || request instanceof Request.Compare
         ? ""
@@ -44,18 +47,18 @@ public final class MessageFormatter {
   private static String of(Reply reply) {
     if (reply instanceof Reply.Chunk chunk) {
       return "Chunk[link="
-          + chunk.link()
+          + chunk.subscriptionId()
           + ", remaining="
           + chunk.remainingWeight()
           + "] "
           + of(chunk.batch());
     }
     if (reply instanceof Reply.Edits edits) {
-      return "Edits[link=" + edits.link() + "]";
+      return "Edits[link=" + edits.subscriptionId() + "]";
     }
     boolean routine =
         reply instanceof Reply.Pong
-            || reply instanceof Reply.Pulse
+            || reply instanceof Reply.Heartbeat
             || reply instanceof Reply.Summaries;
     return routine ? "" : reply.toString();
   }

@@ -102,7 +102,7 @@ public record RunShape(
     return 8 * (128 + 2 * laptops);
   }
 
-  public boolean hasForgers() {
+  public boolean hasEquivocators() {
     return allows(FaultKind.FORGERY)
         || allows(FaultKind.SPLIT_VOTE)
         || allows(FaultKind.CLONED_LAPTOP);

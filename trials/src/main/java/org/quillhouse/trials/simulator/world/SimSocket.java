@@ -43,7 +43,7 @@ public final class SimSocket implements Connection {
   private final SimProcess process;
   private final SimHost remote;
   private final Deque<Flight> outgoing = new ArrayDeque<>();
-  private final ArrayDeque<byte[]> unhurried = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> deferred = new ArrayDeque<>();
   private @Nullable SimSocket other;
   private @Nullable Receiver receiver;
   private @Nullable Observer observer;
@@ -90,13 +90,13 @@ public final class SimSocket implements Connection {
   }
 
   @Override
-  public void sendUnhurried(byte[] message) {
-    if (unhurried.isEmpty()) {
+  public void sendDeferred(byte[] message) {
+    if (deferred.isEmpty()) {
       time.after(
-          network.random.nextLong(UNHURRIED_MILLIS * EventQueue.MILLI),
+          network.random.nextLong(MAX_DEFERRAL_MILLIS * EventQueue.MILLI),
           () -> process.run(this::sendWaiting));
     }
-    unhurried.add(message);
+    deferred.add(message);
   }
 
   @Override
@@ -116,7 +116,7 @@ public final class SimSocket implements Connection {
 
   /// The process has died, and the last things that it sent may never have left.
   void abandon(boolean powerCut) {
-    unhurried.clear();
+    deferred.clear();
     for (int lost = network.random.nextInt(outgoing.size() + 1); lost > 0; lost--) {
       outgoingBytes -= outgoing.removeLast().bytes();
     }
@@ -149,8 +149,8 @@ public final class SimSocket implements Connection {
   }
 
   private void sendWaiting() {
-    while (!unhurried.isEmpty()) {
-      transmit(unhurried.remove());
+    while (!deferred.isEmpty()) {
+      transmit(deferred.remove());
     }
   }
 
