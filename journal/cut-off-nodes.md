@@ -1,15 +1,16 @@
 # A node that is cut off must not trap people
 
-A node is ready only while it hears from another rack, and a laptop in trouble dials its load balancer
-again until it lands on a different node. Either would free the laptops; the second does it in a quarter of a second.
+A node is ready only while it hears from another rack, and a laptop in trouble dials its load
+balancer again until it lands on a different node. Either alone would free the laptops of a node
+that is cut off, and the second does it in a quarter of a second.
 
 ## The problem
 
-Three nodes ran behind the shipped HAProxy configuration, and one was cut off from the other two. Ten of
-30 Java laptops had saved nothing after 30 s, and one of six browsers after 60 s, although two healthy
-homes were there throughout. `/ready` said 200, and `status` ended with "All 256 shards have three
-copies", which is the line that operators wait for before they restart the next rack. No test had a
-balancer in it.
+Three nodes ran behind the shipped HAProxy configuration, and one was cut off from the other two.
+Ten of 30 Java laptops had saved nothing after 30 s, and one of six browsers after 60 s, although
+two healthy homes were there throughout. `/ready` said 200, and `status` ended with "All 256 shards
+have three copies", which is the line that operators wait for before they restart the next rack. No
+test had a balancer in it.
 
 There were five causes.
 
@@ -21,35 +22,40 @@ There were five causes.
 | `status` counted a copy if its node said that it was in sync. | It counts the largest group of a shard's homes that all reach each other. |
 | `put` connects anew for each read, and began each time with the first server. That took 17 s. | A laptop does not start with a server that failed it in the last 30 s. |
 
-In the `balancer-cut` round on three nodes, all nine laptops behind the balancer had saved 0.24 s after
-the cut, and `/ready` said 503 after 2.0 s (one run, on a busy machine). On the old code the round fails in five ways.
+In the `balancer-cut` round on three nodes, all nine laptops behind the balancer had saved 0.24 s
+after the cut, and `/ready` said 503 after 2.0 s (one run, on a busy machine). On the old code the
+round fails in five ways.
 
 ## What `/ready` should depend on
 
-A balancer hangs up on all the clients of a node that is not ready. If load could make a node say 503,
-its laptops would overload the next one. These options were compared by reasoning.
+A balancer hangs up on all the clients of a node that is not ready. If load could make a node say
+503, its laptops would overload the next one. These options were compared by reasoning.
 
 | Option | Verdict |
 | --- | --- |
-| Ask the core's thread, as before | The question waits in the core's queue, and is refused when that is full. |
+| Ask the core thread, as before | The question waits in the core's queue, and is refused when that is full. |
 | Use the 600 ms after which a peer stops counting towards a quorum | That counts only heartbeats, which queue behind edits on a busy connection. |
 | Require two homes for every shard | A node with one dead neighbour and one slow one would turn away all stories for the sake of a few. |
-| **Any message from another rack in 2 s, counted in the core's own ticks** | Chosen. A busy peer sends more messages, and a starved core counts time more slowly. The core publishes the result ten times a second, and the request is answered without a thread or a limit. |
+| **Any message from another rack in 2 s, counted in the core thread's own timer ticks** | Chosen. Load cannot trip it: a busy peer sends more messages, and a starved core thread counts time more slowly. That thread publishes the result ten times a second, and the request is answered without a thread or a limit. |
 
-A core that runs no timer for 15 s is taken to be stuck, and is not ready.
+A core thread that runs no timer for 15 s is taken to be stuck, and is not ready.
 
-With no node ready, the balancer falls back to any node that runs, so that people can still load the editor and
-write offline, and an admin can see `/cluster`.
+With no node ready, the balancer falls back to any node that runs, so that people can still load the
+editor and write offline, and an admin can see `/cluster`.
 
 ## The page's HTTP requests
 
-Typing outlived the node that served the page, but sign-offs, the desk and search went only to the page's origin.
+Typing outlived the node that served the page, but sign-offs, the desk and search went only to the
+page's origin.
 
-- *Send them through the WebSocket.* It already fails over, but every route would exist twice. Not built.
-- *Ask other nodes over HTTP.* Chosen. Every request is safe to repeat, so the page asks the next node when one fails,
-  and also when one has been silent for 1.5 s. It needs CORS, which gives another site nothing, since the API has no cookies.
+- *Send them through the WebSocket.* It already fails over, but every route would exist twice. Not
+  built.
+- *Ask other nodes over HTTP.* Chosen. Every request is safe to repeat, so the page asks the next
+  node when one fails, and also when one has been silent for 1.5 s. It needs CORS, which gives
+  another site nothing, since the API has no cookies.
 
 ## A wrong guess
 
-Giving the balancer every second dial broke a laptop whose only configured server had been retired. That
-URL is no node's own either, so it was dialled twice before the remembered members were. The first dial now counts as the balancer's turn.
+A laptop takes a URL that is no node's own for a balancer. Giving it every second dial broke a
+laptop whose only configured server had been retired. That URL is no node's own either, so it was
+dialled twice before the remembered members were. The first dial now counts as the balancer's turn.

@@ -6,7 +6,7 @@ so an ordinary keystroke costs the same bytes as before.
 
 ## The problem
 
-Four faults, found in the same week, each needed something that an edit could not say.
+Four faults each needed something that an edit could not say.
 
 | Fault | What an edit could not say |
 | --- | --- |

@@ -1,75 +1,127 @@
 # Fault runs on real processes
 
-The simulator cannot show what Netty, RocksDB, Helix, TCP and a JVM that has just started will do. `./quillhouse faults`
-can. It and its checker were written from the contract alone, by someone who wrote none of the product and did not read
-the CRDT. [docs/promises.md](../docs/promises.md) says what it does and what it cannot see.
+Beside the simulator we run real nodes and laptops under kills, partitions and power cuts, record
+everything that clients send and get back, and check that record against each promise. The checker
+sees only the public interfaces, and we trust it because it catches bugs that we plant on purpose.
 
-## A restarted rack on a starved machine
+[docs/promises.md](../docs/promises.md) says what it checks and what it cannot see. [The independent
+check](independent-check.md) has later results, and [changed tests](changed-tests.md) reviews each
+test that was changed after a failure.
 
-After `rack-loss`, copies still differed 10.8 s after the last node was ready (run 8). Nothing was lost and no answer was wrong.
-The test has not been changed. The product has, but **after this first attempt it still missed the five seconds**: see the row "All but the wait".
-[restarting.md](restarting.md) has the second attempt, which did better, and [healing.md](healing.md) the third.
+## The problem
 
-**Where the seconds went.** The kernel's figures for each thread showed the core's thread waiting about ten times as long as it ran.
-A new JVM needs a second or so of that thread to catch up, and half a second of another for its first TLS handshakes. It said that it
-was ready before either, and started Helix and ZooKeeper just then. Peers hung up after 2 s, and so made it do the handshakes again.
-The first guess was that TLS alone was to blame; the run without it showed otherwise.
+[The simulator](simulator.md) cannot show what Netty, RocksDB, Helix, TCP and a JVM that has just
+started will do. `./quillhouse faults` can. It and its checker were written from the documented
+commands and HTTP API alone, by someone who wrote none of the product and did not read the CRDT. A
+run is a series of *rounds*, each with one named fault, a heal, and five seconds in which copies
+must come to match. Names in capitals, such as FRESH_READS, are the promises.
 
-**What changed** (7f2aa5b, e4e821b, 0619729):
-- `/ready` waited until the node had fetched what it missed, for 5 s at most. This was taken out again; see below.
-- Helix, ZooKeeper and the search index start only after that fetch.
-- A young connection that was picked up gets 4 s of silence, not 2.
-- A fit home lists 32 buckets at once, not 4.
-- A node shakes hands with itself while its disk opens.
+## The design
 
-Every run, with 12 nodes, 400 laptops, seed 5 and `rack-loss` for each round. The machine's load average was 90 to 190 on 32 cores,
-and pinned cores were shared with that, so no two runs were starved alike. Times are seconds, one for each round.
+**How to follow a character.** Tagged words are easier to read, but can be cut by a delete or an
+insert, and a keystroke is one character. A code point that is used once in each story needs no
+parsing. The price is that the run's hot story has 500,000 characters and not two million, since
+code points run out.
 
-| Code | Setting | Start to ready | Copies last seen to differ | Seen to match by | Verdict |
-| --- | --- | --- | --- | --- | --- |
-| Before | TLS, 6 cores | 16.6, 10.2 | 8.3, 4.5 | 10.2, 5.5 | **broken** |
-| Before | No TLS, 6 cores | 7.0, 11.9 | 4.0, 10.0 | 5.2, 15.9 | **broken** |
-| Before | TLS, all cores, `nice -n -10` | | 4.0, 2.1, 5.5 | | **broken** |
-| Before (34c6e7a) | TLS, 6 cores | 28.7, 24.0 | 8.0, 8.0 | 10.1, 10.1 | **broken** |
-| All but the warm handshake | TLS, 6 cores | 27.4, 21.1 | 0.5, 5.0 | 4.8, 7.0 | held, but only 77% were seen to by 5 s in the second round |
-| All | TLS, 6 cores | 21.7, 17.6 | never | 2.6, 2.3 | held |
-| All | TLS, all cores | 19.7, 19.2 | never | 4.3, 2.2 | held |
-| All | No TLS, 6 cores | 14.9, 14.8 | never | 2.9, 3.6 | held |
-| All but the wait before `/ready` | TLS, 6 cores | 24.1, 14.3 | 6.0, 5.4 | 8.5, 6.5 | **broken** |
-| All | TLS, 4 cores | 55.5, 72.9 | 11.0, 11.3 | 16.4, 16.8 | **broken** |
+**How to know who had seen what**, without the CRDT's ids. A laptop's reply names the two neighbours
+of an insert. If the right one lies beyond a character that was never deleted, the typist did not
+have that character. Nothing more is needed for the no-split promise.
 
-The five seconds count from `/ready`, so holding that back moves the start of the clock, and the last row but one shows that this is
-much of the gain. It also broke the meaning of `/ready`, since the node took laptops meanwhile. So it was removed, and that row is the code as it then stood. What the other changes gave, each alone, was not measured.
+**How to cut the network.** A proxy acknowledges packets for the peer, and so hides TCP's back-off.
+Rules on loopback addresses would miss ZooKeeper, which need not bind its source address. So each
+node has a network namespace, and packets are dropped on the bridge.
 
-Even with that wait it failed when a node is so starved that it takes about a minute to start, where a busy machine takes 1.2 s. Seven of the eight nodes
-then vouched for no shard when their 5 s ran out. It held with starts of up to 22 s, marginally at 21 to 27 s, and was not tried between.
-About half of a node's processor time in its first minutes goes to the JVM's compilers. The ahead-of-time cache in
-[threads.md](threads.md#starting) was tried next.
+**How to cut the power.** `kill -9` leaves the page cache. So each node and each process of laptops
+has ext4 on a loop device, which is shut down without a flush once they are dead. Killing first
+means that no program ever sees an error that a real cut would not give it.
 
-**The 8 s save in the rolling restart** very likely had the same cause. The logs show the next node being stopped 2 s after one had said that it
-was ready, while that one was still failing handshakes. Their common shards then had one home that could vote. Two of the runs above
-went on to a rolling restart, and the worst saves took 497 and 643 ms. That was with the wait; without it, whoever restarts nodes in turn must wait until the last has caught up, not for `/ready`.
+**How to see five seconds.** The first version of the check took stories in any order, read each as
+it went, and put a story that differed at the back of the queue. At full size it took 10 to 18 s, so
+a story could be late unseen. The second took the latest edits first, and still saw as few as 4% of
+the stories in time, with looks that took processor from the healing that they timed. Now each copy
+remembers when it last changed, and the run looks only after the five seconds. The laptops'
+`changed` events could not do that: on every laptop of the hot story they would be a million a
+second, and nodes have none. A laptop that was made to apply edits 5.6 s late was caught, and
+reported as 5.594 s late.
 
-The longer patience could have slowed the healing of a cut. So 0619729 also had 6 nodes, 200 laptops and TLS under four kinds of cut, `pause`,
-`old-witness`, `mixed` and `blackout`. All held, and copies matched within 2.1 s of each cut.
+**How to provoke a refusal.** Pasting nine million characters provoked none, because a laptop sends
+only 256 KB of a story before it waits. `flood` uses 320 stories, and freezes two racks. It drew
+1,231 refusals on three nodes, 103 of them of the desk's own laptops, and 1,589 on nine with TLS.
+With laptops that never retry, it fails.
 
-## The runs
+**How to check two million characters**, which the checker cannot follow. `long-merge` types so that
+the text is known beforehand. The home died with 1,522 and 4,570 of the 40,000 edits saved, in those
+two runs, and the rest were saved within 3.6 s.
 
-All on one 32-core machine that was busy with other work, so the times say little. Faults last 8 s unless stated.
+**How to see a shard deleted early.** When a retiring node deletes a shard too soon, the other two
+homes have the edits, so no text is lost and no answer is wrong. The run polls the retiring node's
+copies continuously, and the moment that one is gone it asks the rest of that rack for it.
+
+## What the runs found
+
+No run that reached a verdict lost a saved edit. These are the main failures, and the sections after
+this one have every run.
+
+| Failure | Outcome |
+| --- | --- |
+| On a starved machine, copies differed 10.8 s after a restarted rack was ready, and a save took 8 s in a rolling restart | Three attempts: see [restarting](restarting.md) and [healing](healing.md) |
+| A node that had been away answered a revoked user | Fixed: it checks the token again before it answers |
+| On separate machines, revocations and embargoes went wrong between two clocks | Fixed: 250 ms of slack |
+| The checker rejected a revocation that was carried out late | The checker was wrong, and was changed |
+| Four planted bugs were missed | A new kind of round for each |
+
+## Planted bugs
+
+`trials/planted/run-faults` gives each the same rounds on 6 nodes with 120 laptops. With nothing
+planted, the ten that there were at first all held. Where copies never match, the run stops early
+and also reports STAYS_UP, which is left out here.
+
+| Bug | Caught by |
+| --- | --- |
+| `acknowledge-one-copy` | TWO_DISKS, FRESH_READS |
+| `skip-fsync` | TWO_DISKS, FRESH_READS. This patch votes before the write is even made. |
+| `answer-before-catching-up` | FRESH_READS (both versions of the patch; the second had two rounds) |
+| `plain-fugue` | WHOLE_RUNS, 25 times in three rounds. The patch also makes some deletes miss, which five more promises caught; the same rounds without it held. |
+| `drop-held-edit` | At first NO_SILENT_LOSS, SAME_TEXT, EXACT_DELETES. In a later run only 2 of 79,733 edits showed it, since laptops send again what is overdue. `back-to-front` never does, and catches it by NO_SILENT_LOSS at its first try. |
+| `delete-shard-early` | HEALS |
+| `answer-on-one-home`, `copy-from-one-home` | FRESH_READS |
+| `trust-old-disk` | **Missed at first.** `old-disk` left two good homes, so no answer could be wrong. `old-witness` was added for it, and catches it by FRESH_READS. |
+| `repair-only-at-start` | SAME_TEXT |
+| `delete-the-neighbour` | SAME_TEXT, NO_SILENT_LOSS |
+| `laptop-reuses-author` | NOTHING_LOST and three more |
+| `laptop-skips-fsync` | **Missed at first.** LAPTOP_DISK, 12 times, and OWN_EDITS, in `laptops-power-cut`. That round stalls the laptop's disk, so that the nodes' acknowledgement gets ahead of it. |
+| `laptop-never-fsyncs` | LAPTOP_DISK, OWN_EDITS, NO_SILENT_LOSS and EXACT_DELETES, by the power cuts |
+| `node-never-fsyncs` | TWO_DISKS, NOTHING_LOST and eight more, among them FIELDS, TRUE_SIGN_OFFS and WHOLE_FEED, by `power-cut` |
+| `count-any-content` | **Missed at first**, since laptops never forge. EXACTLY_ONCE, SAME_TEXT and two more, in `forgery`. |
+| `hold-without-bound` | Not run: nothing here floods a node with edits that must be held. |
+| `plain-fugue-parent` (R1 off, R2 on) | **Missed at first.** A split then needs three authors racing in one gap. WHOLE_RUNS, 291 times, once `crowded-gap` arranged that. |
+
+The first six were planted again once the load had sign-offs and the rest, each in a run of at least
+the round that is meant for it, and all were caught.
+
+The first `plain-fugue` patch was caught for the wrong reason: it missed one of the CRDT's two ways
+of ordering, so copies diverged, and the check for split runs never fired. Reading *which* promise
+broke is part of the test.
+
+## The first runs
+
+All on one 32-core machine that was busy with other work, so the times say little. Faults last 8 s
+unless stated.
 
 | | Commit | Nodes, laptops | Faults | Edits saved | Verdict |
 | --- | --- | --- | --- | --: | --- |
 | 1 | 0503b15 | 3, 16 | the short run, 3 s each | 1,351 | held |
 | 2 | def0622 | 6, 200 | 11 kinds: processes, disks, laptops (before Helix was wired in) | 42,412 | held |
 | 3 | def0622 | 6, 200, TLS | every kind of cut, and `mixed` twice | 41,679 | held |
-| 4 | bb83521 | 30, 4,200 | `none`, `kill`, `node-cut`, 10 s each | 280,017 | held, but too slow to prove the 5 s: see below |
+| 4 | bb83521 | 30, 4,200 | `none`, `kill`, `node-cut`, 10 s each | 280,017 | held, but the check was too slow to prove the 5 s |
 | 5 | 33cccb2 | 3, 16, on two cores | the short run, twice | 1,432 (the first) | held; 130 s, then 83 s with C1 only, as the test runs it |
 | 6 | 33cccb2 | 9, 200 | `dead-node`, `rack-loss`, disks, `blackout`, the long cut, `mixed` | 74,501 | held |
 | 7 | 0b1f6f4 | 6, 200 | failing disks, two lost disks, `node-swapped` | 39,437 | held |
 | 8 | 4fc1988 | 12, 400, TLS | all that there were (24), seed 5 | 307,495 | **FIVE_SECONDS broken** after `rack-loss`; all else held |
 
-`faults load` and `faults check` were also tried on three nodes, all killed 4 s before the load ended: all held.
-That load at full size took 42 GB for the laptops alone, and brought the machine's load to 420.
+`faults load` and `faults check` were also tried on three nodes, all killed 4 s before the load
+ended: all held. That load at full size took 42 GB for the laptops alone, and brought the machine's
+load to 420.
 
 The worst wait for a save, in ms, from the laptops that were free to fail over:
 
@@ -89,18 +141,24 @@ The worst wait for a save, in ms, from the laptops that were free to fail over:
 | `partial-cut` | 146 | 115 |
 | `long-rack-cut` | 617, 270 | 242 |
 
-The 8 s in the rolling restart is explained above. Under the other faults no two homes can be reached, or the laptops
-themselves restart, and a save waits for as long as that lasts.
+The 8 s in the rolling restart is explained in [restarting](restarting.md#the-first-attempt). Under
+the other faults no two homes can be reached, or the laptops themselves restart, and a save waits
+for as long as that lasts.
 
-## An independent check of a75ed88
+## The first independent check
 
-By someone who wrote none of the product or its tests, on virtual machines of 4 cores, whose speeds differ by up to twice. Each run was made once.
-No saved edit was lost and no answer was wrong. **The five seconds were missed in three places:**
+Commit a75ed88 was checked by someone who wrote none of the product or its tests, on virtual
+machines of 4 cores, whose speeds differ by up to twice. Each run was made once. No saved edit was
+lost and no answer was wrong. **The five seconds were missed in three places:**
 
-- **A restarted rack, with TLS, on one small machine.** `faults --tls --nodes 12 --laptops 400 --hot-characters 100000 --seconds 8 --seed 5 --faults rack-loss,rack-loss`.
-  In the first round, where the rack took 23 s to start, a laptop was still behind at 5.8 s and a restarted home at 5.5 s. All matched by 7.3 s; in the second round, by 5.3 s.
-- **Simulator seeds 49000483 and 49000181.** In both, all three founders have been replaced, and a laptop knows no living node, so it stays behind. In the first it had been
-  connected all along, but hears of members only when it is welcomed. In the second it had heard of them and was restarted. Its edits stay on its disk. Both are [fixed](bugs.md) since.
+- **A restarted rack, with TLS, on one small machine.**
+  `faults --tls --nodes 12 --laptops 400 --hot-characters 100000 --seconds 8 --seed 5 --faults rack-loss,rack-loss`.
+  In the first round, where the rack took 23 s to start, a laptop was still behind at 5.8 s and a
+  restarted home at 5.5 s. All matched by 7.3 s; in the second round, by 5.3 s.
+- **Simulator seeds 49000483 and 49000181.** In both, all three founders have been replaced, and a
+  laptop knows no living node, so it stays behind. In the first it had been connected all along, but
+  hears of members only when it is welcomed. In the second it had heard of them and was restarted.
+  Its edits stay on its disk. Both are [fixed](bugs.md) since.
 
 | Run | Faults | Edits checked | Verdict |
 | --- | --- | --: | --- |
@@ -111,60 +169,22 @@ No saved edit was lost and no answer was wrong. **The five seconds were missed i
 | The same with TLS | `rack-loss` twice | 31,557 | **FIVE_SECONDS broken** |
 | Simulator: 5,000 seeds from each of 0, 49, 50, 51 and 53 million | | | **2 of 25,000 failed** |
 
-- The 4,200 laptops were eight `faults load`s, each with its own stories and a hot story of 100,000 characters. So no story had 150 typists.
-- Their last cut healed 15 s or more before the typing stopped. Copies matched within 2.2 s of that, which says little about the time to heal.
-- The power cuts were real: a file written without fsync 5 s earlier came back empty. No laptop's power was cut.
-- Twice in five power cuts of a ZooKeeper member, it found a log with no snapshot and emptied itself. In the end all 30 nodes had joined, and every shard had three copies.
-- The simulator let reads be old in 1,269 seeds (5%), after a rollback that nobody could notice. It ended 31 early, for a home replaced during a dispute.
+- The 4,200 laptops were eight `faults load`s, each with its own stories and a hot story of 100,000
+  characters. So no story had 150 typists.
+- Their last cut healed 15 s or more before the typing stopped. Copies matched within 2.2 s of that,
+  which says little about the time to heal.
+- The power cuts were real: a file written without fsync 5 s earlier came back empty. No laptop's
+  power was cut.
+- Twice in five power cuts of a ZooKeeper member, it found a log with no snapshot and emptied
+  itself. In the end all 30 nodes had joined, and every shard had three copies.
+- The simulator let reads be stale in 1,269 seeds (5%), after a rollback that nobody could notice.
+  It ended 31 early, for a home replaced during a dispute.
 
-### Tests that were changed after a failure
+What was promised at that commit, and not checked:
 
-| Change | Verdict |
-| --- | --- |
-| `RevocationTest` waits for the file before the kill (9904fe8) | Sound. Nothing promises that this node has written yet, and one that never writes still fails. |
-| `SearchTest` asks a moved shard's new home directly | As strict: the first answer that claims every shard must have every story. |
-| The twin's two tests that count dials (8e6b7dd) | **A little looser.** A needless dial before the first save is no longer seen. What their names claim is still checked exactly. |
-| The browser's typist is kept on the doomed node (bcab64d); a pause is waited for (1068d0d) | As strict. Both make sure that the fault happens. |
-| Three heartbeats are 1,200 ms (c110903) | As strict: still exact to the millisecond. |
-| Unhurried messages in the simulator (1953f18) | Stricter. They wait up to 250 ms, not 20, and die with their process. |
-| A reopened story's unsaved edits (58cf103) | Sound. They must now be saved within the same five seconds, not at the instant of going live. |
-| Process tests on C1 alone (d687049) | The same assertions and limits. Timing differs from production; the runs above use the shipped options. |
-| The simulator's stalled forger and failed disk (95e9170), and its dead paused node (13c4ad0) | Sound: these were faults of the model. |
-| A disk lost after a home was replaced before it was fit (95e9170); a third rival placement (13c4ad0) | **Looser.** The system was not fixed: each case was put outside the promises. Both end in "not now" until an operator acts. |
-| A forged id outvoted by a newcomer (4b2465d) | **Looser, narrowly.** Only a forger's steps, in a case that was already outside the promises. |
-| `SimulationTest` went from 1,000–5,000 seeds to 600–4,000 (95e9170) | **Looser**, and the commit does not say so. Nothing bounds how many seeds may end excused. |
-
-A second reader went through these again, and through the simulator's later changes. They agree, and add:
-
-| Change | Verdict |
-| --- | --- |
-| The two tests that count dials | Replaced: before the first save a tab may dial once, and once more for each 150 ms that it took. On a quick start that is the old limit; on a slow one it is looser. |
-| The number of seeds (3ddcef7) | Restored, with a higher floor. Excused seeds are now capped at one in 500. |
-| A third rival placement | Strict again: the system was fixed, and the simulator makes them. |
-| A home replaced before it was fit | Narrower, **still looser** than before 95e9170: excused if that home had been given up as lost. |
-| Old reads after a rollback (`Concurrency`) | Stricter: excused step by step, and not for the whole run. |
-| Nothing is sent after a reset (0e0757f) | Sound: TCP never delivers a stream with a gap. |
-| A stranded laptop is given a node (`MembersOracle`) | Sound. It goes by the messages that reached the laptop, and counts against the cap. |
-| Forged steps after a lost vote (`LostVotes`) | Stricter in what it tries, since disks are now lost during disputes. **Looser** for forgers' steps: after any lost disk in the run they may be missing, though never different, and that is not counted against the cap. |
-| A refusal for words "in doubt" | **Too wide**: it passed in any run with a forger. Allowed only after a lost vote, as designed, seed 322 showed an honest laptop refused for good with no disk lost. The refusal and the allowance have since been removed ([forged-ids.md](forged-ids.md)). |
-
-A third reader took the changes since 6c7cd52:
-
-| Change | Verdict |
-| --- | --- |
-| `TlsTest` and `CommandsTest` wait for "three copies" (f312acc) | It was stricter in what counts as a copy, and **looser** in when: up to 90 s. They now also require at once, as before, that every home is fit. |
-| `ShardMoveFaults.awaitHomes` does not ask the victim (d7f3476) | Stricter. It always took the first answer, and a victim that had been away could have passed it with the placement from before. |
-| ZooKeeper's flood (a70986e) | Stricter. One socket had to be closed in 8 s; now 44 of 300 must be in 5 s, and not all. The old test assumed an order of accepting that nothing promises. |
-| The two tests that count dials (053b644) | As strict after the first save. Before it, **looser** on a start of over 150 ms, where the old limit was a claim about the machine. `failover.test.ts` now requires exactly one dial on a clock that it holds. |
-| A revocation that got no answer (8a24bf8) | The old check was wrong: such a request may take effect later. The new one was **too wide**, since it excused that user for ever. Now each such request excuses one token, and another is tried. |
-| `ConvergenceTest` no longer compares the order of sign-offs (a0383f6) | Sound. Nothing reads that order any more. It compares their set, and the order of field changes. |
-| A repeated `put` says "Saved", not "Unchanged" (198ea3b); a start also reads the address book (feb8fa4); bars count in a digest (e4cfaf6) | As strict: still exact, about behaviour that changed on purpose. |
-| More process tests on C1 alone (0d9e8e7) | The same assertions and limits. |
-
-### What is promised, and not checked
-
-- **No test found:** a restore that is interrupted and run again; an upgrade from one build to another; that the alerts fire
-  (only their metrics' names are checked); the systemd unit and the HAProxy file; the order and bounds of a node's start.
+- **No test found:** a restore that is interrupted and run again; an upgrade from one build to
+  another; that the alerts fire (only their metrics' names are checked); the systemd unit and the
+  HAProxy file; the order and bounds of a node's start.
 - **Never under the fault run's load:** search, backup, sign-in, overload and browsers.
 
 ## With sign-offs, fields, `put`, revocation and power cuts
@@ -179,90 +199,50 @@ A third reader took the changes since 6c7cd52:
 | 6, 60, after the fix | The three power cuts, `back-to-front`, `forgery`, `mixed` | held; 9,657 edits, 166 sign-offs |
 | 6, 60, three runs at f401584 | 22 more kinds between them | held; 55,045 edits, 644 sign-offs; copies matched by 3.2 s |
 
-**A revoked user was answered.** A node that had been away took the request, heard of the revocation while it waited for the homes, and said "no such story". It looked at the token
-again only after a read that found something. A test written for that showed that it also took a revoked editor's sign-off. Both are fixed.
+**A revoked user was answered.** A node that had been away took the request, heard of the revocation
+while it waited for the homes, and said "no such story". It looked at the token again only after a
+read that found something. A test written for that showed that it also took a revoked editor's
+sign-off. Both are fixed.
 
-**The checker was wrong once.** It wanted every token issued after a revocation to be good. But a paused node carried out an earlier try, which had got no answer, after the repeat had
-succeeded. That is now allowed, only for a user with such a try, and is a stated limit.
+**The checker was wrong once.** It wanted every token issued after a revocation to be good. But a
+paused node carried out an earlier try, which had got no answer, after the repeat had succeeded.
+That is now allowed, for one token for each such try, and is a stated limit.
 
-**Starved, it misses the five seconds.** In two of those four runs, at a load average near 300 on 32 cores, copies differed up to 8 s after a cut or a restart. One of the two bugs that were planted there should not delay a repair.
+**On a starved machine the five seconds were missed.** In two of those four runs, at a load average
+near 300 on 32 cores, copies differed up to 8 s after a cut or a restart. One of the two bugs that
+were planted there should not delay a repair.
 
-**At full size**, on a quiet machine of 32 cores, the run kept 24 cores busy on average and took up to 78 GB. Setting up took 82 s and a round 39 s on average. After each of the 19 rounds all copies came to match,
-and no process died unasked. The run then passed its limit of 15 minutes while it was checking, and the verdict was not kept, so nothing is known of the other promises. Looking at every copy took 3.4 to 18.8 s,
-so at this size it proves the five seconds for only some of the stories. The other eleven kinds were not reached. [The latest check](independent-check.md) got a verdict for 34 of 36 kinds.
+**At full size**, on a quiet machine of 32 cores, the run kept 24 cores busy on average and took up
+to 78 GB. Setting up took 82 s and a round 39 s on average. After each of the 19 rounds all copies
+came to match, and no process died unasked. The run then passed its limit of 15 minutes while it was
+checking, and the verdict was not kept, so nothing is known of the other promises. Looking at every
+copy took 3.4 to 18.8 s, so at this size it proves the five seconds for only some of the stories.
+The other eleven kinds were not reached. [The latest check](independent-check.md) got a verdict for
+34 of 36 kinds.
 
 ## On separate machines, with real power cuts
 
-30 servers with TLS, and 4,200 laptops on 15 more machines. Each of those had its own stories, a hot one of 200,000 characters among them, and its own record. The laptops also forged, crowded a gap, were killed and went offline.
+30 servers with TLS, and 4,200 laptops on 15 more machines. Each of those had its own stories, a hot
+one of 200,000 characters among them, and its own record. The laptops also equivocated, typed into
+one position together, were killed and went offline.
 
 | Commit | Faults | Saved edits | Verdict |
 | --- | --- | --: | --- |
-| 1f364de | Power cuts of a node, of a rack, of every laptop and of every server; a pause; a one-way cut; a rack cut off for 62 s; the desk cut off; a wiped keeper; an old disk; a node dead for 76 s | 2,916,658 | **SHUT_OUT and TRUE_SIGN_OFFS broken.** All else held, and copies matched within 2.6 s of every heal. |
-| e2c654c | The first 160 s of the same, with the same seeds: power cuts of a node and of a rack, the pause and the one-way cut. Then the wiped keeper. | 1,441,149 | Every promise held, within 2.2 s. |
+| 1f364de | Power cuts of a node, of a rack, of every laptop and of every server; a pause; a one-way cut; a rack cut off for 62 s; the desk cut off; a wiped ZooKeeper host; a rolled-back disk; a node dead for 76 s | 2,916,658 | **SHUT_OUT and TRUE_SIGN_OFFS broken.** All else held, and copies matched within 2.6 s of every heal. |
+| e2c654c | The first 160 s of the same, with the same seeds: power cuts of a node and of a rack, the pause and the one-way cut. Then the wiped ZooKeeper host. | 1,441,149 | Every promise held, within 2.2 s. |
 
-- **Clocks.** These were the first revocations and embargoes on machines with clocks of their own. At least four revoked tokens stayed good, many new ones were turned down, and two items that the feed had listed were refused as still embargoed. We
-  inferred the cause from the code and did not measure the clocks; with 250 ms of slack (e2c654c) none of 18,236 tries went wrong. No test on one machine covers it.
-- The first run's cut of every server's power fell while only two of the 15 loads were still typing. The others had stopped up to six seconds before, and none was running when the servers came back.
-- Its verdict took ten minutes, with one restart, because each load's nine wire systems read all 26,630 sign-offs, a page of about 40 at a time.
+- **Clocks.** These were the first revocations and embargoes on machines with clocks of their own.
+  At least four revoked tokens stayed good, many new ones were turned down, and two items that the
+  feed had listed were refused as still embargoed. We inferred the cause from the code and did not
+  measure the clocks; with 250 ms of slack (e2c654c) none of 18,236 tries went wrong. At that commit
+  no test on one machine covered it.
+- The first run's cut of every server's power fell while only two of the 15 loads were still typing.
+  The others had stopped up to six seconds before, and none was running when the servers came back.
+- Its verdict took ten minutes, with one restart, because each load's nine wire systems read all
+  26,630 sign-offs, a page of about 40 at a time.
 - TWO_DISKS and HEALS are not checked in this mode.
 
-At d9f7519 the power was cut again, on 9 servers with TLS and 1,000 laptops on 2 more machines: to one rack, then twice to all servers, and then to all servers and the laptops' machines, whose loads
-went on with `--resume`. Every promise held, and copies matched within 0.1 s. NOTHING_LOST had 44,806, 37,131, 12,686 and 12,515 cases in the four records, and LAPTOP_DISK had 19 in each of two.
-
-## Planted bugs
-
-`trials/planted/run-faults` gives each the same rounds on 6 nodes with 120 laptops. With nothing planted, the ten that there were at first all held.
-Where copies never match, the run stops early and also reports STAYS_UP, which is left out here.
-
-| Bug | Caught by |
-| --- | --- |
-| `acknowledge-one-copy` | TWO_DISKS, FRESH_READS |
-| `skip-fsync` | TWO_DISKS, FRESH_READS. This patch votes before the write is even made. |
-| `answer-before-catching-up` | FRESH_READS (both versions of the patch; the second had two rounds) |
-| `plain-fugue` | WHOLE_RUNS, 25 times in three rounds. The patch also makes some deletes miss, which five more promises caught; the same rounds without it held. |
-| `drop-held-edit` | At first NO_SILENT_LOSS, SAME_TEXT, EXACT_DELETES. In a later run only 2 of 79,733 edits showed it, since laptops send again what is overdue. `back-to-front` never does, and catches it by NO_SILENT_LOSS at its first try. |
-| `delete-shard-early` | HEALS |
-| `answer-on-one-home`, `copy-from-one-home` | FRESH_READS |
-| `trust-old-disk` | **Missed at first.** `old-disk` left two good homes, so no answer could be wrong. `old-witness` was added for it, and catches it by FRESH_READS. |
-| `repair-only-at-start` | SAME_TEXT |
-| `delete-the-neighbour` | SAME_TEXT, NO_SILENT_LOSS |
-| `laptop-reuses-author` | NOTHING_LOST and three more |
-| `laptop-skips-fsync` | **Missed at first.** LAPTOP_DISK, 12 times, and OWN_EDITS, in `laptops-power-cut`. Its stall lets the nodes' word get ahead of the laptop's disk. |
-| `laptop-never-fsyncs` | LAPTOP_DISK, OWN_EDITS, NO_SILENT_LOSS and EXACT_DELETES, by the power cuts |
-| `node-never-fsyncs` | TWO_DISKS, NOTHING_LOST and eight more, among them FIELDS, TRUE_SIGN_OFFS and WHOLE_FEED, by `power-cut` |
-| `count-any-content` | **Missed at first**, since laptops never forge. EXACTLY_ONCE, SAME_TEXT and two more, in `forgery`. |
-| `hold-without-bound` | Not run: nothing here floods a node with edits that must be held. |
-| `plain-fugue-parent` (R1 off, R2 on) | **Missed at first.** A split then needs three authors racing in one gap. WHOLE_RUNS, 291 times, once `crowded-gap` arranged that. |
-
-The first six were planted again once the load had sign-offs and the rest, each in a run of at least the round that is meant for it, and all were caught.
-
-The first `plain-fugue` patch was caught for the wrong reason: it missed one of the CRDT's two ways of ordering, so copies
-diverged, and the check for split runs never fired. Reading *which* promise broke is part of the test.
-
-## Choices
-
-**How to follow a character.** Tagged words are easier to read, but can be cut by a delete or an insert, and a keystroke is
-one character. A code point that is used once in each story needs no parsing. The price is a hot story of 500,000 characters.
-
-**How to know who had seen what**, without the CRDT's ids. A reply names the two neighbours of an insert. If the right one lies
-beyond a character that was never deleted, the typist did not have that character. Nothing more is needed for the no-split promise.
-
-**How to cut.** A proxy acknowledges packets for the peer, and so hides TCP's back-off. Rules on loopback addresses would miss
-ZooKeeper, which need not bind its source address. So each node has a network namespace, and packets are dropped on the bridge.
-
-**How to cut the power.** `kill -9` leaves the page cache. So each node and each process of laptops has ext4 on a loop device, which is shut down without a flush
-once they are dead. Killing first means that no program ever sees an error that a real cut would not give it.
-
-**How to see five seconds.** The first roll call took stories in any order, read each as it went, and put a story that differed at the
-back of the queue. At full size it took 10 to 18 s, so a story could be late unseen. The second took the latest edits first, and still saw as few as 4% of the stories in time,
-with looks that took processor from the healing that they timed. Now each copy remembers when it last changed, and the run looks only after the five seconds. The laptops' `changed` events
-could not do that: on every laptop of the hot story they would be a million a second, and nodes have none. A laptop that was made to apply edits 5.6 s late was named, with 5.594 s.
-
-**How to draw a refusal.** Pasting nine million characters drew none, because a laptop sends only 256 KB of a story before it waits. `flood` uses 320 stories, and freezes two racks.
-It drew 1,231 refusals on three nodes, 103 of them of the desk's own laptops, and 1,589 on nine with TLS. With laptops that never retry, it fails.
-
-**How to check two million characters**, which the checker cannot follow. `long-merge` types so that the text is known beforehand. The home died with 1,522 and 4,570 of the
-40,000 edits saved, in those two runs, and the rest were saved within 3.6 s.
-
-**How to see a shard deleted early.** The other two homes have the edits, so no text is lost and no answer is wrong. The run polls the
-retiring node's copies without rest, and asks its rack the moment that one is gone.
+At d9f7519 the power was cut again, on 9 servers with TLS and 1,000 laptops on 2 more machines: to
+one rack, then twice to all servers, and then to all servers and the laptops' machines, whose loads
+went on with `--resume`. Every promise held, and copies matched within 0.1 s. NOTHING_LOST had
+44,806, 37,131, 12,686 and 12,515 cases in the four records, and LAPTOP_DISK had 19 in each of two.

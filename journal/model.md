@@ -1,26 +1,34 @@
 # A model of the rules
 
-Beside the simulator we keep a small model of the replication rules, in Java, and explore every one of its states. Its small scenarios run in the suite, with each rule taken out in turn to show that it can fail.
+Beside the simulator we keep a small model of the replication rules, in Java, and explore every one
+of its states. Its small scenarios run in the suite, with each rule taken out in turn to show that
+it can fail.
 
 ## The problem
 
-The simulator runs the real code, but only samples its behaviours, and only those that its saboteur was written to cause. It passed 102,000 seeds on code in which one wiped disk could give an old read. That takes several cuts in one order.
-A first model of one id in one shard found it, and [a stale vote](stale-words.md), within 151,000 states.
+The simulator runs the real code, but only samples its behaviours, and only those that its fault
+injector was written to cause. It passed 102,000 seeds on code in which one wiped disk could give a
+stale read. That takes several partitions in one particular order. A first model of one id in one
+shard found it, and [a stale vote](stale-words.md), within 151,000 states.
 
 ## The options
 
 | Option | Verdict |
 | --- | --- |
-| More seeds | The saboteur could not cause the stale vote at all, however many were run. |
+| More seeds | The fault injector could not cause the stale vote at all, however many were run. |
 | Explore the real code exhaustively | Reasoned: timers, connections and 256 shards leave far too many states. |
 | TLA+ and TLC | Not tried. It is the usual tool, and shorter to write. It would add a language and a tool to the build. |
 | **A breadth-first explorer of our own** | About 200 lines beside the rules, built and run like everything else. Each counterexample is a shortest one. |
 
-The first model was one dense file that also held the older rules. We rewrote it to be read. In four scenarios that the rewrite left alone the two have exactly the same number of states, which is our evidence that it changed nothing by accident.
+The first model was one dense file that also held the older rules. We rewrote it to be read. In four
+scenarios that the rewrite left alone the two have exactly the same number of states, which is our
+evidence that it changed nothing by accident.
 
 ## Results
 
-`./quillhouse model` takes about five minutes on one core. Restarts, pauses, cuts and delays are unlimited in every scenario. "Holds" means that one content at most is shown, that a read has it, that it stays on a disk, and that the shard can heal from every state with no operator.
+`./quillhouse model` takes about five minutes on one core. Restarts, pauses, cuts and delays are
+unlimited in every scenario. "Holds" means that one content at most is shown, that a read has it,
+that it stays on a disk, and that the shard can heal from every state with no operator.
 
 | Scenario | States | Verdict |
 | --- | --: | --- |
@@ -34,15 +42,20 @@ The first model was one dense file that also held the older rules. We rewrote it
 | Taken out | What it finds |
 | --- | --- |
 | Pledges (R5) | What was shown is on no disk |
-| News of a restart (R15) | An old read, in 19 steps |
-| The seal (R16) | An old read, in 12 steps |
+| News of a restart (R15) | A stale read, in 19 steps |
+| The seal (R16) | A stale read, in 12 steps |
 | The seal, with `restoresSnapshots` on | No wrong answer, but the shard can need an operator |
 
-The second scenario had not been tried before the rewrite, and it failed, in 21 steps: [a copy added up words from different times](copied-folders.md#wrong-turns). No seed had shown that.
+The second scenario had not been tried before the rewrite, and it failed, in 21 steps: [a copied
+folder combined two homes' reports from different times](copied-folders.md#wrong-turns). No seed had
+shown that.
 
 ## What it does not show
 
-- Nothing but review ties it to the code. Its counterexamples for lost and old disks are therefore also staged on the real code, in the simulator's world.
-- It has one step of one author, and no digests, ZooKeeper or rival placements. A guest and a move are never explored together.
-- It assumes that a disk which is put back with its seal intact is found out. Staged tests and the simulator check that instead.
+- Nothing but review ties it to the code. Its counterexamples for lost and rolled-back disks are
+  therefore also staged on the real code, in the simulator's world.
+- It has one step of one author, and no digests, ZooKeeper or rival placements. A guest and a move
+  are never explored together.
+- It assumes that a disk which is put back with its seal intact is found out. Staged tests and the
+  simulator check that instead.
 - "Can heal" is not "will heal". The five seconds are for the simulator and the fault run.

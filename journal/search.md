@@ -1,45 +1,64 @@
 # The desk's list, and search
 
-**The problem.** The home page lists a million stories by latest change and searches them, each in 200 ms and with a rack down. About 2,000 of them
-are changing at any moment, one of two million characters. A node has no text to index, thirty share a machine, and a keystroke must not notice.
+Each home indexes its own disk in Lucene, outside the core thread, and any node answers a query by
+asking one home of each shard. Over a million stories that takes 38 to 89 ms at p99 on a quiet
+machine, against a target of 200, and is no slower with a rack down.
+
+## The problem
+
+The home page lists a million stories by latest change and searches them, each in 200 ms and with a
+rack down. About 2,000 of them are changing at any moment, one of two million characters. A node has
+no text to index, thirty share a machine, and a keystroke must not notice.
 
 ## The design
 
-- **Each home indexes its own disk**, in Lucene. The core knows nothing of it: `WatchedDisk` sees which digests were written.
-- **The index has no log.** Each document carries its story's digest, and comparing those with the disk's mends it after a crash, a wipe or a move.
-  An index that cannot be read is erased. So it is committed only once a minute.
-- **Order is fresh, and words lag.** A story's time is laid over the index from memory at each write. Its words are read again after 3 s, and
-  later the bigger it is.
-- **The work follows attention.** A node that has not been asked for ten minutes waits until stories are quiet, and takes a fiftieth of a core at most.
-- **Any node asks one home of each shard**, in its own rack first, and the next after 250 ms or a refusal. If a shard is left that no home covers,
-  the answer says `partial`.
-- **Pages poll**, the plain list each second and anything else each ten. Both the node asked and the homes share an answer for 400 ms.
-- **Results come latest first**, not by score. A desk wants that, and times from different homes merge exactly.
+- **Each home indexes its own disk**, in Lucene. The core knows nothing of it: `WatchedDisk` sees
+  which digests were written.
+- **The index has no log.** Each document carries its story's digest, and comparing those with the
+  disk's fixes it after a crash, a wipe or a move. An index that cannot be read is erased. So it is
+  committed only once a minute.
+- **The list's order is fresh, and the indexed words lag.** A story's time of last change is updated
+  in memory at each write, and overrides the index. Its words are indexed again after 3 s, or later
+  for a big story.
+- **Indexing slows down when nobody searches.** A node that has not been asked for ten minutes waits
+  until stories are quiet, and takes a fiftieth of a core at most.
+- **Any node asks one home of each shard**, in its own rack first, and the next after 250 ms or a
+  refusal. If a shard is left that no home covers, the answer says `partial`.
+- **Pages poll**, the plain list each second and anything else each ten. Both the node asked and the
+  homes share an answer for 400 ms.
+- **Results come latest first**, not by score. A desk wants that, and times from different homes
+  merge exactly.
 
-I built no other design, so these were left on reasoning alone. One central index would need its own failover and feed. Pushing changes to pages would send
-each of them thousands a second, to show fifty. Indexing each keystroke would need the text's order on the core's thread.
+We built no other design, and rejected these by reasoning alone. One central index would need its
+own failover and feed. Pushing changes to pages would send each of them thousands a second, to show
+fifty. Indexing each keystroke would need the text's order on the core thread.
 
 ## Figures
 
-Times are median and p99, in milliseconds, from `bench search --runs 1` on one machine of 32 cores: a million stories on 30 nodes.
+Times are median and p99, in milliseconds, from `bench search --runs 1` on one machine of 32 cores:
+a million stories on 30 nodes.
 
-| | A quiet machine | a rack down | The first run: niced, at a load of 167 | a rack down |
+| Query | A quiet machine | The same, with a rack down | The first run: at low priority, at a load of 167 | The same, with a rack down |
 | --- | --: | --: | --: | --: |
 | list | 30, 52 | 26, 49 | 132, 1,017 | 193, 735 |
-| mine | 30, 50 | 26, 58 | 112, 851 | 205, 558 |
+| the user's own stories | 30, 50 | 26, 58 | 112, 851 | 205, 558 |
 | a word of one story | 19, 38 | 15, 33 | 96, 1,287 | 142, 399 |
 | two words | 38, 62 | 33, 56 | 148, 423 | 240, 664 |
 | a phrase of three | 30, 89 | 26, 79 | 193, 713 | 280, 692 |
-| questions of each kind | 173 | 192 | 28 | 24 |
+| queries of each kind (a count) | 173 | 192 | 28 | 24 |
 | a change tops the list, worst of ten | 454 | | 810 | |
 | indexing from nothing | 95 s | | 186 s | |
 | largest node | 471 MB | | 485 MB | |
 
-No answer was wrong or partial. The benchmark checks order and fit, and that nothing is missing of the latest 10,000 stories or of the one that the words came from. An index of 100,000 stories is about 220 MB.
-The made-up language has only 4,000 words, which makes for long lists of matches and a small dictionary.
+No answer was wrong or partial. The benchmark checks that results are in order and match the query,
+and that nothing is missing of the latest 10,000 stories or of the one that the words came from. An
+index of 100,000 stories is about 220 MB. The made-up language has only 4,000 words, which makes for
+long lists of matches and a small dictionary.
 
-**The first run's miss was mostly the machine.** On nine nodes at a load of 180 to 250, a list took 74 ms with 300,000 stories and 81 ms with 9,000. What is left is young JVMs and a dozen hand-overs
-between threads. Lucene's own share is small. This is one home's 100,000 stories, warm, as median and worst CPU time:
+**The first run's miss was mostly the machine.** On nine nodes at a load of 180 to 250, a list took
+74 ms with 300,000 stories and 81 ms with 9,000. What is left is young JVMs and a dozen hand-overs
+between threads. Lucene's own share is small. This is one home's 100,000 stories, warm, as median
+and worst CPU time:
 
 | | list | two words | a phrase | indexing them |
 | --- | --: | --: | --: | --: |
@@ -49,8 +68,9 @@ between threads. Lucene's own share is small. This is one home's 100,000 stories
 
 Sorting lost, since indexing runs beside the keystrokes and searching has time to spare.
 
-What it costs the typists: `bench desk --scale 0.1` on 3 nodes, twice, each time on two clusters at once (load 125 and 120). On one, every node was
-asked for the list about once a second. The hot story has only 200,000 characters at that scale.
+What it costs the typists: `bench desk --scale 0.1` on 3 nodes, twice, each time on two clusters at
+once (load 125 and 120). On one, every node was asked for the list about once a second. The hot
+story has only 200,000 characters at that scale.
 
 | | nobody looking | the desk open |
 | --- | --: | --: |
@@ -61,27 +81,40 @@ asked for the list about once a second. The hot story has only 200,000 character
 | the optimising compiler's, s | 14 to 16 | 22 to 26 |
 | largest node, MB | 312, 312 | 370, 420 |
 
-Compiling Lucene and the HTTP client costs a young node more than running them. With the typing over, the indexer took 18 ms in 30 s.
+Compiling Lucene and the HTTP client costs a young node more than running them. With the typing
+over, the indexer took 18 ms in 30 s.
 
-With nobody looking, over six minutes of that load, the indexer took 1.1 to 1.2 s of a node's 117 to 126. Refreshing only once a minute then (6c2a85f) gave 1.4 to 1.5 s, so it was taken out again.
+With nobody looking, over six minutes of that load, the indexer took 1.1 to 1.2 s of a node's 117
+to 126. Refreshing only once a minute then (6c2a85f) gave 1.4 to 1.5 s, so it was taken out again.
 
-**The big story** is put in order anew each time that it is indexed, about once a minute while the desk is open. In two early runs of `bench hot` on a busy machine, a node with the desk open reached 528 and 632 MB.
-[sign-off.md](sign-off.md#keeping-it-off-the-keystrokes) has a quiet machine's figures. Indexing it a page at a time would not do: a word is often typed in two bursts, pages apart.
+**The big story** is put in order anew each time that it is indexed, about once a minute while the
+desk is open. In two early runs of `bench hot` on a busy machine, a node with the desk open reached
+528 and 632 MB. [sign-off.md](sign-off.md#keeping-it-off-the-keystrokes) has a quiet machine's
+figures. Indexing it a page at a time would not do: a word is often typed in two bursts, pages
+apart.
 
 ## What went wrong
 
-- **A moved shard was called complete too soon.** A new story may go unread for 3 s before an answer counts as partial, or a busy desk would always be.
-  A shard that had just been copied got the same grace, and `SearchTest` saw 23 of 40 stories in an answer that claimed to be whole. Now a
-  shard is compared afresh whenever it becomes sound.
-- **A node cut off from the others called its answer whole**, since it still vouches. It must now be in touch with another home.
-- **A story rested for 200 times as long as it took to read.** The first reading also loads the classes, and any can meet a pause, so in a browser test
-  a headline had not appeared after 20 s. Size decides now.
-- **Filling the benchmark through laptops** wrote 20,000 stories in under a minute at load 180, which is over half an hour for the million. It writes the disks directly.
+- **A moved shard was called complete too soon.** A new story may go unread for 3 s before an answer
+  counts as partial, or a busy desk would always be. A shard that had just been copied got the same
+  grace, and `SearchTest` saw 23 of 40 stories in an answer that claimed to be whole. Now a shard is
+  compared afresh whenever its home comes into sync.
+- **A node cut off from the others called its answer whole**, since it still counted itself in sync.
+  It must now be in touch with another home.
+- **The indexer left a story alone for 200 times as long as it had taken to read.** The first
+  reading also loads the classes, and any can meet a pause, so in a browser test a headline had not
+  appeared after 20 s. Size decides now.
+- **Filling the benchmark through laptops** wrote 20,000 stories in under a minute at load 180,
+  which is over half an hour for the million. It writes the disks directly.
 
 ## Limits
 
-- The first question after a start, or after ten minutes with none, wakes the indexes. It may take two seconds, and be partial.
-- A disk does not say when a story changed. After a rebuild or a move, and for edits made offline, the time is that of the latest burst by its author's clock.
+- The first question after a start, or after ten minutes with none, wakes the indexes. It may take
+  two seconds, and be partial.
+- A disk does not say when a story changed. After a rebuild or a move, and for edits made offline,
+  the time is that of the latest burst by its author's clock.
 - The index has what is durable on its node, which for a moment may be more than is saved.
-- A story is read as far as a sixth of the heap allows. Passages come from its first 8,000 characters. Words match whole, but for English endings (Porter's stemmer).
-- The page asks only the address that it came from. Without a load balancer, if that node dies, it says so and shows the laptop's own stories.
+- A story is read as far as a sixth of the heap allows. Passages come from its first 8,000
+  characters. Words match whole, but for English endings (Porter's stemmer).
+- The page asks only the address that it came from. Without a load balancer, if that node dies, it
+  says so and shows the laptop's own stories.

@@ -1,7 +1,8 @@
 # A sign-off that sends only what was meant
 
-The dialog shows the words as a customer's system will read them, and where either guess could put wrong words on the wire it has no default.
-An unfinished embargo is stored in the story like any other value, so that it blocks every editor.
+The dialog shows the words as a customer's system will read them, and where either guess could put
+wrong words on the wire it has no default. An unfinished embargo is stored in the story like any
+other value, so that it blocks every editor.
 
 ## The problem
 
@@ -26,7 +27,8 @@ A browser reports half a date as no date, and sends no event until it is whole.
 | Guess the missing parts | AM for PM is twelve hours early. |
 | **Store `unfinished`, with the time that it had before** | Chosen. Nodes already refuse an embargo that is not a time, so it also binds scripts, and outlives the page. |
 
-The dialog's words stand still while others type. That would have let it drop an embargo that a colleague set meanwhile, so a changed embargo stops the send.
+The dialog's words stand still while others type. That would have let it drop an embargo that a
+colleague set meanwhile, so a changed embargo stops the send.
 
 ## Invisible characters
 
@@ -37,10 +39,13 @@ The dialog's words stand still while others type. That would have let it drop an
 | Allow them on any line with a right-to-left letter | One Hebrew letter would excuse an attack on an English sentence. |
 | **Judge each by its neighbours** | Chosen. A direction mark is honest beside right-to-left words, and never inside a number. An override never is. |
 
-Each is drawn as a badge *in its place*, so it no longer moves the words around it. Two million Latin characters take 12 ms to check. The first version took 16.7 s on a
-million direction marks, which any reporter could have typed. After 20,000 the rest are now shown without being judged, and that text takes 0.6 s.
+Each is drawn as a badge *in its place*, so it no longer moves the words around it. Two million
+Latin characters take 12 ms to check. The first version took 16.7 s on a million direction marks,
+which any reporter could have typed. After 20,000 the rest are now shown without being judged, and
+that text takes 0.6 s.
 
-The rule was tried on 16 honest samples and 14 dishonest ones, all our own, and on no real Arabic or Hebrew copy.
+The rule was tried on 16 honest samples and 14 dishonest ones, all our own, and on no real Arabic or
+Hebrew copy.
 
 ## An excerpt as it now reads
 
@@ -53,9 +58,10 @@ The rule was tried on 16 honest samples and 14 dishonest ones, all our own, and 
 
 ## What has changed
 
-Struck-out words are listed beside the text and never in it, so the text is exactly what will go. The comparison is jsdiff's. On 1.9 million characters with 100 changed words,
-comparing by words took 450 to 480 ms. By lines first, and then by words within them, it took about 50 ms. After 400 ms whatever is left is shown as replaced whole.
-Times are from Node.js on a busy machine.
+Struck-out words are listed beside the text and never in it, so the text is exactly what will go.
+The comparison is jsdiff's. On 1.9 million characters with 100 changed words, comparing by words
+took 450 to 480 ms. By lines first, and then by words within them, it took about 50 ms. After 400 ms
+whatever is left is shown as replaced whole. Times are from Node.js on a busy machine.
 
 ## No default
 

@@ -1,11 +1,16 @@
 # The suite on two cores
 
+The whole suite must pass on two cores, and we cut its time only in ways that check no less. It
+takes 28.5 minutes there, which **misses the 15 that we hoped for**.
+
 ## The problem
 
-The suite must pass on two cores, and we hoped that it would also take under 15 minutes there. It does not. The two cores are about 85% busy
-throughout, so running more side by side would gain little. Most of the work is starting JVMs.
+The suite must pass on two cores, and we hoped that it would also take under 15 minutes there. It
+does not. The two cores are about 85% busy throughout, so running more side by side would gain
+little. Most of the work is starting JVMs.
 
-Each figure is one run from a fresh clone, pinned to two cores of a 32-core machine. Load on the other cores slowed ours, up to twice.
+Each figure is one run from a fresh clone, pinned to two cores of a 32-core machine. Load on the
+other cores slowed ours, up to twice.
 
 | Seconds | 6c7cd52, load 20 to 250 | 972ffa0, load 80 to 290 | ba58a2c, with the nodes' cache, load 30 to 60 |
 | --- | --: | --: | --: |
@@ -18,10 +23,11 @@ Each figure is one run from a fresh clone, pinned to two cores of a 32-core mach
 | The web suite | 344, on two other cores | 393 | |
 | In all | 26 minutes, before the web suite | 47 minutes | not run |
 
-**The whole suite passed on two cores at cb5f7b0, in 28.5 minutes** from a fresh clone, with the rest of the machine nearly idle. On 24 cores it takes a little over 6.
+**The whole suite passed on two cores at cb5f7b0, in 28.5 minutes** from a fresh clone, with the
+rest of the machine nearly idle. On 24 cores it takes a little over 6.
 
-The earlier failure had nothing to do with the cores. The fault run still gave `put` an option that had just gone (aecaeca), and a node that had been away
-answered a revoked token with 404 (77ff448).
+The earlier failure had nothing to do with the cores. The fault run still gave `put` an option that
+had just gone (aecaeca), and a node that had been away answered a revoked token with 404 (77ff448).
 
 ## What was tried
 

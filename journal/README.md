@@ -1,0 +1,133 @@
+# The journal
+
+Each entry is one design decision. It opens with what we decided, and then gives the problem, the
+options with their numbers, and what failed. Where an option was only reasoned about, the entry says
+so. A commit id names the code that was measured, including losing designs that have since been
+removed.
+
+If you read five, read [the tie rule](tie-rule.md), [the engine](engine.md), [one id with two
+contents](forged-ids.md), [the read quorum](read-quorum.md) and [against Hocuspocus](hocuspocus.md).
+The [words](#words) that the entries share are at the end.
+
+## The text
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The tie rule](tie-rule.md) | Fugue, with an author's own continuation first. It split no forward run in 74 million histories. |
+| [Data structure](data-structure.md) | A log of edits, and a B+ tree of runs for their order. Warm, it beats the best library; cold, not always. |
+| [Steps and bursts](edits-and-bursts.md) | Number every character, and record causality only for each burst. A keystroke is 7.7 bytes. |
+| [Edit format](edit-format.md) | Transactions, sections and annotations use spare bits, so a keystroke costs no more. |
+| [Transactions](transactions.md) | A paste is saved whole or not at all. The big story now misses its size targets. |
+| [The headline](shared-headline.md) | It is CRDT text in the body's tree, at no cost that we could measure. |
+| [Cost of an edit](cost.md) | A delete is handled as a range. One attack fell from 466 MB to 0.6 MB; ordinary work is up to 7% slower. |
+
+## Replication
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The engine](engine.md) | Edits have no leader, and Helix runs membership. A kill stalled the prototype for 27 ms, and Kafka for 3,400. |
+| [What a node keeps](replication.md) | Saved edits and a small unsaved layer, but no text. Reasoned, not measured. |
+| [One id with two contents](forged-ids.md) | Three votes or two pledges save an edit. It costs 2 to 3 ms, and no lost disk changes saved text. |
+| [The read quorum](read-quorum.md) | A read waits for all that two in-sync homes have on disk, or is refused. |
+| [Anti-entropy](anti-entropy.md) | Homes compare sums of digests every second. On 30 machines, copies matched within 2.6 s of a heal. |
+| [Held edits](held-edits.md) | Early edits wait, up to a bound in bytes; past it the sender is told to retry. |
+| [Shards and placement](placement.md) | 256 shards, by rendezvous hashing. A join moves 25 copies, against 47 with Helix's CrushEd. |
+| [The protocol](protocol.md) | One binary protocol for laptops and nodes. A keystroke costs 33 bytes, both ways together. |
+
+## Failures
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [Holes in the rules](holes-in-the-rules.md) | Gaps in the first rules for saving, catching up and moving, and how each was closed. Some rare cases still need an operator. |
+| [Stale votes](stale-words.md) | What a peer said ends with its connection. This closed two wrong answers that 102,000 seeds had missed. |
+| [Copied folders](copied-folders.md) | A restored folder is recognised by its inodes, and waits for both other homes. |
+| [Cloned laptops](cloned-laptops.md) | A laptop whose ids went to a clone makes its edits again under new ones. |
+| [Cut-off nodes](cut-off-nodes.md) | A node is ready only while it hears another rack. Laptops behind a balancer escape in 0.24 s. |
+| [Restarting a rack](restarting.md) | Faster TLS, wider repair and a start-up cache. Five seconds hold on four cores, though mostly because the check changed. |
+| [Healing](healing.md) | Laptops hang up their spare dials. The whole desk is back in 2.2 to 2.5 s, from 2.7 to 4.1. |
+
+## Storage and memory
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [Storage](storage.md) | One RocksDB store for each node, with group commit. Preallocating its log gained nothing clear. |
+| [Pages](pages.md) | A snapshot is a list of immutable pages. Packing one takes 5 ms, not 280, for 16% more bytes. |
+| [Memory](memory.md) | Stories wait for memory in one order on every node. Reading a huge idle story still misses the 512 MB limit. |
+| [Backup, and `put`](backup.md) | Copy from one disk where two homes' digests agree. A million stories took 162 s. |
+
+## Speed
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The baseline](baseline.md) | Commit 9b1b1ad, untuned, is what later versions are measured against. |
+| [Against Hocuspocus](hocuspocus.md) | Our own CRDT and server. Faster in a crowded story, on more cores; fewer laptops for each core. |
+| [Fan-out](fan-out.md) | Broadcasts are batched for 0.4 ms × √readers: 2 ms slower when idle, 25 ms faster when full. |
+| [Steering](steering.md) | A story's few readers are redirected to one home: 0.8 ms faster, and 12% less CPU. |
+| [Threads](threads.md) | One thread decides everything. The choice of garbage collector is not settled. |
+| [Wake-ups](wake-ups.md) | Cross fewer threads. On one machine, save p99 fell from 79–137 ms to 16–18. |
+| [Compiling](compiling.md) | Nodes run with less inlining, which cut the JIT's CPU by two thirds. |
+| [Overload](overload.md) | A waiting read rechecks one author, not all. That ended a 20 s standstill with 1,500 typists. |
+| [Backlogs](backlogs.md) | Offline edits come in by slices. Other typists' targets are still missed. |
+| [Opening](opening.md) | A download is put in order once, at its end. One open is three times faster; 600 at once miss their 3 s. |
+
+## Laptops and the editor
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The laptop](laptop.md) | One append-only file for each story. Failover dials a second node before leaving the first. |
+| [The browser's replica](twin.md) | A TypeScript port, held to the Java by golden files and a differential fuzzer. |
+| [The editor](editor.md) | CodeMirror 6, with the replica on the page's thread. Key to paint is 24 ms at p99; one huge paragraph misses. |
+| [Sentence marks](sentence-marks.md) | A sentence is marked when two people changed it unaware of each other. |
+| [Review by words](merge-review.md) | The first rule for marks, since replaced by sentence marks. |
+| [Search](search.md) | Each home indexes its own disk in Lucene. A million stories: p99 38 to 89 ms. |
+
+## The wire
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [Sign-off and the feed](sign-off.md) | The feed is a row of internal stories, so it is saved and repaired like any other. |
+| [The wire apart from drafts](wire-apart.md) | Signed words are stored outside the draft. Fetching got faster, and signing off slower. |
+| [The sign-off dialog](sign-off-dialog.md) | No default wherever a guess could send wrong words. |
+
+## Users and abuse
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [Sign-in](sign-in.md) | Our own tokens, and revocations by gossip. Reasoned, not measured. |
+| [Quotas](quotas.md) | A user may hold no more of anything than is left for the others. An attack still slows the slowest saves. |
+| [Story shares](story-shares.md) | Each user has a share of a story's memory and authors, so nobody can fill it for the rest. |
+| [Archiving](archiving.md) | A ruined story is closed, and its text goes on under a new id. |
+
+## Testing
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The simulator](simulator.md) | The shipped code runs in a seeded, made-up world, with an oracle that reads the disks. |
+| [The model](model.md) | Every state of a small model is explored. It found three faults that the simulator had missed. |
+| [Fault runs](fault-runs.md) | Real processes, partitions and power cuts, judged from what clients saw. |
+| [Changed tests](changed-tests.md) | A second reader judges each test that was changed after a failure. Several had been loosened. |
+| [The independent check](independent-check.md) | At 1a04bef and c0786e5 every promise held, in 34 of 36 kinds of fault at full size. |
+| [The suite](suite.md) | It passes on two cores, in 28.5 minutes. We had hoped for 15. |
+| [Bugs](bugs.md) | Every bug in code that was thought finished, and what found it. |
+
+## Words
+
+R1 to R17 are the rules in [docs/design.md](../docs/design.md), which has the full vocabulary.
+
+| Word | Meaning |
+| --- | --- |
+| story, laptop, desk | A document; a client with its own replica and disk; the whole newsroom, and also the page that lists its stories |
+| the big story, the hot story | The benchmarks' story of 2M characters; the same while 150 people type in it and 1,200 watch |
+| the wire | The news feed that customers read. "On the wire", of bytes, means on the network. |
+| home, guest | One of the three nodes that store a story; any other node that has it open, in memory only |
+| author, step | One sequential writer (a user and a random number); one character inserted or deleted, numbered by its author |
+| run, burst, stamp | Characters typed forward; up to 10 s of one author's steps; a burst's time, and which other bursts its author had seen |
+| weight | A measure of an edit's size, about one for each character, by which messages and pages are bounded |
+| saved, seen | On two homes' disks and acknowledged; in the text of the last laptop that has the story open |
+| vote, pledge | A home's statement that its disk has an edit; its promise, in a second round, to keep that content |
+| complete, incomplete, in sync | A home that has copied its whole shard; one that has not; one that has also caught up since it started, and so may vote and answer |
+| incarnation | One life of a node's process, from a start to the next |
+| equivocation | One id sent with two different contents, by a cloned or hostile laptop. A *forger* does it on purpose. |
+| core thread | The one thread on which a node makes all its decisions |
+| the five seconds | The promise that all copies match within 5 s, once faults have healed and typing has stopped |
+| load 120 | The machine's load average. Most runs shared 32 cores with other work, so times at a high load are rough. |

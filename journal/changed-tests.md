@@ -1,0 +1,58 @@
+# Tests that were changed after a failure
+
+When a fault test fails we fix the system, and a test is changed only if it is itself wrong, and
+then for one as strict. Somebody who did not write the change judges it, and these reviews found
+several changes that were looser than they should have been.
+
+Each table is one review, in order, so a later verdict replaces an earlier one. [The independent
+check](independent-check.md#other-changed-tests-read-again) has a fourth. Every allowance for a
+forger that is named here has since been [removed](forged-ids.md).
+
+## The first review, at a75ed88
+
+| Change | Verdict |
+| --- | --- |
+| `RevocationTest` waits for the file before the kill (9904fe8) | Sound. Nothing promises that this node has written yet, and one that never writes still fails. |
+| `SearchTest` asks a moved shard's new home directly | As strict: the first answer that claims every shard must have every story. |
+| The browser client's two tests that count dials (8e6b7dd) | **A little looser.** A needless dial before the first save is no longer seen. What their names claim is still checked exactly. |
+| The browser's typist is kept on the doomed node (bcab64d); a pause is waited for (1068d0d) | As strict. Both make sure that the fault happens. |
+| Three heartbeats are 1,200 ms (c110903) | As strict: still exact to the millisecond. |
+| Deferred messages in the simulator (1953f18) | Stricter. They wait up to 250 ms, not 20, and die with their process. |
+| A reopened story's unsaved edits (58cf103) | Sound. They must now be saved within the same five seconds, not at the instant of going live. |
+| Process tests on C1 alone (d687049) | The same assertions and limits. Timing differs from production; the runs above use the shipped options. |
+| The simulator's stalled forger and failed disk (95e9170), and its dead paused node (13c4ad0) | Sound: these were faults of the model. |
+| A disk lost after a home was replaced before it was complete (95e9170); a third rival placement (13c4ad0) | **Looser.** The system was not fixed: each case was put outside the promises. Both end in a retryable refusal until an operator acts. |
+| A forged id outvoted by a newcomer (4b2465d) | **Looser, narrowly.** Only a forger's steps, in a case that was already outside the promises. |
+| `SimulationTest` went from 1,000–5,000 seeds to 600–4,000 (95e9170) | **Looser**, and the commit does not say so. Nothing bounds how many seeds may end excused. |
+
+## The second review
+
+A second reader went through these again, and through the simulator's later changes. They agree, and
+add:
+
+| Change | Verdict |
+| --- | --- |
+| The two tests that count dials | Replaced: before the first save a tab may dial once, and once more for each 150 ms that it took. On a quick start that is the old limit; on a slow one it is looser. |
+| The number of seeds (3ddcef7) | Restored, with a higher floor. Excused seeds are now capped at one in 500. |
+| A third rival placement | Strict again: the system was fixed, and the simulator makes them. |
+| A home replaced before it was complete | Narrower, **still looser** than before 95e9170: excused if that home had been given up as lost. |
+| Stale reads after a rollback | Stricter: excused step by step, and not for the whole run. |
+| Nothing is sent after a reset (0e0757f) | Sound: TCP never delivers a stream with a gap. |
+| A stranded laptop is given a node (`MembersOracle`) | Sound. It goes by the messages that reached the laptop, and counts against the cap. |
+| Forged steps after a lost vote (`LostVotes`) | Stricter in what it tries, since disks are now lost during disputes. **Looser** for forgers' steps: after any lost disk in the run they may be missing, though never different, and that is not counted against the cap. |
+| A refusal for words "in doubt" | **Too wide**: it passed in any run with a forger. Allowed only after a lost vote, as designed, seed 322 showed an honest laptop refused for good with no disk lost. The refusal and the allowance have since been removed ([forged-ids.md](forged-ids.md)). |
+
+## The third review
+
+A third reader took the changes since 6c7cd52:
+
+| Change | Verdict |
+| --- | --- |
+| `TlsTest` and `CommandsTest` wait for "three copies" (f312acc) | It was stricter in what counts as a copy, and **looser** in when: up to 90 s. They now also require at once, as before, that every home is complete. |
+| `ShardMoveFaults.awaitHomes` does not ask the victim (d7f3476) | Stricter. It always took the first answer, and a victim that had been away could have passed it with the placement from before. |
+| ZooKeeper's flood (a70986e) | Stricter. One socket had to be closed in 8 s; now 44 of 300 must be in 5 s, and not all. The old test assumed an order of accepting that nothing promises. |
+| The two tests that count dials (053b644) | As strict after the first save. Before it, **looser** on a start of over 150 ms, where the old limit was a claim about the machine. `failover.test.ts` now requires exactly one dial on a clock that it holds. |
+| A revocation that got no answer (8a24bf8) | The old check was wrong: such a request may take effect later. The new one was **too wide**, since it excused that user for ever. Now each such request excuses one token, and another is tried. |
+| `ConvergenceTest` no longer compares the order of sign-offs (a0383f6) | Sound. Nothing reads that order any more. It compares their set, and the order of field changes. |
+| A repeated `put` says "Saved", not "Unchanged" (198ea3b); a start also reads the address book (feb8fa4); quarantines count in a digest (e4cfaf6) | As strict: still exact, about behaviour that changed on purpose. |
+| More process tests on C1 alone (0d9e8e7) | The same assertions and limits. |
