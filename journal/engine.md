@@ -14,7 +14,7 @@ story cannot wait for an election, and most engines that would store the edits f
 
 These are earlier trials, made before any of this code: six nodes in three racks, fsync on two
 before the acknowledgement, 10,000 edits a second, one run each on a shared machine. Their source is
-in commit EARLIER_TRIALS_COMMIT, under `trials/earlier`, without its build files and drivers.
+in commit 6b33ef3, under `trials/earlier`, without its build files and drivers.
 
 | | Save p50 / p99, ms | Worst on kill / pause, ms | All copies complete after a 30 s silent cut |
 | --- | --- | --- | --- |

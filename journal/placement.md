@@ -26,7 +26,7 @@ badly. Disks depend on it, so it can never change.
 
 ## Which nodes get a shard
 
-These were measured in the trial of Helix that came before the design (commit EARLIER_TRIALS_COMMIT,
+These were measured in the trial of Helix that came before the design (commit 6b33ef3,
 `trials/earlier/helix`): 30 nodes, with the copying faked, and mostly one run each.
 
 | Strategy | Shards on a node | Copies moved when a node joins | When one retires |

@@ -16,7 +16,7 @@ again well within five seconds.
 
 ## The transport
 
-This was measured in the trials before the design (commit EARLIER_TRIALS_COMMIT, `trials/earlier`),
+This was measured in the trials before the design (commit 6b33ef3, `trials/earlier`),
 mostly once each, on a shared machine.
 
 | Transport between nodes | Seconds until data flows, after a cut of 30 s | After a cut of 120 s |

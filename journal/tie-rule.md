@@ -18,7 +18,7 @@ one after the other are never separated by text from anyone who had not yet rece
 ## Options
 
 Earlier trials, before this code, searched every history of three authors and up to five edits
-(661,449 as they counted them). Their source is in commit EARLIER_TRIALS_COMMIT, under
+(661,449 as they counted them). Their source is in commit 6b33ef3, under
 `trials/earlier/tie-rule`, where `node brute.js 5 fugue ownFirst` repeats two of these rows.
 
 | Rule | Histories that split a run |
