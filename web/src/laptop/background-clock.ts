@@ -1,8 +1,9 @@
 import type { Clock } from "./clock";
 
 /**
- * A clock whose timers can also be set off by hand. A background tab's own timers may run a minute
- * late, but its messages come on time, and a node sends two a second. Each of those wakes this.
+ * A clock whose overdue timers can also be run by calling `wake`. In a background tab the browser
+ * may run timers a minute late, but it delivers WebSocket messages on time. A node sends at least
+ * two a second, and `NodeConnection` calls `wake` for each.
  */
 export class BackgroundClock implements Clock {
   readonly #clock: Clock;

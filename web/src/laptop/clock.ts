@@ -1,4 +1,4 @@
-/** Time, as a laptop is handed it. */
+/** The laptop's source of time and timers, which tests replace. */
 export interface Clock {
   /** Never goes back. Only differences mean anything. */
   nowMillis(): number;

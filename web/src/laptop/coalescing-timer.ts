@@ -1,27 +1,30 @@
 import type { Clock } from "./clock";
 
-/** A timer that many may ask for, and that rings once, for the earliest of them. */
+/**
+ * A timer that may be requested many times, and runs its task once, at the earliest time requested.
+ * The task is told how late it is running.
+ */
 export class CoalescingTimer {
   readonly #clock: Clock;
-  readonly #ring: (lateMillis: number) => void;
+  readonly #task: (lateMillis: number) => void;
   #dueMillis = Infinity;
   #cancel = () => {};
 
-  constructor(clock: Clock, ring: (lateMillis: number) => void) {
+  constructor(clock: Clock, task: (lateMillis: number) => void) {
     this.#clock = clock;
-    this.#ring = ring;
+    this.#task = task;
   }
 
-  ringWithin(delayMillis: number): void {
-    this.ringBy(this.#clock.nowMillis() + delayMillis);
+  runWithin(delayMillis: number): void {
+    this.runBy(this.#clock.nowMillis() + delayMillis);
   }
 
-  ringBy(atMillis: number): void {
+  runBy(atMillis: number): void {
     const now = this.#clock.nowMillis();
     if (atMillis >= this.#dueMillis) return;
     this.#cancel();
     this.#dueMillis = Math.max(atMillis, now);
-    this.#cancel = this.#clock.schedule(this.#dueMillis - now, () => this.#ringNow());
+    this.#cancel = this.#clock.schedule(this.#dueMillis - now, () => this.#runNow());
   }
 
   cancel(): void {
@@ -29,9 +32,9 @@ export class CoalescingTimer {
     this.#dueMillis = Infinity;
   }
 
-  #ringNow(): void {
+  #runNow(): void {
     const lateMillis = this.#clock.nowMillis() - this.#dueMillis;
     this.cancel();
-    this.#ring(lateMillis);
+    this.#task(lateMillis);
   }
 }

@@ -1,10 +1,11 @@
 import type { Author } from "../text";
 
 /**
- * An author under which one tab edits one story. It is drawn here and never read from storage (R8).
+ * The author under which one tab edits one story. It is drawn at random, and never read from
+ * storage (R8).
  *
- * A machine that was cloned with its memory has the same author as its twin. So an author is given
- * up as soon as the story has steps of it that were not made here.
+ * A machine that was cloned with its memory has the same author as the original. So an author is
+ * replaced as soon as the story has steps of it that were not made here.
  */
 export class CurrentAuthor {
   /** The one that was last drawn. */

@@ -2,7 +2,7 @@ import type { BackgroundClock } from "./background-clock";
 import type { Network } from "./connection/network";
 import type { Storage } from "./store/storage";
 
-/** What all the parts of one laptop are handed. */
+/** The user and the I/O that all parts of one laptop share. */
 export interface LaptopContext {
   readonly user: string;
   /** Whether the user may make privileged annotations, by the token that is in use. */
@@ -10,6 +10,6 @@ export interface LaptopContext {
   readonly clock: BackgroundClock;
   readonly network: Network;
   readonly storage: Storage;
-  /** From 0 up to 1. For spreading a crowd, never for an author's nonce. */
+  /** From 0 up to 1. For jitter and tie-breaks, never for an author's nonce. */
   readonly random: () => number;
 }

@@ -20,7 +20,7 @@ const STORY_ID = /^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$/;
 /** How often storage is searched for edits that another tab left, and how old they must be. */
 const SWEEP_MILLIS = 2_000;
 /** How many stories that nobody has open are in memory at once, to be sent. */
-const MAX_BACKGROUND_COPIES = 16;
+const MAX_BACKGROUND_STORIES = 16;
 /** The subject of a storage failure that belongs to no story. */
 const WHOLE_STORAGE = "";
 
@@ -37,10 +37,11 @@ export interface LaptopOptions {
 }
 
 /**
- * One tab's laptop, from its start to its stop or crash.
+ * The client in one browser tab, from its start to its stop or crash.
  *
- * It owns the copy of each story that is open or has edits to send, whichever tab made them, and
- * puts them on whichever connection its uplink has. No edit ever waits for that connection.
+ * It owns a `LocalStory` for each story that is open or has edits to send, whichever tab made them,
+ * and subscribes each on the connection that `Failover` provides. No edit waits for that
+ * connection.
  */
 export class Laptop {
   readonly user: string;
@@ -73,7 +74,7 @@ export class Laptop {
     };
     this.#sweeping = new CoalescingTimer(this.#context.clock, () => this.#sweep(SWEEP_MILLIS));
     this.#failover = new Failover(this.#context, servers, token, {
-      onSession: () => this.#onSession(),
+      onConnection: () => this.#onConnection(),
       onWelcome: ({ role }) => {
         this.#role = role;
         this.#listeners.tell();
@@ -168,13 +169,13 @@ export class Laptop {
 
   /** The stories that are on this laptop; none if storage fails. */
   stories(): Promise<StorySummary[]> {
-    return this.#context.storage.covers("all").catch((cause) => {
+    return this.#context.storage.headers("all").catch((cause) => {
       this.#onStorageFailure(WHOLE_STORAGE, describeFailure(cause));
       return [];
     });
   }
 
-  /** Resolves once this laptop's copy, if any, is loaded. Opening it again gives the same story. */
+  /** Resolves once the stored replica, if any, is loaded. Opening it again gives the same story. */
   async open(id: string): Promise<Story> {
     if (!STORY_ID.test(id)) {
       throw new RangeError(
@@ -184,7 +185,7 @@ export class Laptop {
     if (this.#isStopped) throw new Error("the laptop has stopped");
     let story = this.#open.get(id);
     if (!story) {
-      if (this.#localStories.size >= Protocol.MAX_LINKS_PER_LAPTOP)
+      if (this.#localStories.size >= Protocol.MAX_SUBSCRIPTIONS_PER_LAPTOP)
         throw new Error("too many stories are open");
       const localStory = this.#localStories.get(id) ?? this.#load(id);
       const onClose = () => {
@@ -213,7 +214,7 @@ export class Laptop {
       if (localStory.isLoaded && !this.#open.has(localStory.story) && !localStory.hasEditsToSend)
         this.#release(localStory);
     },
-    onLinkWanted: () => this.#failover.hurry(),
+    onSubscriptionWanted: () => this.#failover.redialNow(),
     onStorageFailure: (localStory, reason) => this.#onStorageFailure(localStory.story, reason),
   };
 
@@ -225,7 +226,7 @@ export class Laptop {
     this.#localStories.set(id, localStory);
     void localStory.loading.then(() => {
       if (this.#localStories.get(id) === localStory)
-        localStory.relink(this.#failover.current, false);
+        localStory.resubscribe(this.#failover.current, false);
     });
     return localStory;
   }
@@ -240,12 +241,12 @@ export class Laptop {
     this.#closing.add(closing);
   }
 
-  #onSession(): void {
-    const session = this.#failover.current;
+  #onConnection(): void {
+    const connection = this.#failover.current;
     for (const localStory of [...this.#localStories.values()])
-      if (localStory.isLoaded) localStory.relink(session, false);
-    if (session) this.#deferral = undefined;
-    if (session) void this.#sweep(0);
+      if (localStory.isLoaded) localStory.resubscribe(connection, false);
+    if (connection) this.#deferral = undefined;
+    if (connection) void this.#sweep(0);
     this.#listeners.tell();
   }
 
@@ -275,21 +276,21 @@ export class Laptop {
     this.#listeners.tell();
   }
 
-  /** Takes up stories whose unsaved edits are too old for a living tab to be sending them. */
+  /** Loads and sends stories whose unsaved edits are so old that their tab has probably closed. */
   async #sweep(minAgeMillis: number): Promise<void> {
     const { storage, clock } = this.#context;
     // A failure here is reported by whoever next has something to write.
-    const covers = await storage.covers("unsaved").catch(() => []);
+    const headers = await storage.headers("unsaved").catch(() => []);
     if (this.#isStopped || !this.#failover.current) return;
     let hasMore = false;
-    for (const { id, changedAtMillis } of covers) {
+    for (const { id, changedAtMillis } of headers) {
       const localStory = this.#localStories.get(id);
       if (Math.abs(clock.epochMillis() - changedAtMillis) < minAgeMillis) continue;
       if (localStory) void localStory.stored.read();
-      else if (this.#localStories.size - this.#open.size < MAX_BACKGROUND_COPIES) this.#load(id);
+      else if (this.#localStories.size - this.#open.size < MAX_BACKGROUND_STORIES) this.#load(id);
       else hasMore = true;
     }
-    this.#sweeping.ringWithin(hasMore ? SWEEP_MILLIS / 10 : SWEEP_MILLIS);
+    this.#sweeping.runWithin(hasMore ? SWEEP_MILLIS / 10 : SWEEP_MILLIS);
   }
 
   #onStorageFailure(subject: string, reason: string | undefined): void {

@@ -2,9 +2,9 @@ import { Author, ByteReader, ByteWriter, type Caret, MalformedError } from "../t
 
 const FORMAT = 1;
 
-/** What an editor says in Here. `docs/protocol.md` gives the bytes. */
+/** One window's selection, as the Here request carries it. `docs/protocol.md` gives the bytes. */
 export interface EditorPresence {
-  /** The window's author, whose edits move its caret without another word. */
+  /** The window's author. Its edits move the caret, with no new Here. */
   readonly author: Author;
   /** How many steps the author had taken. Later ones overrule the selection. */
   readonly count: number;
@@ -21,7 +21,7 @@ export function encodePresence({ author, count, anchor, head }: EditorPresence):
   return out.toBytes();
 }
 
-/** Undefined for any other bytes: nodes pass on unread whatever a program cares to say. */
+/** Undefined for bytes in any other format: nodes relay a client's presence without reading it. */
 export function decodePresence(user: string, bytes: Uint8Array): EditorPresence | undefined {
   const input = new ByteReader(bytes);
   const readCaret = () => ({

@@ -5,7 +5,7 @@ import { Listeners } from "./listeners";
 import { decodePresence, type EditorPresence, encodePresence } from "./presence-codec";
 import type { Presence } from "./protocol/reply";
 
-/** Nodes pass news on no more often than this. */
+/** Nodes relay presence no more often than this. */
 const ANNOUNCE_GAP_MILLIS = 200;
 const START: Caret = { left: undefined };
 
@@ -19,18 +19,18 @@ export interface Person {
   readonly movedAtMillis: number;
 }
 
-interface Visitor {
+interface RemoteWindow {
   readonly user: string;
-  readonly said: EditorPresence | undefined;
-  readonly saidAtMillis: number;
+  readonly reported: EditorPresence | undefined;
+  readonly reportedAtMillis: number;
 }
 
 /**
- * Who else has a story open and where they are, and what they are told of this window.
+ * Tracks who else has a story open and where their carets are, and announces this window's caret.
  *
  * A typist's caret is after their last edit, which everyone gets anyway. So typing announces
- * nothing, and 150 typists cost their watchers no more than their edits do. The node bounds how
- * many visitors there are.
+ * nothing, and 150 typists cost their readers no more than their edits do. The node bounds the
+ * number of windows that it reports.
  */
 export class PresenceTracker {
   readonly listeners = new Listeners();
@@ -38,11 +38,11 @@ export class PresenceTracker {
   readonly #author: () => Author;
   readonly #clock: Clock;
   readonly #announcing: CoalescingTimer;
-  readonly #visitors = new Map<string, Visitor>();
+  readonly #windows = new Map<string, RemoteWindow>();
   readonly #editedAtMillis = new Map<Author, number>();
-  /** For programs, which do not say which author they are. */
+  /** By user. For clients other than this editor, whose presence names no author. */
   readonly #latestAuthorOf = new Map<string, Author>();
-  #announce: ((whereabouts: Uint8Array) => void) | undefined;
+  #announce: ((presenceBytes: Uint8Array) => void) | undefined;
   #mine: EditorPresence | undefined;
   #announced: EditorPresence | undefined;
   #announcedAtMillis = -Infinity;
@@ -56,14 +56,14 @@ export class PresenceTracker {
 
   /** O(people). */
   people(): Person[] {
-    return Array.from(this.#visitors, ([key, { user, said, saidAtMillis }]) => {
-      const author = said?.author ?? this.#latestAuthorOf.get(user);
+    return Array.from(this.#windows, ([key, { user, reported, reportedAtMillis }]) => {
+      const author = reported?.author ?? this.#latestAuthorOf.get(user);
       const editedAtMillis = (author && this.#editedAtMillis.get(author)) ?? 0;
       const { anchor, head } = selectionOf(
-        said ?? (author && { author, count: 0, anchor: START, head: START }),
+        reported ?? (author && { author, count: 0, anchor: START, head: START }),
         this.#replica.history,
       );
-      return { key, user, anchor, head, movedAtMillis: Math.max(saidAtMillis, editedAtMillis) };
+      return { key, user, anchor, head, movedAtMillis: Math.max(reportedAtMillis, editedAtMillis) };
     });
   }
 
@@ -75,28 +75,29 @@ export class PresenceTracker {
       anchor: replica.caretAt(anchor, section),
       head: replica.caretAt(head, section),
     };
-    this.#announcing.ringBy(this.#announcedAtMillis + ANNOUNCE_GAP_MILLIS);
+    this.#announcing.runBy(this.#announcedAtMillis + ANNOUNCE_GAP_MILLIS);
   }
 
-  /** The story has another link, or none. A new link brings everyone anew. */
-  onLink(announce: ((whereabouts: Uint8Array) => void) | undefined): void {
+  /** The story has a new subscription, or none. A new one reports everyone's presence again. */
+  onSubscription(announce: ((presenceBytes: Uint8Array) => void) | undefined): void {
     this.#announce = announce;
     this.#announced = undefined;
     this.#announcing.cancel();
     this.#announceIfMoved();
-    if (this.#visitors.size > 0) {
-      this.#visitors.clear();
+    if (this.#windows.size > 0) {
+      this.#windows.clear();
       this.listeners.tell();
     }
   }
 
   hear(presences: readonly Presence[]): void {
-    const saidAtMillis = this.#clock.epochMillis();
-    for (const { key, user, whereabouts } of presences) {
-      const said = decodePresence(user, whereabouts);
-      // After a move to another node, this window's earlier self lingers for a while.
-      if (whereabouts.length === 0 || said?.author === this.#author()) this.#visitors.delete(key);
-      else this.#visitors.set(key, { user, said, saidAtMillis });
+    const reportedAtMillis = this.#clock.epochMillis();
+    for (const { key, user, presenceBytes } of presences) {
+      const reported = decodePresence(user, presenceBytes);
+      // After a move to another node, this window's old presence is still reported for a while.
+      if (presenceBytes.length === 0 || reported?.author === this.#author())
+        this.#windows.delete(key);
+      else this.#windows.set(key, { user, reported, reportedAtMillis });
     }
     this.listeners.tell();
   }
@@ -119,20 +120,20 @@ export class PresenceTracker {
     this.#announce(encodePresence(mine));
   }
 
-  #positionsOf(said: EditorPresence): string {
-    const { anchor, head } = selectionOf(said, this.#replica.history);
+  #positionsOf(reported: EditorPresence): string {
+    const { anchor, head } = selectionOf(reported, this.#replica.history);
     return JSON.stringify([anchor, head].map(({ left }) => left && this.#replica.placeAfter(left)));
   }
 }
 
-/** What was said, unless its author has edited the text since. */
+/** The announced selection, or the place of its author's last edit if that is later. */
 function selectionOf(
-  said: EditorPresence | undefined,
+  reported: EditorPresence | undefined,
   history: History,
 ): { anchor: Caret; head: Caret } {
-  if (!said) return { anchor: START, head: START };
-  const last = history.lastTouched(said.author);
-  if (!last || last.step < said.count) return said;
+  if (!reported) return { anchor: START, head: START };
+  const last = history.lastTouched(reported.author);
+  if (!last || last.step < reported.count) return reported;
   const caret = { left: last.character };
   return { anchor: caret, head: caret };
 }

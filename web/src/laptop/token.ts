@@ -1,12 +1,12 @@
 import { ROLES, type Role } from "./protocol/reply";
 
-/** Whom a token names. Only a node can check that, but a laptop must work without one. */
+/** A token's user and role, unverified. Only a node can verify them, but a laptop works offline. */
 export function claimsOf(token: string): { user: string; role: Role } {
   const { user, role } = read(token);
   return { user, role: ROLES.find((known) => known === role) ?? "reporter" };
 }
 
-/** Whether it is a customer's, with which no laptop can connect. */
+/** Whether the token is a wire customer's, which reads the feed and cannot connect a laptop. */
 export function isForFeed(token: string): boolean {
   return read(token).role === "wire";
 }

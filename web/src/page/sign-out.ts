@@ -21,7 +21,7 @@ export async function signOut(): Promise<void> {
 
 /** What signing `user` out would mean for their unsent edits; nothing if there are none. */
 export async function unsentEditsWarning(user: string): Promise<string[]> {
-  const stories = (await withStorage(user, (storage) => storage.covers("unsaved"))) ?? [];
+  const stories = (await withStorage(user, (storage) => storage.headers("unsaved"))) ?? [];
   const edits = stories.reduce((sum, { unsaved }) => sum + unsaved, 0);
   if (edits === 0) return [];
   const where = stories.length === 1 ? "one story" : `${stories.length} stories`;

@@ -101,7 +101,7 @@ test("when a cut heals, only the first of a tab's dials goes on to a handshake",
   expect(fixture.openCalls).toHaveLength(2);
 });
 
-test("a tab that a node has no seat for says why, and tries another", async () => {
+test("a tab that a full node rejects says why, and tries another", async () => {
   const fixture = new LaptopFixture();
   const { laptop } = await fixture.tab(new Machine(undefined, "a1"));
 

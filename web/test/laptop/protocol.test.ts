@@ -16,13 +16,13 @@ test("requests are written byte for byte as Java writes them", () => {
   const requests: Request[] = [
     { kind: "hello", protocol: 1, token: "a.b.c" },
     { kind: "ping", id: 300 },
-    { kind: "open", link: 1, story: "budget", version },
-    { kind: "close", link: 128 },
-    { kind: "more", link: 1 },
-    { kind: "offer", link: 1, standalone: false, batch },
-    { kind: "offer", link: 1, standalone: true, batch },
-    { kind: "upload", link: 1, fingerprint: "0000000000000007" },
-    { kind: "here", link: 1, whereabouts: Uint8Array.of(1, 2, 3) },
+    { kind: "open", subscriptionId: 1, story: "budget", version },
+    { kind: "close", subscriptionId: 128 },
+    { kind: "more", subscriptionId: 1 },
+    { kind: "offer", subscriptionId: 1, standalone: false, batch },
+    { kind: "offer", subscriptionId: 1, standalone: true, batch },
+    { kind: "upload", subscriptionId: 1, fingerprint: "0000000000000007" },
+    { kind: "here", subscriptionId: 1, presenceBytes: Uint8Array.of(1, 2, 3) },
   ];
 
   expect(requests.map(encodeRequest)).toEqual(golden("sync", "requests.hex"));
@@ -31,27 +31,27 @@ test("requests are written byte for byte as Java writes them", () => {
 test("replies are read as Java means them", () => {
   const members = [{ name: "n1", rack: "a", url: "http://h:1" }];
   const presences = [
-    { key: "0000000000000007", revision: 2, user: "ana", whereabouts: Uint8Array.of(1) },
-    { key: "fffffffffffffffe", revision: 3, user: "ben", whereabouts: Uint8Array.of() },
+    { key: "0000000000000007", revision: 2, user: "ana", presenceBytes: Uint8Array.of(1) },
+    { key: "fffffffffffffffe", revision: 3, user: "ben", presenceBytes: Uint8Array.of() },
   ];
   const replies: Reply[] = [
     { kind: "welcome", node: "n1", user: "zoë", role: "editor", members },
     { kind: "rejected", retryable: false, reason: "expired" },
     { kind: "pong", id: 0 },
-    { kind: "homes", link: 1, names: ["n1", "n2"] },
-    { kind: "chunk", link: 1, remainingWeight: 2 ** 33, page: true, batch },
-    { kind: "live", link: 1, authors: [last] },
-    { kind: "edits", link: 128, batch },
-    { kind: "saved", link: 1, acks: [{ nonce: "8000000000000001", count: 300 }] },
-    { kind: "refused", link: 1, retryable: true, reason: "busy" },
-    { kind: "reopen", link: 1 },
-    { kind: "elsewhere", link: 1 },
-    { kind: "signedOff", link: 1 },
-    { kind: "company", link: 1, presences },
-    { kind: "nearer", link: 1, node: "n2" },
-    { kind: "receipt", link: 1, nonce: "0000000000000007", count: 300, graceMillis: 2 },
-    { kind: "forked", link: 1, nonce: "0000000000000007", number: 300 },
-    { kind: "archived", link: 1, successor: "a.2", readable: false },
+    { kind: "homes", subscriptionId: 1, names: ["n1", "n2"] },
+    { kind: "chunk", subscriptionId: 1, remainingWeight: 2 ** 33, page: true, batch },
+    { kind: "live", subscriptionId: 1, authors: [last] },
+    { kind: "edits", subscriptionId: 128, batch },
+    { kind: "saved", subscriptionId: 1, acks: [{ nonce: "8000000000000001", count: 300 }] },
+    { kind: "refused", subscriptionId: 1, retryable: true, reason: "busy" },
+    { kind: "reopen", subscriptionId: 1 },
+    { kind: "elsewhere", subscriptionId: 1 },
+    { kind: "signedOff", subscriptionId: 1 },
+    { kind: "presences", subscriptionId: 1, presences },
+    { kind: "nearer", subscriptionId: 1, node: "n2" },
+    { kind: "receipt", subscriptionId: 1, nonce: "0000000000000007", count: 300, graceMillis: 2 },
+    { kind: "forked", subscriptionId: 1, nonce: "0000000000000007", number: 300 },
+    { kind: "archived", subscriptionId: 1, successor: "a.2", readable: false },
     { kind: "members", members },
   ];
 
@@ -65,12 +65,12 @@ test("a reply that is cut short or runs on is refused", () => {
   }
 });
 
-test("whereabouts are as the protocol gives them, and any other bytes say nothing", () => {
+test("presence is encoded as the protocol specifies, and any other bytes are ignored", () => {
   const head = { left: { author: last, number: 9 } };
-  const said = { author: first, count: 5, anchor: { left: undefined }, head };
+  const reported = { author: first, count: 5, anchor: { left: undefined }, head };
   const bytes = fromHex("01 0000000000000001 05 00 01 03616e61 ffffffffffffffff 09");
 
-  expect(encodePresence(said)).toEqual(bytes);
-  expect(decodePresence("ana", bytes)).toEqual(said);
+  expect(encodePresence(reported)).toEqual(bytes);
+  expect(decodePresence("ana", bytes)).toEqual(reported);
   expect(decodePresence("ana", Uint8Array.of(1))).toBeUndefined();
 });

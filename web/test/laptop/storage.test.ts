@@ -53,7 +53,7 @@ test("two tabs with no network see each other's typing, each under its own autho
   expect([one.story.unsaved, other.story.unsaved]).toEqual([13, 13]);
 });
 
-test("a tab that missed word of another's write finds it at its own next write", async () => {
+test("a tab that was not notified of another's write finds it at its own next write", async () => {
   const machine = new Machine();
   const [one, other] = [await afterReload(machine), await afterReload(machine)];
   const telling = vi.spyOn(BroadcastChannel.prototype, "postMessage").mockReturnValue();
@@ -158,11 +158,11 @@ test("whatever tabs do, fail at or die of, all that was reported stored is there
         return { tab, editor: await tab.open("budget"), typed: [] as string[] };
       };
       const leave = ({ tab }: { tab: Tab }) => tab.crash();
-      const seats = [await arrive(), await arrive(), await arrive()];
+      const writers = [await arrive(), await arrive(), await arrive()];
 
       for (const [i, { does, who, at }] of acts.entries()) {
-        const seat = seats[who] as (typeof seats)[number];
-        const { tab, editor, typed } = seat;
+        const writer = writers[who] as (typeof writers)[number];
+        const { tab, editor, typed } = writer;
         if (does === "type") {
           typed.push(String.fromCharCode(0x4e00 + i));
           editor.type(typed.at(-1) as string, at % (editor.shown.length + 1));
@@ -172,9 +172,9 @@ test("whatever tabs do, fail at or die of, all that was reported stored is there
         if (does === "mend") tab.storage.beforeWrite = async () => {};
         expect(editor.shown).toBe(editor.story.text());
         if (editor.story.unstored === 0) promised.push(...typed.splice(0), ...editor.shown);
-        if (does === "crash") seats[who] = await leave(seat).then(arrive);
+        if (does === "crash") writers[who] = await leave(writer).then(arrive);
       }
-      await Promise.all(seats.map(leave));
+      await Promise.all(writers.map(leave));
 
       const last = await arrive();
       expect(last.tab.laptop.storageFailure).toBeUndefined();

@@ -95,7 +95,7 @@ function play(script: Move[]): { writers: Writer[]; made: Edit[] } {
   return { writers, made };
 }
 
-test("copies that have the same edits show the text of the naive model, and the same fields", () => {
+test("replicas that have the same edits show the text of the naive model, and the same fields", () => {
   fc.assert(
     fc.property(moves, (script) => {
       const replicas = play(script).writers.map(({ replica }) => replica);

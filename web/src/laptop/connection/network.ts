@@ -6,12 +6,12 @@ export type Network = (url: string, receiver: Receiver) => Connection;
 export interface Connection {
   /** May be called before the connection is made. */
   send(message: Uint8Array<ArrayBuffer>): void;
-  /** The receiver hears nothing more. */
+  /** After this the receiver is not called again. */
   close(): void;
 }
 
 export interface Receiver {
-  /** The node has picked up. A page learns that only once its WebSocket is open. */
+  /** The node has accepted the connection. A page learns that only once its WebSocket is open. */
   onPickedUp?(): void;
   onMessage(message: Uint8Array): void;
   /** The connection has ended, or could not be made. */

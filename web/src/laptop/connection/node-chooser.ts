@@ -3,13 +3,14 @@ import type { Member } from "../protocol/reply";
 const MEMORY_MILLIS = 30_000;
 
 /**
- * The URLs that a laptop may dial, and which of them it has lately had reason to doubt.
+ * Chooses the URL to dial next. It remembers for 30 seconds which nodes are in doubt, because a
+ * connection to them failed or is still being tried.
  *
- * Machines fail by the rack, so doubt falls on a node's whole rack. The choice goes to the rack
- * doubted longest ago, then to the node doubted longest ago, then to a home, and then to chance.
+ * Machines fail by the rack, so doubt about a node covers its whole rack. It prefers the rack
+ * doubted longest ago, then the node doubted longest ago, then a home, and breaks ties at random.
  *
- * A given URL that is no node's own is a front door, such as a load balancer. It may be the only
- * way in, and may lead to another node each time, so the doors get every second dial.
+ * A configured URL that is not a node's own is taken for a load balancer. That may be the only way
+ * in, and may lead to another node each time, so load balancers get every second dial.
  */
 export class NodeChooser {
   readonly #given: readonly string[];
@@ -17,7 +18,7 @@ export class NodeChooser {
   readonly #urlDoubtedAt = new Map<string, number>();
   readonly #rackDoubtedAt = new Map<string, number>();
   #members = new Map<string, Member>();
-  #isDoorsTurn = true;
+  #isLoadBalancersTurn = true;
 
   constructor(given: readonly string[], random: () => number) {
     this.#given = given;
@@ -48,7 +49,7 @@ export class NodeChooser {
   trust(url: string): void {
     this.#urlDoubtedAt.delete(url);
     this.#rackDoubtedAt.delete(this.#rackOf(url));
-    this.#isDoorsTurn = true;
+    this.#isLoadBalancersTurn = true;
   }
 
   /** The best URL, leaving out the node at `except`; undefined if there is no other. */
@@ -57,10 +58,13 @@ export class NodeChooser {
     except: string | undefined,
     nowMillis: number,
   ): string | undefined {
-    const doors = this.#given.filter((url) => !this.#members.has(url));
+    const loadBalancers = this.#given.filter((url) => !this.#members.has(url));
     const nodes = [...this.#members.keys()].filter((url) => url !== except);
-    const urls = nodes.length === 0 || (this.#isDoorsTurn && doors.length > 0) ? doors : nodes;
-    this.#isDoorsTurn = urls !== doors;
+    const urls =
+      nodes.length === 0 || (this.#isLoadBalancersTurn && loadBalancers.length > 0)
+        ? loadBalancers
+        : nodes;
+    this.#isLoadBalancersTurn = urls !== loadBalancers;
     const lately = (atMillis = -Infinity) => Math.max(atMillis, nowMillis - MEMORY_MILLIS);
     return urls
       .map((url) => ({
@@ -76,7 +80,7 @@ export class NodeChooser {
       .at(0)?.url;
   }
 
-  /** The URL of the node with this name, unless its rack is in doubt or the way in is a door. */
+  /** The named node's URL, unless its rack is in doubt or the laptop uses a load balancer. */
   ifTrusted(node: string, nowMillis: number): string | undefined {
     const member = [...this.#members.values()].find(({ name }) => name === node);
     const doubtedAt = this.#rackDoubtedAt.get(member?.rack ?? "") ?? -Infinity;

@@ -1,13 +1,17 @@
 import type { Connection, Network } from "./network";
 
-/** Chromium's delay doubles with each failure: 1 ms after four, and up to 5 s after sixteen. */
+/**
+ * Chromium delays a new WebSocket after failed ones: by 1 ms after four, doubling up to 5 s after
+ * sixteen.
+ */
 const FREE_DIALS = 4;
-/** A knock can be stuck behind earlier ones that were lost, so silence is no reason not to dial. */
-const KNOCK_MILLIS = 333;
+/** A probe can be queued behind earlier ones that were lost, so after this long we dial anyway. */
+const PROBE_TIMEOUT_MILLIS = 333;
 
 /**
- * Spares a page the browser's penalty for WebSockets that fail. Once a few dials in a row have had
- * no answer, each begins with a `fetch` of the node's `/ready`, which is free to fail.
+ * Avoids the delay that a browser imposes after failed WebSockets. Once four dials in a row have
+ * had no answer, each further dial first fetches the node's `/ready`, since a failed `fetch` has no
+ * such penalty.
  */
 export function probingFirst(network: Network): Network {
   let unanswered = 0;
@@ -43,7 +47,7 @@ export function probingFirst(network: Network): Network {
 }
 
 async function isWorthDialling(url: string): Promise<boolean> {
-  const signal = AbortSignal.timeout(KNOCK_MILLIS);
+  const signal = AbortSignal.timeout(PROBE_TIMEOUT_MILLIS);
   try {
     const answer = await fetch(new URL("/ready", url), {
       mode: "no-cors",

@@ -1,11 +1,11 @@
 const SAMPLES = 5;
 const MIN_TIMEOUT_MILLIS = 150;
-/** Slower answers count as this, so that a laptop never gets used to an outage. */
+/** Samples are capped at this, so that an outage cannot raise the timeout without limit. */
 const LONGEST_SAMPLE_MILLIS = 1_200;
 
 /**
- * How long an answer from the cluster usually takes, and so how long to wait for one. It is the
- * lower median of the last five samples, so one answer that sat out an outage changes nothing.
+ * Estimates how long an answer from the cluster takes, and from that the timeout. It uses the lower
+ * median of the last five samples, so one answer that an outage delayed changes nothing.
  */
 export class RoundTripEstimator {
   #samples: number[] = [];

@@ -4,7 +4,7 @@ export const Protocol = {
   SOCKET_PATH: "/sync",
   /** The most for one offer, so that no offer holds up other people's keys. */
   OFFER_WEIGHT: 16 << 10,
-  /** How much a laptop may have offered on one link and not yet seen acknowledged. */
+  /** How much a laptop may have offered on one subscription and not yet seen acknowledged. */
   WINDOW_WEIGHT: 256 << 10,
   /** A node that takes an offer in slices is not late with the next until this much has passed. */
   SLICE_MILLIS: 300,
@@ -15,7 +15,7 @@ export const Protocol = {
   MAX_OPEN_VERSION_BYTES: 512 << 10,
   /** No batch may decode to more than this. */
   MAX_BATCH_WEIGHT: 1 << 20,
-  MAX_LINKS_PER_LAPTOP: 1024,
+  MAX_SUBSCRIPTIONS_PER_LAPTOP: 1024,
   /** A node is never silent to a laptop for much longer than this. */
   HEARTBEAT_MILLIS: 400,
 } as const;

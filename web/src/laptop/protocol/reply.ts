@@ -3,7 +3,10 @@ import { type Author, ByteReader, MalformedError } from "../../text";
 export const ROLES = ["reader", "reporter", "editor", "admin"] as const;
 export type Role = (typeof ROLES)[number];
 
-/** An operator has archived the story. Unless it is `readable`, as it is to admins, the link is gone. */
+/**
+ * An operator has archived the story. Unless it is `readable`, as it is to admins, the subscription
+ * has ended.
+ */
 export interface Archived {
   successor: string;
   readable: boolean;
@@ -15,12 +18,12 @@ export interface Member {
   url: string;
 }
 
-/** One open window on a story. `whereabouts` are empty once it has gone. */
+/** One open window on a story. `presenceBytes` is empty once the window has closed. */
 export interface Presence {
   key: string;
   revision: number;
   user: string;
-  whereabouts: Uint8Array;
+  presenceBytes: Uint8Array;
 }
 
 /** What a node says to a laptop. `docs/protocol.md` gives the meaning of each. */
@@ -29,7 +32,7 @@ export type Reply =
   | { kind: "members"; members: Member[] }
   | ({ kind: "rejected" } & Refusal)
   | { kind: "pong"; id: number }
-  | ({ link: number } & LinkReply);
+  | ({ subscriptionId: number } & SubscriptionReply);
 
 export interface Welcome {
   kind: "welcome";
@@ -44,7 +47,7 @@ export interface Refusal {
   reason: string;
 }
 
-export type LinkReply =
+export type SubscriptionReply =
   | { kind: "homes"; names: string[] }
   | { kind: "chunk"; remainingWeight: number; page: boolean; batch: Uint8Array }
   | { kind: "live"; authors: Author[] }
@@ -58,7 +61,7 @@ export type LinkReply =
   | { kind: "forked"; nonce: string; number: number }
   | { kind: "nearer"; node: string }
   | ({ kind: "archived" } & Archived)
-  | { kind: "company"; presences: Presence[] };
+  | { kind: "presences"; presences: Presence[] };
 
 /** @throws MalformedError if `bytes` are not exactly one reply that is meant for a laptop */
 export function decodeReply(bytes: Uint8Array): Reply {
@@ -79,11 +82,11 @@ function readReply(kind: number, input: ByteReader): Reply {
     case 14:
       return { kind: "members", members: readMembers(input) };
     default:
-      return { link: input.readInt(), ...readLinkReply(kind, input) };
+      return { subscriptionId: input.readInt(), ...readSubscriptionReply(kind, input) };
   }
 }
 
-function readLinkReply(kind: number, input: ByteReader): LinkReply {
+function readSubscriptionReply(kind: number, input: ByteReader): SubscriptionReply {
   switch (kind) {
     case 4:
       return { kind: "homes", names: input.readList(() => input.readString()) };
@@ -110,7 +113,7 @@ function readLinkReply(kind: number, input: ByteReader): LinkReply {
     case 11:
       return { kind: "elsewhere" };
     case 12:
-      return { kind: "company", presences: input.readList(() => readPresence(input)) };
+      return { kind: "presences", presences: input.readList(() => readPresence(input)) };
     case 13:
       return { kind: "nearer", node: input.readString() };
     case 16:
@@ -156,6 +159,6 @@ function readPresence(input: ByteReader): Presence {
     key: input.readLong(),
     revision: input.readInt(),
     user: input.readString(),
-    whereabouts: input.readBytes(),
+    presenceBytes: input.readBytes(),
   };
 }

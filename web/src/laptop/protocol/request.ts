@@ -4,12 +4,12 @@ import { ByteWriter, type Version, writeVersion } from "../../text";
 export type Request =
   | { kind: "hello"; protocol: number; token: string }
   | { kind: "ping"; id: number }
-  | { kind: "open"; link: number; story: string; version: Version }
-  | { kind: "close"; link: number }
-  | { kind: "more"; link: number }
-  | { kind: "offer"; link: number; standalone: boolean; batch: Uint8Array }
-  | { kind: "upload"; link: number; fingerprint: string }
-  | { kind: "here"; link: number; whereabouts: Uint8Array };
+  | { kind: "open"; subscriptionId: number; story: string; version: Version }
+  | { kind: "close"; subscriptionId: number }
+  | { kind: "more"; subscriptionId: number }
+  | { kind: "offer"; subscriptionId: number; standalone: boolean; batch: Uint8Array }
+  | { kind: "upload"; subscriptionId: number; fingerprint: string }
+  | { kind: "here"; subscriptionId: number; presenceBytes: Uint8Array };
 
 export function encodeRequest(request: Request): Uint8Array<ArrayBuffer> {
   return written(request).toBytes();
@@ -22,17 +22,20 @@ function written(request: Request): ByteWriter {
     case "ping":
       return begin(2, request.id);
     case "open":
-      return writeVersion(begin(3, request.link).writeString(request.story), request.version);
+      return writeVersion(
+        begin(3, request.subscriptionId).writeString(request.story),
+        request.version,
+      );
     case "close":
-      return begin(4, request.link);
+      return begin(4, request.subscriptionId);
     case "more":
-      return begin(5, request.link);
+      return begin(5, request.subscriptionId);
     case "offer":
-      return begin(request.standalone ? 7 : 6, request.link).writeBytes(request.batch);
+      return begin(request.standalone ? 7 : 6, request.subscriptionId).writeBytes(request.batch);
     case "upload":
-      return begin(12, request.link).writeLong(request.fingerprint);
+      return begin(12, request.subscriptionId).writeLong(request.fingerprint);
     case "here":
-      return begin(8, request.link).writeBytes(request.whereabouts);
+      return begin(8, request.subscriptionId).writeBytes(request.presenceBytes);
   }
 }
 

@@ -5,7 +5,7 @@ import { CoalescingTimer } from "../coalescing-timer";
 const PAGE_WEIGHT = 32 << 10;
 const PAUSE_MILLIS = 20;
 
-/** Packs a whole history into pages, one in a turn, while the story goes on growing. */
+/** Packs a whole history into pages, one every 20 ms, while the story goes on growing. */
 export class Compaction {
   readonly pages: Uint8Array[] = [];
   isDone = false;
@@ -26,9 +26,9 @@ export class Compaction {
       raise(packed, edits);
       this.isDone = covers(packed, wanted);
       if (this.isDone) onDone();
-      else this.#packing.ringWithin(PAUSE_MILLIS);
+      else this.#packing.runWithin(PAUSE_MILLIS);
     });
-    this.#packing.ringWithin(PAUSE_MILLIS);
+    this.#packing.runWithin(PAUSE_MILLIS);
   }
 
   cancel(): void {

@@ -1,5 +1,5 @@
 import type { Member } from "../protocol/reply";
-import type { Cover, Revision, Storage } from "./storage";
+import type { LogHeader, Revision, Storage } from "./storage";
 
 const FORMAT = 1;
 /** A browser's storage can also fail by never answering. */
@@ -9,6 +9,9 @@ const STORES = ["covers", "batches", "notes"];
 /**
  * A user's storage in IndexedDB. Writes ask for strict durability, so they are on the disk when
  * they resolve. Tabs need no lock, because transactions that write run one at a time.
+ *
+ * The object store "covers" has each story's `LogHeader`, "batches" has the logs' entries, and
+ * "notes" has the cluster's members.
  */
 export class IndexedDbStorage implements Storage {
   readonly #name: string;
@@ -24,8 +27,8 @@ export class IndexedDbStorage implements Storage {
   async read(
     story: string,
     from: number,
-  ): Promise<{ cover: Cover | undefined; batches: Uint8Array[] }> {
-    const [cover, batches] = await this.#transact(
+  ): Promise<{ header: LogHeader | undefined; batches: Uint8Array[] }> {
+    const [header, batches] = await this.#transact(
       "readonly",
       (store) =>
         [
@@ -33,12 +36,12 @@ export class IndexedDbStorage implements Storage {
           store("batches").getAll(entries(story, from, Infinity)),
         ] as const,
     );
-    return { cover: cover.result, batches: batches.result };
+    return { header: header.result, batches: batches.result };
   }
 
   async write(
     story: string,
-    revise: (cover: Cover | undefined) => Revision | undefined,
+    revise: (header: LogHeader | undefined) => Revision | undefined,
   ): Promise<void> {
     await this.#transact("readwrite", (store, fail) => {
       const present = store("covers").get(story);
@@ -54,13 +57,13 @@ export class IndexedDbStorage implements Storage {
     if (!this.#isClosed) this.#channel.postMessage(story);
   }
 
-  async covers(which: "all" | "unsaved"): Promise<Cover[]> {
-    const covers = await this.#transact("readonly", (store) =>
+  async headers(which: "all" | "unsaved"): Promise<LogHeader[]> {
+    const headers = await this.#transact("readonly", (store) =>
       which === "all"
         ? store("covers").getAll()
         : store("covers").index("unsaved").getAll(IDBKeyRange.lowerBound(1)),
     );
-    return covers.result;
+    return headers.result;
   }
 
   /** Removes every story that has no unsaved edits. */
@@ -164,7 +167,7 @@ function put(story: string, revision: Revision, store: (name: string) => IDBObje
   for (const { number, batches } of revision.entries) {
     batches.forEach((batch, part) => void store("batches").put(batch, [story, number, part]));
   }
-  store("covers").put(revision.cover);
+  store("covers").put(revision.header);
 }
 
 /** The keys of the entries from `from` up to `to`. A shorter key sorts before those that extend it. */

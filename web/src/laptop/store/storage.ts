@@ -1,5 +1,5 @@
 import type { Member } from "../protocol/reply";
-import type { Tallies } from "./unsaved-edits";
+import type { StepCounts } from "./unsaved-edits";
 
 /** What is known of a story on this laptop without loading it. */
 export interface StorySummary {
@@ -13,22 +13,25 @@ export interface StorySummary {
   unsaved: number;
 }
 
-/** Heads a story's log. */
-export interface Cover extends StorySummary {
+/**
+ * The header of a story's log. It is stored as it is, so its fields' names are part of the format.
+ */
+export interface LogHeader extends StorySummary {
   /** Drawn when the log is begun, so that a tab notices if storage was emptied under it. */
   edition: number;
   /** The number of the next entry. */
   next: number;
   /** The entries before this one have been compacted into one. */
   compactedBelow: number;
-  tallies: Tallies;
+  /** How many steps of each local author are stored, and how many acknowledged. */
+  tallies: StepCounts;
   /** A tab that finds this raised has edits that the user has given up, and must not store them. */
   timesSetAside?: number;
 }
 
 /** One atomic change to a story's log. */
 export interface Revision {
-  cover: Cover;
+  header: LogHeader;
   /** Entries with lower numbers are removed first. */
   removeBelow: number;
   /** Each entry is some standalone batches. */
@@ -37,14 +40,21 @@ export interface Revision {
 
 /**
  * Where one user's stories are kept on a laptop, shared by all of that user's tabs. Each story is a
- * log of numbered entries under a cover. A failure rejects the promise, and the next call tries anew.
+ * header and a log of numbered entries. A failure rejects the promise, and the next call tries
+ * again.
  */
 export interface Storage {
-  /** The cover, and as of the same moment the batches of the entries from `from` on, in order. */
-  read(story: string, from: number): Promise<{ cover: Cover | undefined; batches: Uint8Array[] }>;
-  /** Makes the revision that `revise` gives for the present cover. Resolves once that is durable. */
-  write(story: string, revise: (cover: Cover | undefined) => Revision | undefined): Promise<void>;
-  covers(which: "all" | "unsaved"): Promise<Cover[]>;
+  /** The header and the batches of the entries from `from` on, in order, from one transaction. */
+  read(
+    story: string,
+    from: number,
+  ): Promise<{ header: LogHeader | undefined; batches: Uint8Array[] }>;
+  /** Writes what `revise` returns for the current header. Resolves once that is durable. */
+  write(
+    story: string,
+    revise: (header: LogHeader | undefined) => Revision | undefined,
+  ): Promise<void>;
+  headers(which: "all" | "unsaved"): Promise<LogHeader[]>;
   /** Has `listener` told of the stories that other tabs write to. A tab that crashes may not tell. */
   watch(listener: (story: string) => void): void;
   /** The nodes last heard of, for a start when the page's own node is down. */

@@ -12,12 +12,12 @@ import { CoalescingTimer } from "../coalescing-timer";
 import type { IncomingEdits } from "../incoming-edits";
 import type { LaptopContext } from "../laptop-context";
 import { Compaction } from "./compaction";
-import type { Cover, Revision } from "./storage";
-import { mergeTallies, type Tallies, type UnsavedEdits, unsavedIn } from "./unsaved-edits";
+import type { LogHeader, Revision } from "./storage";
+import { mergeStepCounts, type StepCounts, type UnsavedEdits, unsavedIn } from "./unsaved-edits";
 
 /** Others' edits can be fetched again, so they wait for a bigger write. */
 const LAZY_MILLIS = 2_000;
-/** Losing a note of what is acknowledged costs only one more offer. */
+/** The delay for recording an acknowledgement. Losing that record costs only one more offer. */
 const SOON_MILLIS = 250;
 const RETRY_MILLIS = 1_000;
 const BATCH_WEIGHT = 32 << 10;
@@ -28,7 +28,7 @@ const MAX_LOOSE_ENTRIES = 2_000;
 const SLACK_WEIGHT = 64 << 10;
 
 export interface StoredStoryOwner {
-  /** The ledger may have changed. */
+  /** The counts in `UnsavedEdits` may have changed. */
   onStored(): void;
   /** The log holds the rebased story, whose edits may now be sent. */
   onRebased(): void;
@@ -103,8 +103,8 @@ export class StoredStory {
   }
 
   /**
-   * Runs `redo`, which rewrites the replica and the ledger, and replaces the log with the result.
-   * Other tabs find the story set aside, so only one of them ever does this for a fork.
+   * Runs `redo`, which rewrites the replica and `UnsavedEdits`, and replaces the log with the
+   * result. Other tabs find the story set aside, so only one of them ever does this for a fork.
    */
   rebase(redo: () => void): void {
     this.#redo = redo;
@@ -160,26 +160,26 @@ export class StoredStory {
     this.#writeWithin(SOON_MILLIS);
   }
 
-  /** Empties the log, unless it or this tab has an unsaved step that `isKept` disowns. */
+  /** Empties the log, unless it or this tab has an unsaved step for which `isKept` is false. */
   async setAside(isKept: (author: Author, step: number) => boolean): Promise<boolean> {
     const { storage, user } = this.#context;
     const attempt = this.#lastWrite.then(async () => {
-      const own = this.#unsavedEdits.tallies();
-      let emptied: Cover | undefined;
-      await storage.write(this.#story, (cover) => {
-        const isAllKept = Object.entries(mergeTallies(cover?.tallies ?? {}, own)).every(
+      const own = this.#unsavedEdits.stepCounts();
+      let emptied: LogHeader | undefined;
+      await storage.write(this.#story, (header) => {
+        const isAllKept = Object.entries(mergeStepCounts(header?.tallies ?? {}, own)).every(
           ([nonce, { stored, acknowledged }]) =>
             stored <= acknowledged || isKept(Author.of(user, nonce), stored - 1),
         );
         if (!isAllKept) return undefined;
-        const last = this.#revise(cover, [], {}, undefined).cover;
+        const last = this.#revise(header, [], {}, undefined).header;
         const blank = { slug: "", headline: "", opening: "", unsaved: 0, tallies: {} };
         const timesSetAside = (last.timesSetAside ?? 0) + 1;
         emptied = { ...last, ...blank, compactedBelow: last.next, timesSetAside };
-        return { cover: emptied, removeBelow: last.next, entries: [] };
+        return { header: emptied, removeBelow: last.next, entries: [] };
       });
       if (!emptied) return;
-      // They are in the caller's keeping, so closing the tab will not lose them.
+      // The caller has kept them elsewhere, so closing the tab will not lose them.
       this.#unsavedEdits.onStored(own);
       this.isSetAside = true;
       this.#owner.onStored();
@@ -204,17 +204,17 @@ export class StoredStory {
     this.#isRewindDue = false;
     const from = this.#cursor;
     const wasOutdated = this.#isLogOutdated;
-    const { cover, batches } = await this.#context.storage.read(this.#story, from);
+    const { header, batches } = await this.#context.storage.read(this.#story, from);
     if (wasOutdated || this.#isLogOutdated) return;
-    if (this.#findsSetAside(cover)) return this.#owner.onStored();
-    if (!cover || this.#isClosed) return;
-    if (this.#isAnotherEdition(cover)) {
+    if (this.#findsSetAside(header)) return this.#owner.onStored();
+    if (!header || this.#isClosed) return;
+    if (this.#isAnotherEdition(header)) {
       this.#startOver();
       return this.#read();
     }
-    this.#edition = cover.edition;
+    this.#edition = header.edition;
     // Before the edits, so that nothing typed on top of them is offered without them.
-    this.#unsavedEdits.onStored(cover.tallies);
+    this.#unsavedEdits.onStored(header.tallies);
     const recorded = this.#recorded;
     let damage = from === 0 ? undefined : this.#damage;
     const onBad = (reason: string) => {
@@ -233,7 +233,7 @@ export class StoredStory {
         return [];
       }),
     );
-    if (recorded === this.#recorded) this.#cursor = Math.max(this.#cursor, cover.next);
+    if (recorded === this.#recorded) this.#cursor = Math.max(this.#cursor, header.next);
     if (damage !== this.#damage) this.#owner.onStorageFailure(damage);
     this.#damage = damage;
     this.#owner.onStored();
@@ -249,7 +249,7 @@ export class StoredStory {
   #writeWithin(delayMillis: number): void {
     if (this.#isClosed) return;
     this.#isDirty = true;
-    this.#writing.ringWithin(delayMillis);
+    this.#writing.runWithin(delayMillis);
   }
 
   #writeInTurn(): void {
@@ -281,14 +281,14 @@ export class StoredStory {
     if (this.#recorded.size === 0) return;
     const unwritten = this.#unwritten;
     const batches = [...unwritten];
-    const tallies = this.#unsavedEdits.tallies();
+    const ownCounts = this.#unsavedEdits.stepCounts();
     const compaction = this.#compaction?.isDone ? this.#compaction : undefined;
-    let written: Cover | undefined;
-    await this.#context.storage.write(this.#story, (cover) => {
-      if (this.#findsSetAside(cover)) return undefined;
-      if (unwritten !== this.#unwritten || this.#isAnotherEdition(cover)) return undefined;
-      const revision = this.#revise(cover, batches, tallies, compaction);
-      written = revision.cover;
+    let written: LogHeader | undefined;
+    await this.#context.storage.write(this.#story, (header) => {
+      if (this.#findsSetAside(header)) return undefined;
+      if (unwritten !== this.#unwritten || this.#isAnotherEdition(header)) return undefined;
+      const revision = this.#revise(header, batches, ownCounts, compaction);
+      written = revision.header;
       return revision;
     });
     if (!written) {
@@ -310,26 +310,26 @@ export class StoredStory {
   }
 
   async #replaceLog(): Promise<void> {
-    let written: Cover | undefined;
-    await this.#context.storage.write(this.#story, (cover) => {
-      if (this.#findsSetAside(cover)) return undefined;
-      if (this.#redo && cover && cover.next !== this.#cursor) return undefined;
+    let written: LogHeader | undefined;
+    await this.#context.storage.write(this.#story, (header) => {
+      if (this.#findsSetAside(header)) return undefined;
+      if (this.#redo && header && header.next !== this.#cursor) return undefined;
       this.#redo?.();
       this.#redo = undefined;
       this.#isLogOutdated = true;
       this.#forgetLog();
       this.#recordLooseEdits();
-      const removeBelow = cover?.next ?? 0;
-      const timesSetAside = (cover?.timesSetAside ?? 0) + 1;
-      const emptied = cover && { ...cover, tallies: {}, compactedBelow: removeBelow };
+      const removeBelow = header?.next ?? 0;
+      const timesSetAside = (header?.timesSetAside ?? 0) + 1;
+      const emptied = header && { ...header, tallies: {}, compactedBelow: removeBelow };
       const revision = this.#revise(
         emptied,
         this.#unwritten,
-        this.#unsavedEdits.tallies(),
+        this.#unsavedEdits.stepCounts(),
         undefined,
       );
-      written = { ...revision.cover, timesSetAside };
-      return { ...revision, removeBelow, cover: written };
+      written = { ...revision.header, timesSetAside };
+      return { ...revision, removeBelow, header: written };
     });
     if (!written) {
       void this.read();
@@ -346,15 +346,15 @@ export class StoredStory {
   }
 
   #revise(
-    cover: Cover | undefined,
+    header: LogHeader | undefined,
     batches: Uint8Array[],
-    ownTallies: Tallies,
+    ownCounts: StepCounts,
     compaction: Compaction | undefined,
   ): Revision {
     const { clock, random } = this.#context;
     const { history } = this.#replica;
-    const number = cover?.next ?? 0;
-    const tallies = mergeTallies(cover?.tallies ?? {}, ownTallies);
+    const number = header?.next ?? 0;
+    const tallies = mergeStepCounts(header?.tallies ?? {}, ownCounts);
     const entries = batches.length > 0 ? [{ number, batches }] : [];
     const next = number + entries.length;
     // Pages take the place of the last entry that they hold, so a tab that is past it skips them.
@@ -363,22 +363,22 @@ export class StoredStory {
     return {
       removeBelow,
       entries,
-      cover: {
+      header: {
         id: this.#story,
         slug: history.field("slug")?.value ?? "",
         headline: this.#isArriving
-          ? (cover?.headline ?? "")
+          ? (header?.headline ?? "")
           : this.#replica.opening("headline", HEADLINE_LENGTH),
         opening: this.#isArriving
-          ? (cover?.opening ?? "")
+          ? (header?.opening ?? "")
           : this.#replica.opening("body", OPENING_LENGTH),
-        changedAtMillis: cover && next === number ? cover.changedAtMillis : clock.epochMillis(),
+        changedAtMillis: header && next === number ? header.changedAtMillis : clock.epochMillis(),
         unsaved: unsavedIn(tallies),
-        edition: cover?.edition ?? random(),
+        edition: header?.edition ?? random(),
         next,
-        compactedBelow: Math.max(removeBelow, cover?.compactedBelow ?? 0),
+        compactedBelow: Math.max(removeBelow, header?.compactedBelow ?? 0),
         tallies,
-        timesSetAside: cover?.timesSetAside,
+        timesSetAside: header?.timesSetAside,
       },
     };
   }
@@ -394,32 +394,35 @@ export class StoredStory {
     }
   }
 
-  #compactIfDue(cover: Cover): void {
+  #compactIfDue(header: LogHeader): void {
     if (this.#compaction || this.#isClosed || this.#damage) return;
     const { history } = this.#replica;
     const isDue =
-      cover.next - cover.compactedBelow > MAX_LOOSE_ENTRIES ||
+      header.next - header.compactedBelow > MAX_LOOSE_ENTRIES ||
       this.#logWeight > 2 * history.weight + SLACK_WEIGHT;
-    if (isDue && this.#cursor > cover.compactedBelow) {
+    if (isDue && this.#cursor > header.compactedBelow) {
       const onDone = () => this.#writeWithin(0);
       this.#compaction = new Compaction(this.#cursor, history, this.#context.clock, onDone);
     }
   }
 
-  /** Reading the opening of a long story that is still coming would have it ordered the slow way. */
+  /**
+   * Whether a long story is still downloading. Reading its opening now would order the text, and
+   * each later edit would be placed singly, which is slower than one `TreeWalk` at the end.
+   */
   get #isArriving(): boolean {
     return !this.#replica.isOrdered && this.#replica.history.weight > BATCH_WEIGHT;
   }
 
-  #findsSetAside(cover: Cover | undefined): boolean {
-    const times = cover?.timesSetAside ?? 0;
+  #findsSetAside(header: LogHeader | undefined): boolean {
+    const times = header?.timesSetAside ?? 0;
     this.isSetAside ||= times > (this.#timesSetAside ?? times);
     this.#timesSetAside = times;
     return this.isSetAside;
   }
 
-  #isAnotherEdition(cover: Cover | undefined): boolean {
-    return this.#edition !== undefined && this.#edition !== cover?.edition;
+  #isAnotherEdition(header: LogHeader | undefined): boolean {
+    return this.#edition !== undefined && this.#edition !== header?.edition;
   }
 
   /** Storage was emptied under this tab, which now has the only copy. */

@@ -45,7 +45,7 @@ export function packBatch(edits: readonly Edit[]): Uint8Array {
     out.writeVarint(column.size);
     joined.writeRaw(column.toBytes());
   }
-  // Mostly long names. A reader would take it for a bomb.
+  // This happens with many long user names. A reader would refuse it as a decompression bomb.
   if (joined.size > INFLATED_BYTES_PER_WEIGHT * weight) return encodeBatch(edits);
   return out.writeBytes(deflateSync(joined.toBytes())).toBytes();
 }

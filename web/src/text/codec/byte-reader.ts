@@ -4,7 +4,7 @@ import { MalformedError } from "../edit/checks";
 const MAX_INT = 2 ** 31 - 1;
 const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 
-/** Without `ignoreBOM` a leading U+FEFF would be dropped, and the copies would differ. */
+/** Without `ignoreBOM` a leading U+FEFF would be dropped, and the replicas would differ. */
 const UTF8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
 /** Up to this many bytes of ASCII are quicker to copy than to hand to the decoder. */

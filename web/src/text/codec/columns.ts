@@ -7,7 +7,7 @@ export type Columns<T> = ReturnType<typeof columnsFrom<T>>;
 /** Calls `next` once for each column. `Object.values` gives them in their order on the wire. */
 export function columnsFrom<T>(next: () => T) {
   return {
-    heads: next(),
+    headers: next(),
     newAuthors: next(),
     authors: next(),
     numbers: next(),

@@ -2,7 +2,7 @@
  * The first byte of an encoded edit: its kind in the low three bits, and flags for what is left
  * out because the reader can guess it.
  */
-export const Head = {
+export const EditHeader = {
   KIND: 0x07,
   CONTINUE: 0,
   AT_ROOT: 1,
@@ -21,7 +21,7 @@ export const Head = {
   OTHER_ROOT: 0x40,
   SIZE_ONE: 0x80,
 
-  // The same two bits, in the head of a field.
+  // The same two bits, in the header of a field edit.
   ANNOTATION: 0x40,
   PRIVILEGED: 0x80,
 
@@ -32,7 +32,10 @@ export const Head = {
   EDIT_IS_TRANSACTION: 0x80,
 } as const;
 
-/** Steps before their author's `next` count down from it. Folding twice gives the step back. */
+/**
+ * Encodes a step before its author's `next` as the distance back from it, which is usually small.
+ * The function is its own inverse.
+ */
 export function folded(step: number, next: number): number {
   return step < next ? next - 1 - step : step;
 }

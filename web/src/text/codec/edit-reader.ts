@@ -13,7 +13,7 @@ import { SECTIONS, type Section } from "../edit/section";
 import type { AuthorTable } from "./author-table";
 import type { ByteReader } from "./byte-reader";
 import type { Columns } from "./columns";
-import { folded, Head } from "./edit-header";
+import { EditHeader, folded } from "./edit-header";
 
 /** Reads the edits of one batch, as the mirror of `EditWriter`. */
 export class EditReader {
@@ -34,13 +34,15 @@ export class EditReader {
 
   /** @throws RangeError or MalformedError if the bytes are bad */
   read(): Edit {
-    const head = this.#in.heads.readByte();
-    if (!(head & Head.SAME_AUTHOR)) this.#author = this.#readAuthor(this.#in.authors);
+    const header = this.#in.headers.readByte();
+    if (!(header & EditHeader.SAME_AUTHOR)) this.#author = this.#readAuthor(this.#in.authors);
     checkArgument(this.#author >= 0, "the first edit has no author");
     const number =
-      head & Head.NEXT_NUMBER ? (this.#next[this.#author] ?? 0) : this.#in.numbers.readInt();
-    const stamp = head & Head.STAMPED ? this.#readStamp() : undefined;
-    const edit = this.#readRest(head, number, stamp);
+      header & EditHeader.NEXT_NUMBER
+        ? (this.#next[this.#author] ?? 0)
+        : this.#in.numbers.readInt();
+    const stamp = header & EditHeader.STAMPED ? this.#readStamp() : undefined;
+    const edit = this.#readRest(header, number, stamp);
     if (stamp && this.#isEditTransaction) {
       checkArgument(edit.end - number > 1, "a transaction has fewer than two steps");
       stamp.transactionSteps = edit.end - number;
@@ -49,38 +51,44 @@ export class EditReader {
     return edit;
   }
 
-  #readRest(head: number, number: number, stamp: CausalStamp | undefined): Edit {
+  #readRest(header: number, number: number, stamp: CausalStamp | undefined): Edit {
     const author = this.#table.get(this.#author);
     const { text } = this.#in;
-    const kind = head & Head.KIND;
+    const kind = header & EditHeader.KIND;
     switch (kind) {
-      case Head.FIELD:
-        return head & Head.ANNOTATION
-          ? annotationEdit(author, number, stamp, (head & Head.PRIVILEGED) !== 0, text.readString())
+      case EditHeader.FIELD:
+        return header & EditHeader.ANNOTATION
+          ? annotationEdit(
+              author,
+              number,
+              stamp,
+              (header & EditHeader.PRIVILEGED) !== 0,
+              text.readString(),
+            )
           : fieldEdit(author, number, stamp, text.readString(), text.readString());
-      case Head.SIGN_OFF:
+      case EditHeader.SIGN_OFF:
         return signOffEdit(author, number, stamp, text.readString());
-      case Head.DELETE_FORWARD:
-      case Head.DELETE_BACKWARD: {
-        const last = this.#readTarget(head, number);
+      case EditHeader.DELETE_FORWARD:
+      case EditHeader.DELETE_BACKWARD: {
+        const last = this.#readTarget(header, number);
         const to = last.number + 1;
-        const target = idRange(last.author, to - this.#readSize(head), to);
-        return deleteEdit(author, number, stamp, target, kind === Head.DELETE_BACKWARD);
+        const target = idRange(last.author, to - this.#readSize(header), to);
+        return deleteEdit(author, number, stamp, target, kind === EditHeader.DELETE_BACKWARD);
       }
       default: {
         let parent: Id | undefined;
         let root: Section | undefined;
-        if (kind === Head.CONTINUE) parent = id(author, number - 1);
-        else if (kind !== Head.AT_ROOT) parent = this.#readTarget(head, number);
-        else if (head & Head.OTHER_ROOT) root = this.#readOtherRoot();
-        const side = kind === Head.LEFT_OF ? "left" : "right";
+        if (kind === EditHeader.CONTINUE) parent = id(author, number - 1);
+        else if (kind !== EditHeader.AT_ROOT) parent = this.#readTarget(header, number);
+        else if (header & EditHeader.OTHER_ROOT) root = this.#readOtherRoot();
+        const side = kind === EditHeader.LEFT_OF ? "left" : "right";
         return insertEdit(
           author,
           number,
           stamp,
           parent,
           side,
-          text.readUtf8(this.#readSize(head)),
+          text.readUtf8(this.#readSize(header)),
           root,
         );
       }
@@ -91,19 +99,19 @@ export class EditReader {
     const { times, sawAuthors, sawSteps } = this.#in;
     this.#lastSeconds += times.readSigned();
     const shape = sawAuthors.readByte();
-    this.#isEditTransaction = (shape & Head.EDIT_IS_TRANSACTION) !== 0;
+    this.#isEditTransaction = (shape & EditHeader.EDIT_IS_TRANSACTION) !== 0;
     let transactionSteps = 0;
-    if (shape & Head.COUNTED_TRANSACTION) {
+    if (shape & EditHeader.COUNTED_TRANSACTION) {
       transactionSteps = this.#in.sizes.readInt();
       checkArgument(
         transactionSteps > 0 && !this.#isEditTransaction,
         "a transaction has no one size",
       );
     }
-    const saw = new Array<Id>((shape & Head.SAW_COUNT) >> 1);
+    const saw = new Array<Id>((shape & EditHeader.SAW_COUNT) >> 1);
     for (let i = 0; i < saw.length; i++) {
       const owner =
-        i === 0 && shape & Head.FOLLOWS_LAST_STAMP
+        i === 0 && shape & EditHeader.FOLLOWS_LAST_STAMP
           ? this.#lastStamper
           : this.#readAuthor(sawAuthors);
       checkArgument(owner >= 0, "the first stamp follows another");
@@ -119,9 +127,9 @@ export class EditReader {
     return SECTIONS[number] as Section;
   }
 
-  #readTarget(head: number, number: number): Id {
+  #readTarget(header: number, number: number): Id {
     const { targetAuthors, targetSteps } = this.#in;
-    return head & Head.OWN_TARGET
+    return header & EditHeader.OWN_TARGET
       ? id(this.#table.get(this.#author), number - 1 - targetSteps.readInt())
       : this.#readStep(targetSteps, this.#readAuthor(targetAuthors));
   }
@@ -137,7 +145,7 @@ export class EditReader {
     return id(this.#table.get(owner), folded(column.readInt(), this.#next[owner] ?? 0));
   }
 
-  #readSize(head: number): number {
-    return head & Head.SIZE_ONE ? 1 : this.#in.sizes.readInt();
+  #readSize(header: number): number {
+    return header & EditHeader.SIZE_ONE ? 1 : this.#in.sizes.readInt();
   }
 }

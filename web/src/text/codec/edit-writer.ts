@@ -5,7 +5,7 @@ import { utf8 } from "../edit/unicode";
 import type { AuthorTable } from "./author-table";
 import type { ByteWriter } from "./byte-writer";
 import type { Columns } from "./columns";
-import { folded, Head } from "./edit-header";
+import { EditHeader, folded } from "./edit-header";
 
 /** Writes the edits of one batch as `docs/encoding.md` describes. `EditReader` is its mirror. */
 export class EditWriter {
@@ -31,17 +31,17 @@ export class EditWriter {
         this.#writeDelete(edit);
         break;
       case "field":
-        this.#writeStart(edit, Head.FIELD);
+        this.#writeStart(edit, EditHeader.FIELD);
         this.#out.text.writeString(edit.name).writeString(edit.value);
         break;
       case "sign-off":
-        this.#writeStart(edit, Head.SIGN_OFF);
+        this.#writeStart(edit, EditHeader.SIGN_OFF);
         this.#out.text.writeString(edit.statement);
         break;
       case "annotation":
         this.#writeStart(
           edit,
-          Head.FIELD | Head.ANNOTATION | (edit.privileged ? Head.PRIVILEGED : 0),
+          EditHeader.FIELD | EditHeader.ANNOTATION | (edit.privileged ? EditHeader.PRIVILEGED : 0),
         );
         this.#out.text.writeString(edit.body);
         break;
@@ -53,12 +53,15 @@ export class EditWriter {
     const text = utf8(edit.text);
     const { parent, root } = edit;
     if (root && root !== "body") {
-      this.#writeStart(edit, Head.AT_ROOT | Head.OTHER_ROOT | sizeFlag(text.length));
+      this.#writeStart(edit, EditHeader.AT_ROOT | EditHeader.OTHER_ROOT | sizeFlag(text.length));
       this.#out.targetSteps.writeVarint(SECTIONS.indexOf(root));
     } else if (!parent || continuesRun(edit)) {
-      this.#writeStart(edit, (parent ? Head.CONTINUE : Head.AT_ROOT) | sizeFlag(text.length));
+      this.#writeStart(
+        edit,
+        (parent ? EditHeader.CONTINUE : EditHeader.AT_ROOT) | sizeFlag(text.length),
+      );
     } else {
-      const kind = edit.side === "left" ? Head.LEFT_OF : Head.RIGHT_OF;
+      const kind = edit.side === "left" ? EditHeader.LEFT_OF : EditHeader.RIGHT_OF;
       this.#writeStart(edit, kind | ownFlag(edit, parent.author) | sizeFlag(text.length));
       this.#writeTarget(edit, parent.author, parent.number);
     }
@@ -68,21 +71,21 @@ export class EditWriter {
 
   #writeDelete(edit: Delete): void {
     const { author, from, to } = edit.target;
-    const kind = edit.backward ? Head.DELETE_BACKWARD : Head.DELETE_FORWARD;
+    const kind = edit.backward ? EditHeader.DELETE_BACKWARD : EditHeader.DELETE_FORWARD;
     this.#writeStart(edit, kind | ownFlag(edit, author) | sizeFlag(to - from));
     this.#writeTarget(edit, author, to - 1);
     this.#writeSize(to - from);
   }
 
-  #writeStart({ author, number, end, stamp }: Edit, head: number): void {
+  #writeStart({ author, number, end, stamp }: Edit, header: number): void {
     const isSame = author === this.#author;
     const isNext = number === (this.#next.get(author) ?? 0);
     this.#author = author;
-    this.#out.heads.writeByte(
-      head |
-        (stamp ? Head.STAMPED : 0) |
-        (isSame ? Head.SAME_AUTHOR : 0) |
-        (isNext ? Head.NEXT_NUMBER : 0),
+    this.#out.headers.writeByte(
+      header |
+        (stamp ? EditHeader.STAMPED : 0) |
+        (isSame ? EditHeader.SAME_AUTHOR : 0) |
+        (isNext ? EditHeader.NEXT_NUMBER : 0),
     );
     if (!isSame) this.#writeAuthor(this.#out.authors, author);
     if (!isNext) this.#out.numbers.writeVarint(number);
@@ -96,9 +99,9 @@ export class EditWriter {
     const isCounted = transactionSteps > 0 && transactionSteps !== editSteps;
     sawAuthors.writeByte(
       (2 * saw.length) |
-        (followsLast ? Head.FOLLOWS_LAST_STAMP : 0) |
-        (isCounted ? Head.COUNTED_TRANSACTION : 0) |
-        (transactionSteps === editSteps ? Head.EDIT_IS_TRANSACTION : 0),
+        (followsLast ? EditHeader.FOLLOWS_LAST_STAMP : 0) |
+        (isCounted ? EditHeader.COUNTED_TRANSACTION : 0) |
+        (transactionSteps === editSteps ? EditHeader.EDIT_IS_TRANSACTION : 0),
     );
     if (isCounted) this.#out.sizes.writeVarint(transactionSteps);
     saw.forEach(({ author, number }, i) => {
@@ -137,9 +140,9 @@ export class EditWriter {
 }
 
 function ownFlag(edit: Edit, owner: Author): number {
-  return owner === edit.author ? Head.OWN_TARGET : 0;
+  return owner === edit.author ? EditHeader.OWN_TARGET : 0;
 }
 
 function sizeFlag(size: number): number {
-  return size === 1 ? Head.SIZE_ONE : 0;
+  return size === 1 ? EditHeader.SIZE_ONE : 0;
 }

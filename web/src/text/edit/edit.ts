@@ -24,15 +24,18 @@ export type Edit = Insert | Delete | Field | SignOff | Annotation;
 
 export type Side = "left" | "right";
 
-/** Opens a burst: an author's steps from here up to the next stamp. */
+/**
+ * Says when a burst began and what its author had seen. A burst is an author's steps from one stamp
+ * up to the next.
+ */
 export interface CausalStamp {
   /** The author's own clock, for showing to people. It orders nothing. */
   readonly epochSeconds: number;
   /** The latest bursts of other authors that this one follows, each named by one of its steps. */
   readonly saw: readonly Id[];
   /**
-   * How many steps, from the stamped one, are a transaction: one action, which every copy applies
-   * whole or not at all. 0 if the stamped step stands alone.
+   * How many steps, from the stamped one, are a transaction: one action, which every replica
+   * applies whole or not at all. 0 if the stamped step stands alone.
    */
   readonly transactionSteps: number;
 }
@@ -46,7 +49,10 @@ interface Steps {
   readonly stamp: CausalStamp | undefined;
 }
 
-/** Hangs its first character on `parent` or a `root`, and each later one right of the one before. */
+/**
+ * Inserts a run. The first character is a child of `parent` or of a `root`, and each later one is
+ * the right child of the one before.
+ */
 export interface Insert extends Steps {
   readonly kind: "insert";
   readonly parent: Id | undefined;
@@ -56,7 +62,7 @@ export interface Insert extends Steps {
   readonly text: string;
 }
 
-/** Turns characters into markers, a step each: lowest first, or highest first if `backward`. */
+/** Turns characters into tombstones, a step each: lowest first, or highest first if `backward`. */
 export interface Delete extends Steps {
   readonly kind: "delete";
   readonly target: IdRange;
@@ -206,7 +212,6 @@ export function slice(edit: Edit, from: number, to: number): Edit {
   }
 }
 
-/** About the bytes that an edit costs to keep or send. Limits on batches are stated in it. */
 /** The steps that must be there before `edit` applies, beyond its author's own. */
 export function referencesOf(edit: Edit): Id[] {
   const steps = [...(edit.stamp?.saw ?? [])];
@@ -215,6 +220,7 @@ export function referencesOf(edit: Edit): Id[] {
   return steps.filter(({ author }) => author !== edit.author);
 }
 
+/** About the bytes that an edit costs to keep or send. Limits on batches are stated in it. */
 export function weightOf(edit: Edit): number {
   return BASE_WEIGHT + (edit.stamp ? 4 + 4 * edit.stamp.saw.length : 0) + contentWeight(edit);
 }

@@ -14,10 +14,12 @@ export type ApplyResult =
   | { readonly kind: "invalid" };
 
 /**
- * Rule R3: an edit applies after its author's earlier steps and all that it refers to, and it is
- * valid if what it takes for characters are characters. Nothing else counts, so all replicas agree.
+ * Rule R3: an edit applies after its author's earlier steps and all that it refers to. It is valid
+ * if the ids that it names as its parent or its target are characters. Nothing else counts, so all
+ * replicas agree.
  *
- * Changes nothing: "applied" means that its edit, which is the part not yet known, may be applied.
+ * This changes nothing: "applied" means that the result's edit, the part that is new, may be
+ * applied.
  */
 export function checkPrerequisites(offered: Edit, known: History): ApplyResult {
   const have = known.count(offered.author);

@@ -50,7 +50,9 @@ export class Concurrency {
     return any;
   }
 
-  /** Whether stamps show that the burst `later` began with `step`, of the burst `earlier`, in hand. */
+  /**
+   * Whether stamps show that the burst `later` had seen `step`, which is in the burst `earlier`.
+   */
   hadSeen(later: number, earlier: number, step: number): boolean {
     if (earlier === NO_BURST) return true;
     if (!this.#leadsTo(later, earlier)) return false;
@@ -77,7 +79,7 @@ export class Concurrency {
     return true;
   }
 
-  /** A burst is blind to what every one of the bursts that it follows is blind to. */
+  /** A burst's blind spot is the intersection of the blind spots of the bursts that it follows. */
   #workOut(burst: number): void {
     const previous = this.#causalIndex.previous(burst);
     const parents = previous === NO_BURST ? [] : [previous];

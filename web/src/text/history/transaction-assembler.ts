@@ -3,12 +3,11 @@ import { type Edit, slice, transactionEnd } from "../edit/edit";
 import type { History } from "./history";
 
 /**
- * Stands between saved edits and the history that they are for, and keeps each transaction back
- * until its last step has come. So a download that breaks off leaves no part of one in the text.
+ * Buffers incoming saved edits, and releases each transaction only once its last step has come. So
+ * a download that breaks off leaves no part of a transaction in the text.
  *
  * Several sources may feed it at once, each in an order in which its edits apply, and may repeat
- * each other. It trusts them, and so has no bound of its own: nodes save no transaction that is
- * too large.
+ * each other. It has no bound of its own, because nodes save no transaction that is too large.
  */
 export class TransactionAssembler {
   readonly #history: History;

@@ -4,7 +4,7 @@ import type { Edit } from "../edit/edit";
 
 const UTF8 = new TextEncoder();
 
-/** For each author, how many steps a replica has, with no gap. */
+/** A version vector: for each author, how many steps a replica has, with no gap. */
 export type Version = ReadonlyMap<Author, number>;
 
 /** Raises each count to the end of that author's `edits`. */

@@ -3,7 +3,7 @@ import type { AuthorLog } from "../history/author-log";
 import type { CausalIndex } from "../history/causal-index";
 import type { Deletion, Piece } from "./piece";
 
-/** Who did something to the text, and about when: the time is that of the step's burst. */
+/** One step, with its author and about when it was taken: the time is that of its burst. */
 export interface Deed {
   readonly author: Author;
   readonly step: number;
@@ -18,7 +18,7 @@ const NONE: readonly Deed[] = [];
 
 /** Text that was typed in one burst and hit by the same deletes, as it stood when it was asked for. */
 export class AttributedText {
-  /** In UTF-16 units; 0 for markers. */
+  /** In UTF-16 units; 0 for tombstones. */
   readonly length: number;
   readonly typed: Deed;
   /** Of each of the first few deletes, the last step that hit this stretch. */
@@ -45,13 +45,13 @@ export class AttributedText {
     return { ...this.typed, step: this.#to - 1 };
   }
 
-  /** As `typed`, but of the character at `position`, or the nearest to it. Not for markers. */
+  /** As `typed`, but of the character at `position`, or the nearest to it. Not for tombstones. */
   typedAt(position: number): Deed {
     const offset = Math.max(0, Math.min(position - this.at, this.length - 1));
     return { ...this.typed, step: this.#log.characters.stepAt(this.typed.step, offset) };
   }
 
-  /** Of markers too. */
+  /** The characters, even if they are deleted. */
   get text(): string {
     return this.#log.characters.text(this.typed.step, this.#to);
   }

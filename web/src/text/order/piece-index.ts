@@ -10,9 +10,10 @@ export function blockEnd(step: number): number {
 }
 
 /**
- * Which piece holds each character. Each bucket of 8 `CharacterSlots` lists the pieces that start in it, highest
- * first, and no piece is longer than a block of 64. So every operation is O(1), however often a
- * long paste has been cut, and seldom waits for any piece but the right one to come from memory.
+ * Finds the piece that holds a character. Each bucket of 8 slots (see `CharacterSlots`) lists the
+ * pieces that start in it, highest first, and no piece is longer than a block of 64. So every
+ * operation is O(1), however often a long paste has been cut, and seldom reads any piece but the
+ * right one.
  */
 export class PieceIndex {
   /** By author's index and by bucket, the highest piece. */

@@ -3,7 +3,8 @@ import { rootDepth, SECTIONS } from "../edit/section";
 import type { AuthorLog, Span } from "../history/author-log";
 import type { PieceTree } from "./piece-tree";
 
-// A child is 64 bits: its parent's place among all `CharacterSlots`, its group there, and its place in that.
+// A child is a 64-bit sort key: its parent's place among all authors' slots, its group under that
+// parent, and its place in the group.
 const LOW = new Uint8Array(Uint32Array.of(1).buffer)[0] === 1 ? 0 : 1;
 const HIGH = 1 - LOW;
 const GROUP_SHIFT = 30;
@@ -35,7 +36,9 @@ const ITEM = 8;
 export class TreeWalk {
   readonly #tree: PieceTree;
   readonly #logs: readonly AuthorLog[];
-  /** By author's index, the place of their slot 0 among all `CharacterSlots`. The roots come before them. */
+  /**
+   * By author's index, the place of their slot 0 among all authors' slots. The roots come first.
+   */
   readonly #firstPlaces: number[] = [];
   readonly #spans: Int32Array;
   readonly #children: Uint32Array;
@@ -150,7 +153,7 @@ export class TreeWalk {
     this.#tree.append(log, burst, step, step + end - start, depthAtZero + start, leftDepth);
   }
 
-  /** Reads the span now, so that the wait for memory overlaps other work. */
+  /** Reads the span now, so that the cache miss overlaps other work. */
   #pushChild(child: number, rightDepth: number, leftDepth: number): void {
     const spans = this.#spans;
     const place = (this.#children[2 * child + LOW] as number) & PLACE_MASK;

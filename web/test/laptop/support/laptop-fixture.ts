@@ -3,7 +3,9 @@ import type { Receiver } from "../../../src/laptop/connection/network";
 import { ByteWriter } from "../../../src/text";
 import type { Machine, Tab } from "./machine";
 
-/** A clock, and nodes whose every word the test decides. A node's first letter is its rack. */
+/**
+ * A fake clock, and fake nodes whose replies the test scripts. A node's first letter is its rack.
+ */
 export class LaptopFixture implements Clock {
   readonly #calls: Call[] = [];
   readonly #tasks = new Set<{ atMillis: number; run(): void }>();

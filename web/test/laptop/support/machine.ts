@@ -111,7 +111,7 @@ class FallibleStorage extends IndexedDbStorage {
   }
 }
 
-/** A tab's way to the cluster. */
+/** A tab's network path to the cluster, which a test can cut, silence or reroute. */
 export class Line {
   readonly dialled: string[] = [];
   sentBytes = 0;
@@ -120,7 +120,7 @@ export class Line {
   cutWhen = () => false;
   readonly #open = new Set<{ silent: boolean; unheard: boolean; drop(): void }>();
 
-  /** @param route where a dial really goes, or that it is "refused", or "lost" without a word */
+  /** @param route where a dial really goes, or that it is "refused", or "lost" with no answer */
   constructor(public route: (url: string) => string = (url) => url) {}
 
   readonly network: Network = (url, receiver) => {

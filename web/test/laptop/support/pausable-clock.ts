@@ -26,11 +26,11 @@ export class PausableClock implements Clock {
 
   schedule(delayMillis: number, task: () => void): () => void {
     const dueMillis = this.nowMillis() + delayMillis;
-    const ring = () => {
+    const runIfDue = () => {
       if (this.nowMillis() >= dueMillis) task();
-      else cancel = this.#real.schedule(dueMillis - this.nowMillis(), ring);
+      else cancel = this.#real.schedule(dueMillis - this.nowMillis(), runIfDue);
     };
-    let cancel = this.#real.schedule(delayMillis, ring);
+    let cancel = this.#real.schedule(delayMillis, runIfDue);
     return () => cancel();
   }
 }

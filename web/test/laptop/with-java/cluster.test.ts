@@ -11,7 +11,7 @@ import { PausableClock } from "../support/pausable-clock";
 
 const { dir, tokens } = inject("cluster");
 const cluster = new Cluster(dir);
-const DOOR = "http://desk.invalid";
+const LOAD_BALANCER = "http://desk.invalid";
 
 let id: string;
 beforeEach(() => {
@@ -39,11 +39,11 @@ async function typing(machine: Machine, line?: Line, clock?: Clock) {
 }
 
 /** Behind a load balancer no laptop is steered to a home, so each dial is a sign of distrust. */
-async function typingBehindDoor(real = systemClock) {
-  const line = new Line((url) => (url === DOOR ? cluster.node(0).url : url));
+async function typingBehindLoadBalancer(real = systemClock) {
+  const line = new Line((url) => (url === LOAD_BALANCER ? cluster.node(0).url : url));
   // A laptop is right to distrust a node that takes 150 ms, as one on a busy machine may.
   const clock = new PausableClock(real, 149);
-  const typed = await typing(new Machine(tokens.ana, DOOR), line, clock);
+  const typed = await typing(new Machine(tokens.ana, LOAD_BALANCER), line, clock);
   clock.release();
   return typed;
 }
@@ -139,9 +139,9 @@ test("edits that were once acknowledged are sent again to a cluster that lacks t
   const tab = await machine.offlineTab();
   (await tab.open(id)).type("Markets");
   await tab.laptop.stop();
-  await (await machine.offlineTab()).storage.write(id, (cover) => {
-    for (const tally of Object.values(cover?.tallies ?? {})) tally.acknowledged = tally.stored;
-    return cover && { cover: { ...cover, unsaved: 0 }, removeBelow: 0, entries: [] };
+  await (await machine.offlineTab()).storage.write(id, (header) => {
+    for (const counts of Object.values(header?.tallies ?? {})) counts.acknowledged = counts.stored;
+    return header && { header: { ...header, unsaved: 0 }, removeBelow: 0, entries: [] };
   });
 
   await (await machine.tab()).open(id);
@@ -158,7 +158,7 @@ async function damagedMachine(): Promise<Machine> {
   await tab.laptop.stop();
   const entries = [{ number: 0, batches: [Uint8Array.of(9)] }];
   const { storage } = await machine.offlineTab();
-  await storage.write(id, (cover) => cover && { cover, removeBelow: 0, entries });
+  await storage.write(id, (header) => header && { header, removeBelow: 0, entries });
   return machine;
 }
 
@@ -199,7 +199,7 @@ test("edits outlast a token that expires, and are saved with the next", async ()
 });
 
 test("the rejection of an old token is not taken for the answer to a new one", async () => {
-  const { tab, editor } = await typingBehindDoor();
+  const { tab, editor } = await typingBehindLoadBalancer();
 
   tab.laptop.renew(unsignedToken("ana"));
   tab.laptop.renew(tokens.ana as string);
@@ -246,30 +246,30 @@ test("tabs that type through cuts, silences and crashes all end with every store
         const tab = await machine.tab();
         return { machine, tab, editor: await tab.open(id), typed: [] as string[] };
       };
-      const seats = await Promise.all(machines.map(arrive));
+      const writers = await Promise.all(machines.map(arrive));
       const promised: string[] = [];
 
       for (const [i, { does, who, at }] of acts.entries()) {
-        const { machine, tab, editor, typed } = seats[who] as (typeof seats)[number];
+        const { machine, tab, editor, typed } = writers[who] as (typeof writers)[number];
         if (does === "type") {
           typed.push(String.fromCharCode(0x4e00 + i));
           editor.type(typed.at(-1) as string, at % (editor.shown.length + 1));
         } else if (does === "wait") await sleep(at % 60);
         else if (does !== "crash") tab.line[does]();
         if (editor.story.unstored === 0) promised.push(...typed.splice(0));
-        if (does === "crash") seats[who] = await tab.crash().then(() => arrive(machine));
+        if (does === "crash") writers[who] = await tab.crash().then(() => arrive(machine));
       }
-      for (const { tab } of seats) tab.line.mend();
+      for (const { tab } of writers) tab.line.mend();
 
-      for (const { editor } of seats) await saved(editor);
+      for (const { editor } of writers) await saved(editor);
       await until(async () => {
         const text = await savedText();
-        expect(seats.map(({ editor }) => editor.shown)).toEqual([text, text, text]);
+        expect(writers.map(({ editor }) => editor.shown)).toEqual([text, text, text]);
       });
       const text = await savedText();
-      promised.push(...seats.flatMap(({ typed }) => typed));
+      promised.push(...writers.flatMap(({ typed }) => typed));
       expect(promised.filter((key) => !text.includes(key))).toEqual([]);
-      await Promise.all(seats.map(({ tab }) => tab.crash()));
+      await Promise.all(writers.map(({ tab }) => tab.crash()));
     }),
     { numRuns: Math.ceil(Number(process.env.RUNS ?? 150) / 25), endOnFailure: true },
   );
@@ -311,9 +311,9 @@ test("a laptop that starts while its own node is down finds those that it heard 
 test("behind a load balancer it dials the same address until a node answers", async () => {
   const backends = [cluster.node(1).url, "lost", "refused", cluster.node(2).url];
   const line = new Line((url) =>
-    url === DOOR ? (backends.shift() ?? cluster.node(2).url) : "lost",
+    url === LOAD_BALANCER ? (backends.shift() ?? cluster.node(2).url) : "lost",
   );
-  const { tab, editor } = await typing(new Machine(tokens.ana, DOOR), line);
+  const { tab, editor } = await typing(new Machine(tokens.ana, LOAD_BALANCER), line);
 
   line.silence();
   editor.type(" fall");
@@ -327,7 +327,7 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
     ...systemClock,
     schedule: (millis, task) => systemClock.schedule(millis > 0 ? 60_000 : 0, task),
   };
-  const { tab, editor } = await typingBehindDoor(sleepy);
+  const { tab, editor } = await typingBehindLoadBalancer(sleepy);
   const ben = await (await machineOf("ben", 1).tab()).open(id);
   await saved(ben);
 
@@ -341,7 +341,7 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
 });
 
 test("a tab that stands still does not blame its node", async () => {
-  const { tab, editor } = await typingBehindDoor();
+  const { tab, editor } = await typingBehindLoadBalancer();
 
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4_000);
   await sleep(1_000);
@@ -352,22 +352,22 @@ test("a tab that stands still does not blame its node", async () => {
 test("others see a selection, then the caret that follows typing, and then that it has gone", async () => {
   const { tab, editor: ana } = await typing(machineOf("ana"));
   const { story } = await (await machineOf("ben", 1).tab()).open(id);
-  const company = () =>
+  const selections = () =>
     story
       .people()
       .map(({ user, anchor, head }) => [user, story.positionOf(anchor), story.positionOf(head)]);
   story.here(0, 0);
 
   ana.story.here(1, 4);
-  await until(() => expect(company()).toEqual([["ana", 1, 4]]));
+  await until(() => expect(selections()).toEqual([["ana", 1, 4]]));
   ana.type("😀!", 2);
-  await until(() => expect(company()).toEqual([["ana", 5, 5]]));
+  await until(() => expect(selections()).toEqual([["ana", 5, 5]]));
   ana.delete(4, 5);
-  await until(() => expect(company()).toEqual([["ana", 4, 4]]));
+  await until(() => expect(selections()).toEqual([["ana", 4, 4]]));
   ana.story.here(7, 7);
-  await until(() => expect(company()).toEqual([["ana", 7, 7]]));
+  await until(() => expect(selections()).toEqual([["ana", 7, 7]]));
   await tab.laptop.stop();
-  await until(() => expect(company()).toEqual([]));
+  await until(() => expect(selections()).toEqual([]));
 });
 
 /** Text that takes over two bytes a character, however it is packed. */

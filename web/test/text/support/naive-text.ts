@@ -33,7 +33,7 @@ export class NaiveText {
     }
   }
 
-  /** Markers too. */
+  /** Includes tombstones. */
   characters(section: Section = "body"): Character[] {
     return walk(this.#roots[section]).slice(1);
   }
