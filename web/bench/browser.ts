@@ -103,7 +103,7 @@ async function savedText(page: Page): Promise<object> {
   return { text: readFileSync(await (await started).path(), "utf8") };
 }
 
-async function obey(browser: BrowserContext): Promise<void> {
+async function serveCommands(browser: BrowserContext): Promise<void> {
   browser.on("weberror", (error) => console.error(error.error()));
   await browser.addInitScript(installProbe);
   const page = await browser.newPage();
@@ -124,7 +124,7 @@ const browser = await chromium.launchPersistentContext(profile, {
   viewport: { width: 1280, height: 800 },
 });
 try {
-  await obey(browser);
+  await serveCommands(browser);
 } finally {
   await browser.close();
   rmSync(profile, { recursive: true, force: true });

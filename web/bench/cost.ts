@@ -41,7 +41,7 @@ function work(batches: Uint8Array[]): Replica {
 }
 
 function keptBytes(): number {
-  // Typed arrays are given back only by the collection after the one that finds them dead.
+  // A typed array's memory is freed only by the collection after the one that finds it dead.
   gc?.();
   gc?.();
   const { heapUsed, arrayBuffers } = process.memoryUsage();

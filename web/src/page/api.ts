@@ -1,17 +1,17 @@
 /**
- * The page's requests to the HTTP API. Any node serves any of them and each is safe to repeat, so
- * they outlive the node that served the page: if one server fails or is slow, another is asked too.
+ * The page's requests to the HTTP API, with failover. Any node can serve any of them and each is
+ * idempotent, so if one server fails or is slow, the request is also sent to another.
  */
 import { currentToken } from "./token";
 
-/** How long a server has before another is raced against it. */
+/** How long to wait for one server before sending the same request to the next. */
 const RACE_MILLIS = 1_500;
 const MAX_TRIES = 5;
 
 let nodeUrls: () => readonly string[] = () => [];
 let lastToAnswer = location.origin;
 
-/** Says where the nodes are. The first is the likeliest to work. */
+/** Sets the source of the nodes' URLs. The first URL is the likeliest to work. */
 export function findNodesWith(source: () => readonly string[]): void {
   nodeUrls = source;
 }
@@ -64,7 +64,10 @@ export function askCluster(path: string, request: RequestInit = {}): Promise<Res
   });
 }
 
-/** A load balancer may be the only way in, and picks another node each time, so it gets every second try. */
+/**
+ * The servers to try. If the page came from a load balancer, that gets every second try: it may be
+ * the only reachable address, and it picks another node each time.
+ */
 function serversInOrder(): string[] {
   const [likeliest, ...others] = nodeUrls();
   if (likeliest === undefined) return [location.origin, location.origin];

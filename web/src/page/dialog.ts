@@ -21,7 +21,7 @@ export async function keepOpen(content: Element, work: Promise<void>): Promise<v
   const dialog = content.closest("dialog");
   const close = dialog?.querySelector(".pane-head button");
   const refuse = (event: Event) => event.preventDefault();
-  // A browser that knows `closedby` lets a page refuse only the first Escape without it.
+  // Without `closedby`, browsers that support it let a page cancel only the first Escape.
   dialog?.setAttribute("closedby", "none");
   dialog?.addEventListener("cancel", refuse);
   close?.setAttribute("disabled", "");

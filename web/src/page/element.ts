@@ -17,7 +17,10 @@ export function fill(parent: Element, ...children: Child[]): void {
   parent.replaceChildren(...children.filter((child) => child !== false && child !== undefined));
 }
 
-/** Leaves the element alone if it already says this, so that nothing is laid out or read again. */
+/**
+ * Sets an element's text, unless it is unchanged: that would cost a layout, and a screen reader
+ * would read it again.
+ */
 export function say(target: Element, text: string): void {
   if (target.textContent !== text) target.textContent = text;
 }

@@ -37,7 +37,7 @@ export function zoneOf(date: Date): string {
   return `UTC${minutes < 0 ? "−" : "+"}${hours}${rest === "00" ? "" : `:${rest}`}`;
 }
 
-/** "Thu, 1 May 2031, 08:00 UTC+2", in this laptop's manner. */
+/** "Thu, 1 May 2031, 08:00 UTC+2", in this browser's locale and time zone. */
 export function zonedTime(date: Date): string {
   const parts = { weekday: "short", day: "numeric", month: "short", year: "numeric" } as const;
   const second = date.getSeconds() === 0 ? undefined : "2-digit";
@@ -45,7 +45,7 @@ export function zonedTime(date: Date): string {
   return `${date.toLocaleString([], { ...parts, ...clock })} ${zoneOf(date)}`;
 }
 
-/** The times that a node accepts. */
+/** Parses an instant. Undefined for any value that a node would not accept as a time. */
 function timeIn(value: string): Date | undefined {
   const day = INSTANT.exec(value)?.[1];
   const millis = Date.parse(value);

@@ -13,7 +13,7 @@ export const FIELD_LABELS: Record<FieldName, string> = {
 
 export const FIELD_NAMES = Object.keys(FIELD_LABELS) as FieldName[];
 
-/** Those that are replaced whole. The headline and the note are shared text. */
+/** The fields whose values are replaced whole. The headline and the note merge, like the body. */
 export const REPLACED_FIELDS = FIELD_NAMES.filter((name) => !isSection(name));
 
 /** IPTC's scale, on which 1 is the most urgent. */

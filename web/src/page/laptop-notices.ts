@@ -6,7 +6,7 @@ import { askToSignInAgain } from "./sign-in";
 
 const KEEP_WRITING = " You can keep writing: your edits wait on this laptop.";
 
-/** Takes up a new token of the same user. Another role has other controls. */
+/** Switches to a new token of the same user. A new role has other controls, so the page reloads. */
 export function renew(laptop: Laptop, token: string): void {
   const { role } = laptop;
   if (claimsOf(token).user !== laptop.user) return;
@@ -14,7 +14,10 @@ export function renew(laptop: Laptop, token: string): void {
   if (laptop.role !== role) location.reload();
 }
 
-/** Says at once when the browser's storage fails or the sign-in ends. `rescue` gets work out. */
+/**
+ * Shows a notice when the browser's storage fails, the cluster defers this tab, or the sign-in
+ * ends. `rescue` has the actions by which the user can get unsaved work out.
+ */
 export function reportLaptopTrouble(
   laptop: Laptop,
   notices: Notices,

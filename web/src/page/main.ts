@@ -12,10 +12,10 @@ import { leaveWhenSignedOut, signOut } from "./sign-out";
 import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
 import { currentToken, currentUser, onNewToken } from "./token";
-import { masthead } from "./top-bar";
+import { topBar } from "./top-bar";
 import { storyIdIn } from "./urls";
 
-/** Each address is a page load of its own, so nothing on a page ever has to be taken down. */
+/** Routes by URL. Each URL is a full page load, so nothing on a page ever has to be torn down. */
 async function start(): Promise<void> {
   applyChosenTheme();
   if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
@@ -49,7 +49,7 @@ async function start(): Promise<void> {
 function showFeedOnly(user: string): void {
   onNewToken(() => location.reload());
   document.body.replaceChildren(
-    masthead(),
+    topBar(),
     element(
       "main",
       { class: "message" },
@@ -66,7 +66,7 @@ function showFeedOnly(user: string): void {
 
 function showBadAddress(): void {
   document.body.replaceChildren(
-    masthead(),
+    topBar(),
     element(
       "main",
       { class: "message" },
@@ -84,7 +84,7 @@ function showBadAddress(): void {
 function showFailure(failure: unknown): void {
   console.error(failure);
   document.body.replaceChildren(
-    masthead(),
+    topBar(),
     element(
       "main",
       { class: "message" },

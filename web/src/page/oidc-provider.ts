@@ -1,6 +1,7 @@
 /**
- * Signing in at the agency's provider. This tab keeps the secret of a sign-in while it is away, and
- * no node keeps anything, so it does not matter which one the load balancer picks on the way back.
+ * Signing in at the agency's OpenID Connect provider. This tab keeps the state and the PKCE
+ * verifier in session storage. No node keeps anything, so it does not matter which one the load
+ * balancer picks on the way back.
  */
 import { keepToken } from "./token";
 
@@ -24,7 +25,9 @@ export function signInHere(): void {
   location.assign(`${SIGN_IN_PATH}?back=${encodeURIComponent(location.pathname)}`);
 }
 
-/** Leaves this page as it is, with whatever is unsaved. It hears of the token through storage. */
+/**
+ * Signs in through a pop-up, so this page keeps its unsaved work. The token comes by local storage.
+ */
 export function signInInAnotherWindow(): void {
   open(`${SIGN_IN_PATH}?back=${CLOSE}`, "sign-in", "popup,width=520,height=680");
 }
@@ -40,7 +43,7 @@ export async function passThroughSignIn(): Promise<void> {
     return location.replace(url);
   }
 
-  // A code is good once, so loading the page again must start afresh.
+  // An authorisation code works only once, so a reload must start a new sign-in.
   history.replaceState(null, "", SIGN_IN_PATH);
   if (query.get("state") !== kept.state) throw new Error("This sign-in did not begin in this tab.");
   if (query.has("error")) throw new Error(`The provider turned you down (${query.get("error")}).`);

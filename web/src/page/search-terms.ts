@@ -9,7 +9,7 @@ const QUICK_WORD =
 /** How far apart the words of one hit may lie. */
 const HIT_LENGTH = 100;
 
-/** A word as the cluster's search takes it: without case, accents or an English ending. */
+/** A word as the cluster's search indexes it: stemmed, and without case or accents. */
 export function termOf(word: string): string {
   return stemmer(
     word

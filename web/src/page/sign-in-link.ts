@@ -8,7 +8,9 @@ import { ask } from "./confirm-dialog";
 import { unsentEditsWarning } from "./sign-out";
 import { currentToken, currentUser, keepToken, tokenIn } from "./token";
 
-/** A page waits this long for a node's word, and then opens as whoever was signed in. */
+/**
+ * A page waits this long for a node to check the token, and then opens as whoever was signed in.
+ */
 const TIMEOUT_MILLIS = 2_000;
 const CHECK_MILLIS = 8_000;
 const RETRY_MILLIS = 1_000;

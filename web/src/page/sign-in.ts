@@ -2,7 +2,7 @@ import { button, type Child, element } from "./element";
 import { providerName, signInHere, signInInAnotherWindow } from "./oidc-provider";
 import { isAccepted } from "./sign-in-link";
 import { keepToken, onNewToken, tokenIn } from "./token";
-import { masthead } from "./top-bar";
+import { topBar } from "./top-bar";
 
 const COMPLAINT_MILLIS = 3_000;
 
@@ -27,7 +27,7 @@ function signInForm(...otherButtons: Child[]): HTMLElement {
         : "The desk cannot be reached to check it. Try again when you are online.",
     );
     input.reportValidity();
-    // Or the browser would not let the same token be tried again.
+    // Clear the error, or the browser would not let the same token be submitted again.
     if (accepted === undefined) setTimeout(() => input.setCustomValidity(""), COMPLAINT_MILLIS);
   });
   return form;
@@ -51,7 +51,7 @@ export function askToSignIn(heading = "Sign in to the desk"): Promise<string> {
   return new Promise((resolve) => {
     onNewToken(resolve);
     document.body.replaceChildren(
-      masthead(),
+      topBar(),
       element(
         "main",
         { class: "message" },

@@ -1,11 +1,11 @@
 /**
- * Signing out removes a user's stories from this browser, but for those with edits that the desk
- * has not got. They stay, and are sent when that user next signs in here.
+ * Signing out removes a user's stories from this browser, except those with unsaved edits. Those
+ * stay, and are sent when that user next signs in here.
  */
 import { IndexedDbStorage, type Laptop } from "../laptop";
 import { ask } from "./confirm-dialog";
 import { count } from "./format";
-import { forgetReadingPlaces } from "./story/reading-position";
+import { forgetReadingPositions } from "./story/reading-position";
 import { currentUser, keepToken, onTokenChange } from "./token";
 
 /** Signs out of every tab, after asking if there are unsent edits. */
@@ -33,18 +33,20 @@ export async function unsentEditsWarning(user: string): Promise<string[]> {
 
 /**
  * Ends this page when `user` is signed out or replaced, in whichever tab. Each tab stores its last
- * edits before it erases, so the last of them leaves nothing that is saved.
+ * edits and then erases the saved stories, so after the last tab only those with unsaved edits
+ * remain.
  */
 export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undefined): void {
   let leaving = false;
   onTokenChange(async () => {
     const laptop = laptopNow();
-    // With no storage, this tab may have the only copy of some edits. It says so, and sends them.
+    // If storage has failed, this tab may hold the only copy of some edits, so it stays open to
+    // send them.
     const isOnlyCopy = laptop?.hasEditsOnlyInMemory ?? false;
     if (leaving || currentUser() === user || isOnlyCopy) return;
     leaving = true;
     document.body.inert = true;
-    forgetReadingPlaces();
+    forgetReadingPositions();
     await laptop?.stop();
     await withStorage(user, (storage) => storage.eraseSaved());
     location.reload();

@@ -1,4 +1,6 @@
-/** Returns a function that has `work` run soon, once, however often it is called meanwhile. */
+/**
+ * Returns a function that runs `work` after the delay. Calls during the delay are merged into one.
+ */
 export function throttle(delayMillis: number, work: () => void): () => void {
   let due = false;
   return () => {

@@ -11,7 +11,7 @@ onRememberedElsewhere("token", (changed) => {
   listeners.tell();
 });
 
-// A page that the Back button brings out of the browser's memory has heard nothing meanwhile.
+// A page restored from the back/forward cache has missed any storage events meanwhile.
 addEventListener("pageshow", ({ persisted }) => {
   if (!persisted || token === recall("token")) return;
   token = recall("token");
@@ -45,12 +45,12 @@ export function keepToken(accepted: string | undefined): void {
   listeners.tell();
 }
 
-/** Hears of a sign-in or a sign-out, in this tab or another. */
+/** Calls `listener` on a sign-in or a sign-out, in this tab or another. */
 export function onTokenChange(listener: () => void): void {
   listeners.add(listener);
 }
 
-/** Hears of a sign-in alone. */
+/** Calls `listener` on a sign-in only. */
 export function onNewToken(listener: (token: string) => void): void {
   onTokenChange(() => {
     if (token !== undefined) listener(token);

@@ -1,7 +1,7 @@
 import { type Child, element } from "./element";
 
 /** The bar at the top of every page. */
-export function masthead(...children: Child[]): HTMLElement {
+export function topBar(...children: Child[]): HTMLElement {
   const brand = element(
     "a",
     { class: "brand", href: "/", "aria-label": "Quillhouse: all stories" },

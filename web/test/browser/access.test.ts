@@ -6,20 +6,20 @@ test.each([
   { colorScheme: "light", viewport: { width: 1280, height: 800 }, hasTouch: false },
   { colorScheme: "dark", viewport: { width: 768, height: 1024 }, hasTouch: true },
 ] as const)("axe finds nothing, $colorScheme and $viewport.width wide", async (device) => {
-  const stranger = await (await Machine.start(device)).visit(cluster.node(0).url);
-  await stranger.button("Sign in").waitFor();
-  await expectNothingFromAxe(stranger);
+  const visitor = await (await Machine.start(device)).visit(cluster.node(0).url);
+  await visitor.button("Sign in").waitFor();
+  await expectNothingFromAxe(visitor);
 
   const [ana, ben] = await Promise.all([arrive("ana", 0, device), arrive("ben", 1)]);
   await ana.page.getByLabel("Urgency").selectOption("1");
   await ana.editor.focus();
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.type("Aye");
   await ben.type("No");
   await ana.says(/^Offline/);
   await expectNothingFromAxe(ana);
 
-  ana.line.mend();
+  ana.proxy.mend();
   await ana.editor.locator(".clash").waitFor();
   await ana.press("F8");
   await ana.button("Colour by author").click();

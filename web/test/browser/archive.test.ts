@@ -14,7 +14,7 @@ test("when a story is archived, its readers go on in the next, and unsent edits 
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.type("The jury is out.");
   await ben.shows("The jury is out.");
-  ben.line.cut();
+  ben.proxy.cut();
   await ben.press("Control+End");
   await ben.type(" It is back.");
 
@@ -26,7 +26,7 @@ test("when a story is archived, its readers go on in the next, and unsent edits 
   await ana.type("LISBON: ");
   await expect.poll(() => savedText(next)).toBe("LISBON: The jury is out.");
 
-  ben.line.mend();
+  ben.proxy.mend();
   await ben.page.getByText("Your latest edits did not reach it.").waitFor();
   await ben.page.reload();
   await ben.says(`Not saved: the story is archived, and carries on as ${next}`);
@@ -42,7 +42,7 @@ test("somebody who is typing when the story is archived loses no key", async () 
   await ana.type("One. ");
   await ana.says("Saved");
   const archiving = promisify(execFile)(LAUNCHER, ["archive", story, "--dir", cluster.dir]);
-  // Keys that change nothing, so that the news is sure to come when all is saved.
+  // Press keys that change nothing, so that everything is saved when the archive notice comes.
   const notice = ana.page.getByText(/An operator has archived/);
   while (!(await notice.isVisible())) await ana.page.keyboard.press("End", { delay: 100 });
 

@@ -36,10 +36,10 @@ async function moveLeadAfter(tab: Tab, words: string): Promise<void> {
 /** Ana does one thing offline while Ben does another. */
 async function apart(anas: (ana: Tab) => Promise<void>, bens: (ben: Tab) => Promise<void>) {
   const [ana, ben] = await twoWithTheDraft();
-  ana.line.cut();
+  ana.proxy.cut();
   await Promise.all([anas(ana), bens(ben)]);
   await ben.says("Saved");
-  ana.line.mend();
+  ana.proxy.mend();
   return [ana, ben] as const;
 }
 
@@ -82,9 +82,9 @@ test("two changes to one sentence are marked until somebody checks it, and an ed
   const waiting = ben.page.getByRole("region", { name: "Waiting for an editor" });
   await ben.button(/^Review/).click();
   expect(await waiting.getByRole("listitem").last().textContent()).toMatch(/^dev.*checked it$/);
-  ben.line.cut();
+  ben.proxy.cut();
   await ben.button("Checked").click();
-  ben.line.mend();
+  ben.proxy.mend();
 
   await ana.button(/^Review/).click();
   await ana.page.getByText("checked it, as an editor").waitFor();
@@ -95,14 +95,14 @@ test("a check lapses when a change that its maker had not seen arrives", async (
   const [ana, ben] = await deniedAndNot();
   await ana.marks([GARBLED]);
   await ben.marks([GARBLED]);
-  ana.line.cut();
+  ana.proxy.cut();
   await replace(ana, "affair", "leak");
   await replace(ben, "minister", "mayor");
   await ben.press("F8");
   await ben.button("Checked").click();
   await ben.marks([]);
 
-  ana.line.mend();
+  ana.proxy.mend();
 
   await ben.marks(["The mayor denied he would not resign over the leak."]);
 });
@@ -194,14 +194,14 @@ test("two people who keep one copy at once keep the same one", async () => {
   const fix = (tab: Tab) => replace(tab, "gilty", "guilty");
   const [ana, ben] = await apart(fix, fix);
   for (const tab of [ana, ben]) await tab.marks([LAST.replace("gilty", "guiltyguilty")]);
-  ana.line.cut();
+  ana.proxy.cut();
 
   for (const tab of [ana, ben]) {
     await tab.press("F8");
     await tab.button("Keep one copy").click();
   }
   await ben.says("Saved");
-  ana.line.mend();
+  ana.proxy.mend();
 
   await ana.says("Saved");
   expect(await savedText()).toBe(DRAFT.replace("gilty", "guilty"));
@@ -259,7 +259,7 @@ test("two people who each remove a different copy do not lose the passage", asyn
     (ben) => moveLeadAfter(ben, "May."),
   );
   for (const tab of [ana, ben]) await tab.marks([LEAD, LEAD]);
-  ana.line.cut();
+  ana.proxy.cut();
 
   await ana.press("F8");
   await ben.press("F8", 2);
@@ -267,7 +267,7 @@ test("two people who each remove a different copy do not lose the passage", asyn
   await ben.shows(`${TOLL}\n${LEAD}\n${LAST}`);
   await ben.says("Saved");
   await ben.marks([]);
-  ana.line.mend();
+  ana.proxy.mend();
 
   for (const tab of [ana, ben]) await tab.marks([expect.stringContaining(LEAD)]);
   expect((await savedText()).split(LEAD)).toHaveLength(2);
@@ -317,7 +317,7 @@ test("an editor who loses the role while offline still gets her words saved, and
   const [ana, ben] = await deniedAndNot();
   await ana.marks([GARBLED]);
   await ana.readyForOffline();
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.press("F8");
   await ana.button("Checked").click();
   await replace(ana, "gilty", "guilty");
@@ -326,7 +326,7 @@ test("an editor who loses the role while offline still gets her words saved, and
   await ana.page.close();
 
   const [asReporter] = cluster.tokens(["ana"], "--role", "reporter");
-  ana.line.mend();
+  ana.proxy.mend();
   const demoted = await ana.machine.open(asReporter);
 
   await demoted.says("Saved");
@@ -337,12 +337,12 @@ test("an editor who loses the role while offline still gets her words saved, and
 
 test("those who stayed are shown what a returning reporter changed", async () => {
   const [ana, ben] = await twoWithTheDraft();
-  ana.line.cut();
+  ana.proxy.cut();
   await replace(ana, "12", "30");
   await replace(ana, "May", "June");
   await ana.page.waitForTimeout(3_100);
 
-  ana.line.mend();
+  ana.proxy.mend();
 
   await ben.page.getByText("ana changed 2 places.").waitFor();
   expect(await ben.editor.locator(".missed").allTextContents()).toEqual(["30", "June"]);
@@ -358,11 +358,11 @@ test("a reporter who types on into a tunnel is shown, and again after a shorter 
   await ana.says("Saved");
   const ben = await arrive("ben", 1);
   const tunnel = async (words: string, millis: number) => {
-    ana.line.cut();
+    ana.proxy.cut();
     await ana.says(/^Offline/);
     await ana.type(words);
     await ana.page.waitForTimeout(millis);
-    ana.line.mend();
+    ana.proxy.mend();
     await ben.page.getByText("ana changed 1 place.").waitFor();
     expect((await ben.editor.locator(".missed").allTextContents()).join("")).toContain(words);
     await ben.button("Dismiss").click();
@@ -425,7 +425,7 @@ test("a reporter who wrote and dropped a long passage offline has not wiped the 
   expect(await ben.page.getByRole("alert").count()).toBe(0);
 });
 
-test("a live tally that browsers and a Java laptop type in has one mark", async () => {
+test("a live list of results that browsers and a Java laptop type in has one mark", async () => {
   const java = new JavaLaptop(cluster);
   onTestFinished(() => java.stop());
   await java.call("start", { token: tokenOf("cleo"), servers: [cluster.node(2).url] });

@@ -1,7 +1,9 @@
 import { expect, test } from "vitest";
 import { Machine, savedText, tokenOf } from "./support/fixtures";
 
-/** Ana at a machine that draws the same authors as its copies, as after reverting its memory. */
+/**
+ * Ana at a machine that draws the same author ids as its clones, as after restoring a VM snapshot.
+ */
 async function arriveAsClone() {
   const machine = await Machine.start();
   await machine.context.addInitScript(() => {
@@ -12,20 +14,20 @@ async function arriveAsClone() {
   });
   const tab = await machine.open(tokenOf("ana"));
   await tab.says("Nothing written");
-  return Object.assign(tab, { line: machine.line });
+  return Object.assign(tab, { proxy: machine.proxy });
 }
 
 test("a cloned browser keeps its words and its caret, and its twin's words are not mixed in", async () => {
   const [twin, clone] = [await arriveAsClone(), await arriveAsClone()];
   await clone.readyForOffline();
-  clone.line.cut();
+  clone.proxy.cut();
   await twin.type("He is guilty as charged.");
   await twin.says("Saved");
   // The same first keys in the same second would be the same steps, and so be saved only once.
   await clone.type("She is free.");
   await clone.press("ArrowLeft", "free.".length);
 
-  clone.line.mend();
+  clone.proxy.mend();
   await clone.says("Saved");
   await expect.poll(() => clone.text()).toContain("charged");
   await clone.type("now ");

@@ -60,12 +60,12 @@ test("with no cluster the desk says so, shows this laptop's stories, and recover
   await ana.type("Kept here.");
   await ana.says("Saved");
   await ana.readyForOffline();
-  ana.line.cut();
+  ana.proxy.cut();
 
   await ana.page.getByRole("link", { name: "all stories" }).click();
 
   await ana.page.getByText("The desk cannot be reached").waitFor();
   await rowOf(ana).getByText("Kept here.").waitFor();
-  ana.line.mend();
+  ana.proxy.mend();
   await ana.page.getByText("The desk cannot be reached").waitFor({ state: "detached" });
 });

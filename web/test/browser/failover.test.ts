@@ -7,13 +7,13 @@ test("a node that goes silent behind a load balancer is left for another", async
   const machine = await Machine.start();
   let backend = 1;
   // Only one address can be reached, and nodes behind it take its connections in turn.
-  machine.line.route = (port) => (port === portOf(0) ? portOf(backend) : undefined);
+  machine.proxy.route = (port) => (port === portOf(0) ? portOf(backend) : undefined);
   const ana = await machine.open(tokenOf("ana"));
   await ana.type("Markets ");
   await ana.says("Saved");
   await ana.readyForOffline();
 
-  machine.line.route = (port) => (port === portOf(0) ? portOf(backend++ % 3) : undefined);
+  machine.proxy.route = (port) => (port === portOf(0) ? portOf(backend++ % 3) : undefined);
   cluster.signal(cluster.node(1), "SIGSTOP");
   onTestFinished(() => cluster.signal(cluster.node(1), "SIGCONT"));
   await ana.type("fall");
@@ -26,14 +26,14 @@ test("a node killed in mid-word costs no letter", async () => {
   const doomed = cluster.node(2);
   const machine = await Machine.start();
   // Until the kill no other node can be reached, so she is not steered away from this one.
-  machine.line.route = (port) => (port === portOf(2) ? port : undefined);
+  machine.proxy.route = (port) => (port === portOf(2) ? port : undefined);
   const [ana, ben] = await Promise.all([machine.open(tokenOf("ana"), 2), arrive("ben", 0)]);
   await ana.says("Nothing written");
   expect(await ana.page.getByRole("contentinfo").textContent()).toContain(`· ${doomed.name}`);
 
   await ana.type("The minister has resi", 10);
   cluster.signal(doomed, "SIGKILL");
-  machine.line.route = (port) => port;
+  machine.proxy.route = (port) => port;
   onTestFinished(() => cluster.restart(doomed), 100_000);
   await ana.type("gned tonight.", 10);
 
@@ -62,21 +62,21 @@ test("sign-offs, the desk and search outlive the node that served the page", asy
   await ana.page.locator(`a[href*="${story}"]`).locator("mark").waitFor();
 });
 
-test("a long cut runs up no failed WebSockets, for which Chromium would delay the next", async () => {
+test("a long outage causes few failed WebSockets, after which Chromium would delay the next", async () => {
   const ana = await arrive("ana");
   await ana.readyForOffline();
-  const tries = { sockets: 0, knocks: 0 };
+  const tries = { sockets: 0, probes: 0 };
   ana.page.on("websocket", () => tries.sockets++);
-  ana.page.on("requestfailed", () => tries.knocks++);
+  ana.page.on("requestfailed", () => tries.probes++);
 
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.type("Markets");
-  await expect.poll(() => tries.knocks).toBeGreaterThan(8);
+  await expect.poll(() => tries.probes).toBeGreaterThan(8);
   expect(tries.sockets).toBeLessThan(8);
 
-  // The page's own node stays away, so the knock that is answered is at another origin.
-  ana.line.route = (port) => (port === portOf(0) ? undefined : port);
-  ana.line.mend();
+  // The page's own node stays unreachable, so the readiness probe that succeeds is cross-origin.
+  ana.proxy.route = (port) => (port === portOf(0) ? undefined : port);
+  ana.proxy.mend();
   await ana.says("Saved");
   expect(await savedText()).toBe("Markets");
 });

@@ -8,22 +8,22 @@ import { UP_TO_DATE } from "./support/tab";
 const { FIREFOX = "" } = process.env;
 
 describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () => {
-  const line = new SocksProxy();
+  const proxy = new SocksProxy();
   let firefox: Browser;
 
   beforeAll(async () => {
-    firefox = await launchFirefox(FIREFOX, Number(new URL((await line.open()).server).port));
+    firefox = await launchFirefox(FIREFOX, Number(new URL((await proxy.open()).server).port));
   });
 
   afterAll(async () => {
     await firefox?.close();
-    line.close();
+    proxy.close();
   });
 
   async function open(): Promise<FirefoxTab> {
     const tab = new FirefoxTab(await firefox.newPage());
     onTestFinished(async () => {
-      line.mend();
+      proxy.mend();
       await tab.page.close();
       expect(tab.errors).toEqual([]);
     });
@@ -58,19 +58,19 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await ben.shows("URGENT: Train derails, 12 dead", ben.headline);
   });
 
-  test("what is typed offline outlives a reload, and merges when the line returns", async () => {
+  test("what is typed offline outlives a reload, and merges when the network returns", async () => {
     const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
     await ana.type("The jury is out.");
     await ben.shows("The jury is out.");
     await ana.page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
 
-    line.cut();
+    proxy.cut();
     await ana.type(" It is back.");
     await ben.type("LONDON: ");
     await ana.says(/^Offline, 12 edits on this laptop/);
     await ana.page.reload();
     await ana.shows("The jury is out. It is back.");
-    line.mend();
+    proxy.mend();
 
     await ana.shows("LONDON: The jury is out. It is back.");
     await expect.poll(() => savedText()).toBe("LONDON: The jury is out. It is back.");

@@ -75,13 +75,13 @@ test("a composition in the headline outlives a colleague's keys", async () => {
 
 test("a headline written offline does not replace a newer one", async () => {
   const [ana, ben] = await twoInTheHeadline();
-  ana.line.cut();
+  ana.proxy.cut();
   for (const tab of [ana, ben]) await tab.press("ControlOrMeta+a");
   await ana.type("12 dead");
   await ben.type("Toll rises to 30");
   await ben.says("Saved");
 
-  ana.line.mend();
+  ana.proxy.mend();
 
   await expect
     .poll(() => ben.text(ben.headline))
@@ -89,7 +89,7 @@ test("a headline written offline does not replace a newer one", async () => {
   await ana.shows(await ben.text(ben.headline), ana.headline);
 });
 
-test("a headline is one line, Enter moves to the body, and nothing is cut without a word", async () => {
+test("a headline is one line, Enter moves to the body, and nothing is cut silently", async () => {
   const ana = await arrive("ana");
   await ana.headline.focus();
 
@@ -143,11 +143,11 @@ test.each([
   const ana = await arrive("ana");
   const cleo = await (await new Machine(tokenOf("cleo"), cluster.node(1).url).tab()).open(story);
   const text = cleo.story.section(section);
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.says(/^Offline/);
   text.insert(0, "Spam, spam\n".repeat(lines) + "m".repeat(10 * lines));
   await ana.page.waitForTimeout(2_500);
-  ana.line.mend();
+  ana.proxy.mend();
   const box = section === "body" ? ana.editor : ana.headline;
   await box.locator(".missed").first().waitFor();
 

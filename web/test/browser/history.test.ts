@@ -15,7 +15,7 @@ test("a reporter steps back, sees who changed a verdict, and restores it, all of
   await ben.page.getByLabel("Headline").fill("Minister blamed");
   await ana.shows("She was found to blame on Monday.\nSentencing is in June.");
   await ana.shows("Minister blamed", ana.headline);
-  ana.line.cut();
+  ana.proxy.cut();
 
   await ana.button("History").click();
   const past = ana.page.getByRole("textbox", { name: "The story as it was" });
@@ -33,7 +33,7 @@ test("a reporter steps back, sees who changed a verdict, and restores it, all of
   await ana.press("ControlOrMeta+Home");
   await ana.press("Shift+End");
   await ana.button("Restore selection").click();
-  ana.line.mend();
+  ana.proxy.mend();
   await ben.shows("She was found not guilty on Monday.\nSentencing is in June.");
 
   await ana.press("ControlOrMeta+z");

@@ -3,14 +3,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
-test("edits made offline outlive a reload, and merge when the line returns", async () => {
+test("edits made offline outlive a reload, and merge when the network returns", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.type("The jury is out.");
   await ben.shows("The jury is out.");
   await ana.says("Saved");
   await ana.readyForOffline();
 
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.type(" It is back.");
   await ana.says("Offline, 12 edits on this laptop");
   await ben.type("LONDON: ");
@@ -19,7 +19,7 @@ test("edits made offline outlive a reload, and merge when the line returns", asy
   await ana.says("Offline, 12 edits on this laptop");
   expect(await ana.download()).toBe("The jury is out. It is back.");
 
-  ana.line.mend();
+  ana.proxy.mend();
   await ana.says("Saved");
   for (const tab of [ana, ben]) await tab.shows("LONDON: The jury is out. It is back.");
 });
@@ -34,14 +34,14 @@ test("every field can be set offline, outlives a reload, and reaches a colleague
     Embargo: "2031-05-01T06:00",
   };
 
-  ana.line.cut();
+  ana.proxy.cut();
   for (const [label, value] of Object.entries(typed)) await ana.page.getByLabel(label).fill(value);
   await ana.page.getByLabel("Urgency").selectOption("1");
   await ana.headline.fill("Jury returns");
   await ana.note.fill("More to come");
   await ana.says("Offline, 29 edits on this laptop");
   await ana.page.reload();
-  ana.line.mend();
+  ana.proxy.mend();
 
   for (const [label, value] of Object.entries({ ...typed, Urgency: "1" })) {
     await expect.poll(() => ben.page.getByLabel(label).inputValue()).toBe(value);
@@ -53,7 +53,7 @@ test("every field can be set offline, outlives a reload, and reaches a colleague
 test("a story begun with no network is sent later, without being opened again", async () => {
   const ana = await arrive("ana");
   await ana.readyForOffline();
-  ana.line.cut();
+  ana.proxy.cut();
 
   await ana.page.getByRole("link", { name: "all stories" }).click();
   await ana.button("New story").click();
@@ -64,7 +64,7 @@ test("a story begun with no network is sent later, without being opened again", 
   await ana.page.getByRole("link", { name: "all stories" }).click();
   await ana.page.getByText("14 edits not saved yet").waitFor();
 
-  ana.line.mend();
+  ana.proxy.mend();
   await expect.poll(() => savedText(id)).toBe("From the train");
   await ana.page.getByText("not saved yet").waitFor({ state: "detached" });
 });
@@ -72,7 +72,7 @@ test("a story begun with no network is sent later, without being opened again", 
 test("two tabs write offline, and the one left open sends the work of both", async () => {
   const first = await arrive("ana");
   await first.readyForOffline();
-  first.line.cut();
+  first.proxy.cut();
   const second = await first.machine.open();
 
   await first.type("One.");
@@ -82,7 +82,7 @@ test("two tabs write offline, and the one left open sends the work of both", asy
   await first.shows("One. Two.");
   await second.page.close();
 
-  first.line.mend();
+  first.proxy.mend();
   await first.says("Saved");
   expect(await savedText()).toBe("One. Two.");
 });
@@ -92,7 +92,7 @@ test("a crash of the whole browser loses nothing that was said to be on this lap
   const doomed = await Machine.start({}, profile);
   const before = await doomed.open(tokenOf("ana"));
   await before.says("Nothing written");
-  doomed.line.cut();
+  doomed.proxy.cut();
   await before.type("Verdict at noon");
   await before.says("Offline, 15 edits on this laptop");
 
@@ -138,7 +138,7 @@ test("when storage is full the page says so, and the work can be downloaded", as
   const origin = cluster.node(0).url;
   await browser.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 100_000 });
   const ana = await machine.open(tokenOf("ana"));
-  machine.line.cut();
+  machine.proxy.cut();
 
   const notes = Array.from({ length: 20_000 }, () => crypto.randomUUID()).join("\n");
   await ana.paste(notes);
@@ -167,7 +167,7 @@ test("with no storage at all the page says so, and edits still reach the desk", 
 test("a story that cannot be fetched is not passed off as an empty one", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.readyForOffline();
-  ana.line.cut();
+  ana.proxy.cut();
   const address = `${cluster.node(0).url}/stories/${story}.other`;
   await ben.page.goto(`${address}#token=${tokenOf("ben")}`);
   await ben.editor.waitFor();
@@ -177,7 +177,7 @@ test("a story that cannot be fetched is not passed off as an empty one", async (
   const warning = ana.page.getByText("not on this laptop yet");
   await warning.waitFor();
 
-  ana.line.mend();
+  ana.proxy.mend();
   await ana.shows("Written already");
   await warning.waitFor({ state: "detached" });
 });
@@ -186,7 +186,7 @@ test("a long catch-up shows its progress, and typing goes on meanwhile", async (
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.type("Results:");
   await ben.shows("Results:");
-  ana.line.cut();
+  ana.proxy.cut();
   const results = Array.from({ length: 15_000 }, () => `\n${crypto.randomUUID()}`).join("");
   await ben.press("End");
   await ben.paste(results);
@@ -196,7 +196,7 @@ test("a long catch-up shows its progress, and typing goes on meanwhile", async (
   await network.send("Network.enable");
   await network.send("Network.emulateNetworkConditions", train);
 
-  ana.line.mend();
+  ana.proxy.mend();
   await ana.page.getByRole("progressbar").waitFor();
   await ana.type(" so far");
 
@@ -215,13 +215,13 @@ test("Replace all and its undo, cut off on their way up, each reach a colleague 
   await ana.says("Saved");
   await ben.page.getByText("60,000 words").waitFor();
   const arrivesWhole = async (action: () => Promise<void>, before: string, after: string) => {
-    ana.line.bytesLeft = 5_000;
+    ana.proxy.bytesLeft = 5_000;
     await action();
     await ana.says(/^Offline/);
     expect((await ben.download()) === before).toBe(true);
     expect((await savedText()) === before).toBe(true);
 
-    ana.line.mend();
+    ana.proxy.mend();
     for (let seen = before; seen !== after; ) {
       // Chromium drops downloads that come too fast.
       await ben.page.waitForTimeout(200);
@@ -249,7 +249,7 @@ test("a paste over a selection that is cut off on its way up changes nothing, un
   ).join("\n");
   await ana.select("not ");
 
-  ana.line.bytesLeft = 200_000;
+  ana.proxy.bytesLeft = 200_000;
   await ana.paste(paste);
   await ana.says(/^Offline/);
   await ben.caretAfter("guilty.");
@@ -258,7 +258,7 @@ test("a paste over a selection that is cut off on its way up changes nothing, un
   await ben.shows("He is not guilty. Ends");
   expect(await savedText()).toBe("He is not guilty. Ends");
 
-  ana.line.mend();
+  ana.proxy.mend();
   await ana.says("Saved");
   expect((await savedText()) === `He is ${paste}guilty. Ends`).toBe(true);
   await expect.poll(() => ben.text()).not.toContain("not");

@@ -10,7 +10,7 @@ async function demoted() {
   await ana.type("The jury is still out.");
   await ana.says("Saved");
   await ana.readyForOffline();
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.select("still out");
   await ana.type("back");
   await ana.page.getByLabel("Headline").fill("Verdict in");
@@ -23,7 +23,7 @@ async function demoted() {
   });
   const other = await ana.machine.open(cluster.tokens(["ana"], "--role", "reader")[0]);
   await ana.page.getByText("Read only").waitFor();
-  ana.line.mend();
+  ana.proxy.mend();
   for (const tab of [ana, other]) await tab.says(REFUSED);
   return { ana, other };
 }

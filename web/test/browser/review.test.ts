@@ -9,7 +9,7 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   await cleo.paste(DRAFT);
   for (const tab of [ana, ben]) await tab.shows(DRAFT);
 
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.says(/^Offline/);
   await ana.select("gilty");
   await ana.type("guilty");
@@ -22,11 +22,11 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   await ben.select("May");
   await ben.type("June");
   await ben.says("Saved");
-  // The page is reloaded so that this is an absence, however quick the test.
+  // The page is reloaded so that this counts as an offline period, however quick the test.
   await ana.readyForOffline();
   await ana.page.reload();
   await ana.says(/^Offline/);
-  ana.line.mend();
+  ana.proxy.mend();
 
   const marked = ["She was found guiltyinnocent on Monday.", "The judge said it is not not over."];
   for (const tab of [ana, ben]) await tab.marks(marked);
@@ -54,14 +54,14 @@ test("Check all clears every mark, on every screen", async () => {
   await ana.paste("He left.\nShe stayed.");
   await ana.says("Saved");
   const ben = await arrive("ben", 1);
-  ana.line.cut();
+  ana.proxy.cut();
   for (const tab of [ana, ben]) {
     for (const word of ["left", "stayed"]) {
       await tab.caretAfter(word);
       await tab.type(" too");
     }
   }
-  ana.line.mend();
+  ana.proxy.mend();
   for (const tab of [ana, ben]) await tab.marks(["He left too too.", "She stayed too too."]);
 
   await ana.press("F8");
@@ -76,14 +76,14 @@ test("of two bylines written at once, the one that lost is shown, and can be cho
   await ana.type("Markets fall.");
   await ana.says("Saved");
   await ana.readyForOffline();
-  ana.line.cut();
+  ana.proxy.cut();
   await byline(ana).fill("Ana Silva");
   await byline(ben).pressSequentially("Ben Okri");
   await ben.says("Saved");
   await ana.says("Offline, 1 edit on this laptop");
   await ana.page.reload();
   await ana.says(/^Offline/);
-  ana.line.mend();
+  ana.proxy.mend();
   await ana.page.getByText("ben changed the byline.").waitFor();
   for (const tab of [ana, ben]) await tab.page.locator("input.clash").waitFor();
 

@@ -275,7 +275,7 @@ test("an update that a colleague's kill has overtaken is not sent", async () => 
   expect(await onTheWire()).toMatchObject([{ kind: "release" }, { kind: "kill" }]);
 });
 
-test("a copy that has fallen behind cannot be signed off without what it has missed", async () => {
+test("a replica that has fallen behind cannot be signed off without what it has missed", async () => {
   const [ana, ben] = await Promise.all([editorWith("Smith is guilty."), arrive("ben", 1)]);
   await ben.shows("Smith is guilty.");
   await ana.button("Sign off…").waitFor();
@@ -286,9 +286,9 @@ test("a copy that has fallen behind cannot be signed off without what it has mis
     });
     Object.assign(window, { isMuted: true });
   });
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.says(/^Offline/);
-  ana.line.mend();
+  ana.proxy.mend();
   await ben.select("guilty");
   await ben.type("innocent");
   await ben.says("Saved");

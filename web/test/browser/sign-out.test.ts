@@ -64,7 +64,7 @@ test("signing out erases saved stories from every tab, and a made-up token opens
 test("signing out with unsent edits asks first, and they are sent at her next sign-in", async () => {
   const ana = await arrive("ana");
   await ana.readyForOffline();
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.type("Unsent");
   await ana.says("Offline, 6 edits on this laptop");
   const home = await ana.machine.visit(desk);
@@ -80,7 +80,7 @@ test("signing out with unsent edits asks first, and they are sent at her next si
   const thief = await ana.machine.visit(`${desk}/stories/${story}#token=${forged("ana")}`);
   await thief.page.getByText("Sign in to the desk").waitFor();
   await thief.page.close();
-  ana.line.mend();
+  ana.proxy.mend();
   await ana.machine.visit(`${desk}/#token=${tokenOf("ana")}`);
   await expect.poll(savedText).toBe("Unsent");
 });

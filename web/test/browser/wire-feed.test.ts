@@ -34,11 +34,11 @@ test("the wire gets the excerpt that the editor read, whatever is typed meanwhil
 
 test("an unchecked mark must be reviewed or accepted first", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
-  ana.line.cut();
+  ana.proxy.cut();
   await ana.type("Aye");
   await ben.type("No");
   await ben.says("Saved");
-  ana.line.mend();
+  ana.proxy.mend();
   await ben.editor.locator(".clash").waitFor();
 
   await ben.button("Wire").click();

@@ -136,11 +136,11 @@ test("a sentence is marked if there is a clash inside it, and only if one at lea
   fc.assert(
     fc.property(scripts(...EDITS), (script) => {
       const { late, characters } = play(script, 400);
-      const standings = late.standings();
+      const statuses = late.statuses();
 
       for (const { from, text, inside, bordering } of sentencesIn(characters)) {
-        if (haveClash(inside)) expect(standings[from], `missed: ${text}`).toBe("unchecked");
-        if (!haveClash(bordering)) expect(standings[from], `false: ${text}`).toBeUndefined();
+        if (haveClash(inside)) expect(statuses[from], `missed: ${text}`).toBe("unchecked");
+        if (!haveClash(bordering)) expect(statuses[from], `false: ${text}`).toBeUndefined();
       }
     }),
     RUNS,
@@ -151,10 +151,10 @@ test("the stamps of Java laptops miss no clash, and no check covers what its che
   fc.assert(
     fc.property(scripts(...EDITS, "check"), fc.constantFrom(0, 400), (script, reach) => {
       const { late, characters, checks } = play(script, reach);
-      const standings = late.standings();
+      const statuses = late.statuses();
 
       for (const { from, text, inside } of sentencesIn(characters)) {
-        if (haveClash(inside, checks)) expect(standings[from], text).toBe("unchecked");
+        if (haveClash(inside, checks)) expect(statuses[from], text).toBe("unchecked");
       }
       expect(late.check(true).marked()).toEqual([]);
     }),
@@ -166,14 +166,14 @@ test("a wording that was on nobody's screen when they typed is marked", () => {
   fc.assert(
     fc.property(scripts(...EDITS), (script) => {
       const { late, characters, screens } = play(script, 400);
-      const standings = late.standings();
+      const statuses = late.statuses();
 
       const unseen = sentencesIn(characters).filter(
         ({ text }) => !screens.some((screen) => screen.includes(text)),
       );
 
       expect(
-        unseen.filter(({ from }) => !standings[from]).map(({ text }) => text),
+        unseen.filter(({ from }) => !statuses[from]).map(({ text }) => text),
         JSON.stringify(late.text),
       ).toEqual([]);
     }),
@@ -184,7 +184,7 @@ test("a wording that was on nobody's screen when they typed is marked", () => {
 test("people who take turns get no mark, whatever they type, cut or move", () => {
   fc.assert(
     fc.property(scripts("type", "delete", "move"), (script) => {
-      expect(play(script, 400, true).late.standings()).toEqual({});
+      expect(play(script, 400, true).late.statuses()).toEqual({});
     }),
     RUNS,
   );
@@ -198,7 +198,7 @@ test.each([1, 4])(
         const { people, late } = play(script, 400, false, DRAFT.repeat(copies));
 
         for (const person of people) {
-          expect(person.receive(late).standings()).toEqual(late.standings());
+          expect(person.receive(late).statuses()).toEqual(late.statuses());
           expect(person.marked()).toEqual(late.marked());
         }
       }),

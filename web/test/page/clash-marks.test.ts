@@ -226,7 +226,7 @@ test("a colleague's change that arrives in the middle of a slowly typed word is 
   expect(agreed(ana, ben)).toEqual(["Mr. Lee denied he is not gilty of thee theft."]);
 });
 
-test("a clash is found among more unseen authors than a blind spot holds", () => {
+test("a clash is found among more unseen authors than the concurrency index lists", () => {
   const [ana, ben, cleo] = desk();
   const hub = new Reviewer("hub").receive(cleo);
   for (let crowd = 0; crowd < 600; crowd++) {
@@ -282,7 +282,7 @@ test.each([", ", ". "])("a live tally whose entries end in '%s' has one mark", (
   expect(hub.marked("checked")).toEqual([]);
 });
 
-test("a survey ends though its finder's places depend on where it looks", () => {
+test("a scan ends though its finder's places depend on where it looks", () => {
   const [ana] = desk("x".repeat(10_000));
   const scan = new ClashScan(ana.story, (range) => {
     const found = [];
@@ -312,17 +312,17 @@ describe("a check", () => {
   test("reaches everybody, and only an editor's clears the mark for the sign-off", () => {
     const [ana, ben] = clash();
 
-    expect(ben.receive(ana.check(false)).standings()).toEqual({ 0: "checked" });
-    expect(ana.receive(ben.check(true)).standings()).toEqual({ 0: "cleared" });
+    expect(ben.receive(ana.check(false)).statuses()).toEqual({ 0: "checked" });
+    expect(ana.receive(ben.check(true)).statuses()).toEqual({ 0: "cleared" });
   });
 
   test("outlasts later edits in turn, and lapses with one that its checker had not seen", () => {
     const [ana, ben, cleo] = clash();
     cleo.rewrite("[theft|fraud]");
     ben.receive(ana.check(true)).rewrite("[Mr.|Ms.]");
-    expect(ana.receive(ben).standings()).toEqual({ 0: "cleared" });
+    expect(ana.receive(ben).statuses()).toEqual({ 0: "cleared" });
 
-    expect(ana.receive(cleo).standings()).toEqual({ 0: "unchecked" });
+    expect(ana.receive(cleo).statuses()).toEqual({ 0: "unchecked" });
   });
 
   test("of one sentence does not cover another", () => {
@@ -358,7 +358,7 @@ describe("a check", () => {
     ];
     for (const body of bodies) ben.replica.annotate(ben.author, true, body);
 
-    expect(ana.receive(ben).standings()).toEqual({ 0: "unchecked" });
+    expect(ana.receive(ben).statuses()).toEqual({ 0: "unchecked" });
   });
 });
 

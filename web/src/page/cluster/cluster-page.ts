@@ -3,7 +3,7 @@ import { type Child, element, fill, say } from "../element";
 import { count, figure, moment, names } from "../format";
 import { askToSignIn } from "../sign-in";
 import { themeButton } from "../theme";
-import { masthead } from "../top-bar";
+import { topBar } from "../top-bar";
 import { duration, savesSince, total, within } from "./save-times";
 import type { Bucket, NodeStatus, Status } from "./status";
 import "./cluster.css";
@@ -11,13 +11,13 @@ import "./cluster.css";
 const POLL_MILLIS = 2000;
 const RECENT_MILLIS = 60_000;
 
-/** The admin's view of racks, nodes, shards and save times. It asks again while it is in sight. */
+/** The admin's view of racks, nodes, shards and save times. It polls every 2 s while visible. */
 export async function showCluster(token: string): Promise<void> {
   const freshness = element("p", { class: "save-state" });
   const verdict = element("p", { class: "verdict", role: "status" });
   const details = element("div");
   const page = [
-    masthead(freshness, element("div", { class: "lone-tool" }, themeButton())),
+    topBar(freshness, element("div", { class: "lone-tool" }, themeButton())),
     element(
       "main",
       { class: "cluster", tabindex: "0" },
@@ -45,7 +45,7 @@ export async function showCluster(token: string): Promise<void> {
     } else {
       seen = seen.filter(({ atMillis }) => atMillis > Date.now() - RECENT_MILLIS);
       const recent = seen[0]?.status;
-      // On a quiet desk there is nothing recent to show.
+      // If nothing was saved in the last minute, show the times since the nodes started.
       const earlier = total(savesSince(answer.nodes, recent)) > 0 ? recent : undefined;
       seen.push({ atMillis: Date.now(), status: answer });
       freshness.dataset.kind = "saved";
@@ -59,7 +59,7 @@ export async function showCluster(token: string): Promise<void> {
   }
 }
 
-/** The status, or the HTTP status of a refusal, or 0. */
+/** The cluster's status, or the HTTP status code of a refusal, or 0 if no node answered. */
 async function ask(token: string): Promise<Status | number> {
   try {
     const headers = { Authorization: `Bearer ${token}` };

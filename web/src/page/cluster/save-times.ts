@@ -6,7 +6,7 @@ export function savesSince(nodes: NodeStatus[], earlier: Status | undefined): Bu
   const sum: Bucket[] = [];
   for (const { name, saves } of nodes) {
     const then = earlier?.nodes.find((node) => node.name === name)?.saves ?? [];
-    // It was down then, so nothing says which of its saves are recent.
+    // The node was down at `earlier`, so there is no way to tell which of its saves are recent.
     if (earlier && then.length === 0) continue;
     const restarted = saves.some(({ count }, i) => count < (then[i]?.count ?? 0));
     saves.forEach(({ upToMillis, count }, i) => {
@@ -21,7 +21,7 @@ export function total(saves: Bucket[]): number {
   return saves.reduce((sum, { count }) => sum + count, 0);
 }
 
-/** A time within which this share of the saves was done. */
+/** The percentile `share` (0 to 1) of the save times, rounded up to its bucket's limit. */
 export function within(saves: Bucket[], share: number): string {
   let left = share * total(saves);
   if (left === 0) return "–";

@@ -29,7 +29,7 @@ const ANY_QUOTE = new RegExp(`[${SINGLE_QUOTES}${DOUBLE_QUOTES}]`, "g");
 /** What was last typed, and what was searched for: words that have quotes become a pattern. */
 let last = { words: "", replacement: "", search: "" };
 
-/** Find and replace. It counts the matches, and takes straight and curly quotes for the same. */
+/** Find and replace. It counts the matches, and treats straight and curly quotes as equal. */
 export const find: Extension = [
   search({
     literal: true,
@@ -103,7 +103,7 @@ class FindPanel implements Panel {
     this.#count.stop();
   }
 
-  /** Shows a query that CodeMirror made, of the selection or of the last query. */
+  /** Shows a query that CodeMirror made from the selection or from the last query. */
   #adopt(query: SearchQuery): void {
     this.#words.value = query.search === last.search ? last.words : query.search;
     this.#replacement.value = last.replacement;

@@ -5,7 +5,7 @@ import { FIELD_LABELS } from "../fields";
 import { figure } from "../format";
 import { type EditorOptions, mountBound } from "./editor";
 
-/** In characters. Merged edits can pass these, and then only what does not lengthen is taken. */
+/** In code points. Merged edits can exceed these; the user may then edit but not lengthen. */
 const MAX_LENGTHS = { headline: 300, note: 4_000 };
 
 const LINE_BREAKS = /[\n\r\v\f\u0085\u2028\u2029]/g;

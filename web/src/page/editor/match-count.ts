@@ -2,9 +2,9 @@ import type { SearchQuery } from "@codemirror/search";
 import type { EditorState } from "@codemirror/state";
 import { figure } from "../format";
 
-/** Searching this much takes a few milliseconds, and keys are taken between two slices. */
+/** Searching this many characters takes a few milliseconds. Keys are handled between slices. */
 const SLICE_LENGTH = 30_000;
-const DELAY_MILLIS = 200;
+const RECOUNT_DELAY_MILLIS = 200;
 
 /** Counts a query's matches a slice at a time, and counts again when the text has changed. */
 export class MatchCount {
@@ -17,7 +17,10 @@ export class MatchCount {
     this.#show = show;
   }
 
-  /** A count that is under way is finished first, or it would never be while others type. */
+  /**
+   * Asks for a count. A running count of the same query finishes first, or none would ever finish
+   * while others type.
+   */
   follow(state: EditorState, query: SearchQuery): void {
     if (query !== this.#wanted?.query) this.stop();
     this.#wanted = { state, query };
@@ -59,7 +62,7 @@ export class MatchCount {
     }
     this.#counted = { state, query, starts };
     this.#tell(state, starts);
-    this.#timer = setTimeout(() => this.#begin(), DELAY_MILLIS);
+    this.#timer = setTimeout(() => this.#begin(), RECOUNT_DELAY_MILLIS);
   }
 
   #tell({ selection }: EditorState, starts: number[]): void {

@@ -7,8 +7,9 @@ const BLOCKS = "p, div, li, tr, h1, h2, h3, h4, h5, h6, blockquote, pre, dt, dd,
 const BREAK = "\u2029";
 
 /**
- * Makes plain copy of what is pasted or dropped. Every kind of line break becomes a new paragraph,
- * and control characters that cannot be read are left out. A link keeps its address, in brackets.
+ * Turns what is pasted or dropped into plain text. Every kind of line break becomes a new
+ * paragraph, and control characters other than tab are removed. A link keeps its address, in
+ * brackets.
  */
 export const cleanPaste: Extension = [
   EditorView.clipboardInputFilter.of((text) =>
@@ -36,13 +37,13 @@ export const cleanPaste: Extension = [
   }),
 ];
 
-/** The text of `html` if it says more than `plain`, which its own program made and knows best. */
+/** The text of `html`, if `plain` is empty or lacks its links. Otherwise `plain` is preferred. */
 function textBeyond(plain: string, html: string): string | undefined {
   if (plain !== "" && !/href/i.test(html)) return undefined;
   // A parsed document runs no script and loads nothing.
   const { body } = new DOMParser().parseFromString(html, "text/html");
   const links = [...body.querySelectorAll("a")].filter(
-    // A relative address would be taken for one of this site's.
+    // A relative address would be resolved against this site, so it is skipped.
     (link) =>
       /^https?:/i.test(link.getAttribute("href") ?? "") && !shows(link.textContent, link.href),
   );

@@ -36,7 +36,7 @@ export class PinnedSelection {
     return this.#isBackward ? { anchor: to, head: from } : { anchor: from, head: to };
   }
 
-  /** Where a caret's character is. It is empty if that has been deleted. */
+  /** The range of the character left of a caret. It is empty if that character has been deleted. */
   #extentOf(caret: Caret): { from: number; to: number } {
     const text = this.#text;
     const to = text.positionOf(caret) ?? 0;

@@ -4,11 +4,11 @@ import { EditorView, keymap } from "@codemirror/view";
 import { element } from "../element";
 import { SPECIAL_CHARACTERS, shadowRootOf } from "./editor";
 import styles from "./read-only-view.css?inline";
-import { steadiness } from "./scroll-anchor";
+import { scrollAnchor } from "./scroll-anchor";
 
 /** Text to read and select but not to change. Like the editor, it draws only what is in view. */
 export class ReadOnlyView {
-  readonly element = element("div", { class: "galley" });
+  readonly element = element("div", { class: "read-only-view" });
   readonly view: EditorView;
   readonly #label: string;
 
@@ -30,7 +30,7 @@ export class ReadOnlyView {
           EditorView.perLineTextDirection.of(true),
           EditorView.contentAttributes.of(attributes),
           SPECIAL_CHARACTERS,
-          steadiness(0),
+          scrollAnchor(0),
           keymap.of(standardKeymap),
           extensions,
         ],

@@ -11,7 +11,7 @@ import { element } from "../element";
 import { throttle } from "../throttle";
 import { inColourOf } from "../user-colours";
 
-/** More than this on one screen hide the text; those who moved last are drawn. */
+/** More carets than this would hide the text, so only the most recently moved are drawn. */
 const MAX_DRAWN = 24;
 const NAMED_MILLIS = 4_000;
 const REFRESH_MILLIS = 100;
@@ -23,7 +23,7 @@ const refreshed = StateEffect.define<null>();
  * touched, so input methods, the spelling checker and screen readers do not notice them.
  * Finding who is on screen costs O(1) a caret and O(log n) a selection, ten times a second at most.
  */
-export function carets(story: Story): Extension {
+export function remoteCarets(story: Story): Extension {
   let onScreen: Person[] = [];
 
   const watcher = ViewPlugin.define((view) => {
@@ -33,7 +33,7 @@ export function carets(story: Story): Extension {
       if (before.length + onScreen.length > 0) view.dispatch({ effects: refreshed.of(null) });
     });
     story.onPeople(refresh);
-    // Names fade with nothing else happening.
+    // A name label must fade after 4 s even if nothing else happens.
     setInterval(refresh, 1_000);
     refresh();
     return { update: (update) => void (update.viewportChanged && refresh()) };
@@ -43,7 +43,7 @@ export function carets(story: Story): Extension {
     watcher,
     layer({
       above: true,
-      class: "company",
+      class: "remote-carets",
       update: ({ docChanged, geometryChanged, transactions }) =>
         docChanged ||
         geometryChanged ||
@@ -69,7 +69,10 @@ function peopleOnScreen(story: Story, view: EditorView): Person[] {
     .sort((a, b) => (a.key < b.key ? -1 : 1));
 }
 
-/** Tells by identity, since finding the positions of a thousand carets would take a frame. */
+/**
+ * Returns a test for whether a caret is on screen. It compares ids, since finding the positions of
+ * a thousand carets would take a whole frame.
+ */
 function drawnCharacters(story: Story, view: EditorView): (anchor: Caret) => boolean {
   const stretches = view.visibleRanges.flatMap(({ from, to }) => story.stretches(from, to));
   const byAuthor = new Map<Deed["author"], AttributedText[]>();

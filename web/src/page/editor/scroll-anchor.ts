@@ -1,36 +1,39 @@
 import { EditorState, type Extension, Transaction } from "@codemirror/state";
 import { EditorView, ViewPlugin } from "@codemirror/view";
 
-/** A shorter paragraph cannot hide much of itself above the screen. */
+/** In a paragraph with fewer characters than this, CodeMirror's own anchoring is good enough. */
 const LONG_PARAGRAPH = 1_000;
-/** A character that is pushed further than this may be out of the part that is drawn. */
+/** An anchor that moves by more characters than this may have left the rendered viewport. */
 const FAR = 500;
 
-/** A character near the top of the screen. */
-interface Hold {
-  /** Of its paragraph. */
+/** A character near the top of the screen, which is to stay where it is. */
+interface Anchor {
+  /** The position at which its paragraph starts. */
   start: number;
   position: number;
-  /** As last measured: how far it was from `start`, in characters and in pixels, and from the top. */
+  /**
+   * As last measured: its distance from `start` in characters and in pixels, and from the top of
+   * the screen.
+   */
   offset: number;
   pixels: number;
   screenPixels: number;
 }
 
 /**
- * Holds the text still inside a long paragraph. CodeMirror holds the start of the topmost one,
- * which may be many screens up, with others typing in between.
+ * Scroll anchoring inside a long paragraph. CodeMirror anchors only the start of the topmost
+ * paragraph, which may be many screens up, with others typing in between.
  *
  * @param topMargin what the editor's `scrollMargins` keep free
  */
-export function steadiness(topMargin: number): Extension {
-  let hold: Hold | undefined;
+export function scrollAnchor(topMargin: number): Extension {
+  let anchor: Anchor | undefined;
 
-  /** How far the held character has moved since the last look. It then takes a new hold. */
+  /** How many pixels the anchor has moved since it was last measured. Picks a new anchor. */
   const drift = (view: EditorView): number => {
-    const pixels = hold && pixelsBetween(view, hold.start, hold.position);
-    const moved = hold && pixels !== undefined ? Math.round(pixels - hold.pixels) : 0;
-    hold = holdAt(view, moved);
+    const pixels = anchor && pixelsBetween(view, anchor.start, anchor.position);
+    const moved = anchor && pixels !== undefined ? Math.round(pixels - anchor.pixels) : 0;
+    anchor = anchorAt(view, moved);
     return moved;
   };
   const check = {
@@ -44,27 +47,27 @@ export function steadiness(topMargin: number): Extension {
   return [
     ViewPlugin.define(() => ({
       update({ view, changes, geometryChanged, viewportChanged }) {
-        if (hold) {
-          hold.start = changes.mapPos(hold.start, -1);
-          hold.position = changes.mapPos(hold.position, 1);
+        if (anchor) {
+          anchor.start = changes.mapPos(anchor.start, -1);
+          anchor.position = changes.mapPos(anchor.position, 1);
         }
         if (geometryChanged || viewportChanged) view.requestMeasure(check);
       },
     })),
     EditorView.domEventObservers({ scroll: (_, view) => view.requestMeasure(check) }),
     EditorState.transactionExtender.of((transaction) => {
-      if (!hold || !transaction.annotation(Transaction.remote)) return null;
+      if (!anchor || !transaction.annotation(Transaction.remote)) return null;
       const { changes } = transaction;
-      const position = changes.mapPos(hold.position, 1);
-      if (Math.abs(position - changes.mapPos(hold.start, -1) - hold.offset) < FAR) return null;
-      const yMargin = hold.screenPixels - topMargin;
+      const position = changes.mapPos(anchor.position, 1);
+      if (Math.abs(position - changes.mapPos(anchor.start, -1) - anchor.offset) < FAR) return null;
+      const yMargin = anchor.screenPixels - topMargin;
       return { effects: EditorView.scrollIntoView(position, { y: "start", yMargin }) };
     }),
   ];
 }
 
 /** @param scrolled how far the text is about to be scrolled */
-function holdAt(view: EditorView, scrolled: number): Hold | undefined {
+function anchorAt(view: EditorView, scrolled: number): Anchor | undefined {
   const screen = view.scrollDOM.getBoundingClientRect();
   const y = screen.top + scrolled + view.defaultLineHeight;
   const paragraph = view.lineBlockAtHeight(y - view.documentTop);

@@ -23,8 +23,9 @@ const CHANGES_BETWEEN_DIVIDERS = 20_000;
 const MAX_STEPS = 1_000;
 
 /**
- * An empty step in the history. CodeMirror adds all that others do to a record on the newest step,
- * at a cost that grows with the record; a divider begins a new one. It ends what can be redone.
+ * An empty undo step. CodeMirror accumulates all remote changes in a mapping on the newest step,
+ * and each addition costs more as that mapping grows. A divider starts a new mapping, at the price
+ * of clearing the redo stack.
  */
 const divider = StateEffect.define<null>();
 
@@ -64,7 +65,7 @@ function pastDividers(command: StateCommand): StateCommand {
 export const undoMine = pastDividers(undo);
 export const redoMine = pastDividers(redo);
 
-/** Undo and redo. Others' changes are never steps; the steps are moved past them. */
+/** Undo and redo of the user's own edits only. Their positions are mapped over others' changes. */
 export const myHistory: Extension = [
   history({ minDepth: MAX_STEPS }),
   changesSinceDivider,

@@ -19,10 +19,10 @@ interface Passage {
 }
 
 /**
- * What makes a passage of `runs` read as it did in that version: its deleted characters are typed
- * again, and whatever has come between its ends is deleted. Characters that are still there are left
- * alone, so they keep their author, and others' edits to them still apply. The words that the
- * version struck out are shown in `runs`, but are no part of it.
+ * The changes that make a passage of `runs` read as it did in that version: its deleted characters
+ * are typed again, and whatever has been inserted between its ends is deleted. Characters that are
+ * still there are left alone, so they keep their author, and others' edits to them still apply.
+ * Words that the version itself deleted appear in `runs`, but are not restored.
  *
  * With all of the version selected, the result is exactly that version.
  */
@@ -39,8 +39,9 @@ export function restoration(
     return { changes: changesBetween(story, 0, story.length, wanted), from: 0, to: story.length };
   if (!first || !last) return { changes: [], from: 0, to: 0 };
 
-  // Words typed in place of the passage's first or last ones stand just outside it. They must go, or
-  // a "12" that became "14" would come back as "1412". If the neighbour went too, they replaced more.
+  // Words typed in place of the passage's first or last ones stand just outside it. They must be
+  // deleted, or a "12" that became "14" would come back as "1412". But if the neighbouring
+  // character was deleted too, they replaced more than this passage, and stay.
   const reaches = (end: Character, neighbour?: Character) =>
     isDeleted(story, end) && !(neighbour && isDeleted(story, neighbour));
   let { from } = placeOf(story, first);
@@ -50,7 +51,7 @@ export function restoration(
   return { changes: changesBetween(story, from, to, wanted), from, to };
 }
 
-/** What leaves just the `wanted` characters between two positions. */
+/** The changes that leave exactly the `wanted` characters between two positions. */
 function changesBetween(
   story: Source,
   from: number,

@@ -40,25 +40,26 @@ export interface Run {
   readonly change: "added" | "cut" | undefined;
 }
 
-interface Life {
+interface Lifetime {
   readonly section: Section;
   readonly stretch: AttributedText;
   readonly text: string;
-  /** The revisions in which it came and went. */
+  /** The indexes of the revisions that typed it and that deleted it (Infinity if none did). */
   readonly born: number;
   readonly died: number;
 }
 
 /**
- * A story's past as a list of revisions, worked out from its characters and markers, so it needs no
- * node. They are in the order in which this laptop got them, since clocks order nothing, and a burst
- * (ten seconds at most) or a transaction is never split between two.
- * Later edits do not change it. Making one, and
- * showing a revision, each cost O(story).
+ * A story's past as a list of revisions, worked out from its characters and tombstones, so it works
+ * offline. Revisions are in the order in which this laptop received them, since clocks cannot be
+ * trusted. A burst (ten seconds at most) or a transaction is never split between two.
+ *
+ * A timeline is a snapshot: later edits do not change it. Building one, and showing a revision,
+ * each cost O(story).
  */
 export class Timeline {
   readonly revisions: Revision[] = [];
-  readonly #lives: Life[];
+  readonly #lifetimes: Lifetime[];
 
   constructor(story: Source) {
     const stretches = SECTIONS.flatMap((section) => {
@@ -85,14 +86,14 @@ export class Timeline {
     for (const { name, value, set } of fieldChanges) {
       revision(indexOf(set)).fields.set(name as FieldName, value);
     }
-    this.#lives = stretches
+    this.#lifetimes = stretches
       .map(({ section, stretch, text }) => {
         const died = Math.min(...stretch.deleted.map(indexOf));
         return { section, stretch, text, born: indexOf(stretch.typed), died };
       })
-      // A slip that was typed and taken back in one revision is in none.
+      // Text that was typed and deleted within one revision is never shown.
       .filter(({ born, died }) => born < died);
-    for (const { section, text, born, died } of this.#lives) {
+    for (const { section, text, born, died } of this.#lifetimes) {
       const [came, went] = [revision(born), this.revisions[died]];
       if (section === "body") {
         came.added += text.length;
@@ -106,8 +107,11 @@ export class Timeline {
 
   /** The text after a revision, together with what that revision cut. */
   runsAt(index: number, section: Section = "body"): Run[] {
-    return this.#lives
-      .filter((life) => life.section === section && life.born <= index && index <= life.died)
+    return this.#lifetimes
+      .filter(
+        (lifetime) =>
+          lifetime.section === section && lifetime.born <= index && index <= lifetime.died,
+      )
       .map(({ stretch, text, born, died }) => ({
         first: stretch.typed,
         text,

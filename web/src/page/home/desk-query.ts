@@ -2,7 +2,7 @@ import { askCluster } from "../api";
 import type { WireState } from "../wire-state";
 
 /** One story, as `GET /api/stories` gives it. */
-export interface Card {
+export interface StoryCard {
   id: string;
   slug: string;
   headline: string;
@@ -16,46 +16,49 @@ export interface Card {
 }
 
 export interface Listing {
-  stories: Card[];
+  stories: StoryCard[];
   partial: boolean;
 }
 
-export interface Question {
+export interface ListQuery {
   words: string;
   mine: boolean;
   limit: number;
 }
 
-/** All pages share the answer to the plain list. Any other costs the cluster a round of its own. */
-const SHARED_MILLIS = 1_000;
-const OWN_MILLIS = 10_000;
+/**
+ * Nodes share one answer to the unfiltered list among all pages, so it is cheap to poll. Any other
+ * query costs a scatter-gather of its own.
+ */
+const SHARED_POLL_MILLIS = 1_000;
+const UNSHARED_POLL_MILLIS = 10_000;
 const RETRY_MILLIS = 2_000;
 const TIMEOUT_MILLIS = 5_000;
 
-/** Keeps asking the cluster one question, while the page is in view. */
+/** Polls the cluster with one query for the list of stories, while the page is visible. */
 export class DeskQuery {
   readonly #listener: (listing: Listing | "unreachable") => void;
-  #question: Question | undefined;
+  #query: ListQuery | undefined;
   #round = new AbortController();
 
   constructor(listener: (listing: Listing | "unreachable") => void) {
     this.#listener = listener;
-    document.addEventListener("visibilitychange", () => this.follow(this.#question));
-    addEventListener("online", () => this.follow(this.#question));
+    document.addEventListener("visibilitychange", () => this.follow(this.#query));
+    addEventListener("online", () => this.follow(this.#query));
   }
 
-  /** The listener hears no more of an earlier question. */
-  follow(question: Question | undefined): void {
-    this.#question = question;
+  /** Replaces the query, or stops polling. The listener gets no more answers to the earlier one. */
+  follow(query: ListQuery | undefined): void {
+    this.#query = query;
     this.#round.abort();
     this.#round = new AbortController();
-    if (question && !document.hidden) void this.#keepAsking(question, this.#round.signal);
+    if (query && !document.hidden) void this.#keepAsking(query, this.#round.signal);
   }
 
-  async #keepAsking(question: Question, ended: AbortSignal): Promise<void> {
-    const usualMillis = question.mine || question.words ? OWN_MILLIS : SHARED_MILLIS;
+  async #keepAsking(query: ListQuery, ended: AbortSignal): Promise<void> {
+    const usualMillis = query.mine || query.words ? UNSHARED_POLL_MILLIS : SHARED_POLL_MILLIS;
     while (!ended.aborted) {
-      const listing = await ask(question, ended).catch(() => "unreachable" as const);
+      const listing = await ask(query, ended).catch(() => "unreachable" as const);
       if (ended.aborted) return;
       this.#listener(listing);
       const troubled = listing === "unreachable" || listing.partial;
@@ -64,7 +67,7 @@ export class DeskQuery {
   }
 }
 
-async function ask({ words, mine, limit }: Question, ended: AbortSignal): Promise<Listing> {
+async function ask({ words, mine, limit }: ListQuery, ended: AbortSignal): Promise<Listing> {
   const parameters = new URLSearchParams({ q: words, mine: String(mine), limit: String(limit) });
   const answer = await askCluster(`/api/stories?${parameters}`, {
     signal: AbortSignal.any([ended, AbortSignal.timeout(TIMEOUT_MILLIS)]),

@@ -14,8 +14,8 @@ const MAX_ROWS = 200;
 const TYPING_MILLIS = 250;
 
 /**
- * The list of stories, with its search and its views. What is asked is kept in the address, so the
- * way back from a story leads to the same list. With no cluster it shows this laptop's stories.
+ * The list of stories, with its search and its views. The query is kept in the URL, so going back
+ * from a story leads to the same list. With no cluster it shows this laptop's stories.
  */
 export class Desk {
   readonly element: HTMLElement;
@@ -30,7 +30,7 @@ export class Desk {
   readonly #list = new StoryList();
   readonly #foot = element("div", { class: "desk-foot" });
   readonly #more = button({ class: "button" }, () => this.#ask(this.#limit + PAGE), "Show more");
-  readonly #feed = new DeskQuery((listing) => {
+  readonly #deskQuery = new DeskQuery((listing) => {
     this.#listing = listing;
     this.#draw();
   });
@@ -100,8 +100,8 @@ export class Desk {
     for (const [view, control] of this.#views) {
       control.setAttribute("aria-pressed", String(view === this.#view));
     }
-    const question = { words: this.#words, mine: this.#view === "mine", limit };
-    this.#feed.follow(this.#view === "laptop" ? undefined : question);
+    const query = { words: this.#words, mine: this.#view === "mine", limit };
+    this.#deskQuery.follow(this.#view === "laptop" ? undefined : query);
     this.#list.release();
     this.#draw();
   }
@@ -123,7 +123,7 @@ export class Desk {
     }
   }
 
-  /** Work that only this laptop has is never out of sight. */
+  /** The cluster's rows, after any stories with unsaved edits that the cluster did not list. */
   #deskRows({ stories }: Listing): Row[] {
     const unsaved = new Map(this.#local.map((story) => [story.id, story.unsaved]));
     const listed = new Set(stories.map(({ id }) => id));

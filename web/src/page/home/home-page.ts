@@ -6,16 +6,16 @@ import { reportLaptopTrouble } from "../laptop-notices";
 import { Notices } from "../notices";
 import { signOut } from "../sign-out";
 import { themeButton } from "../theme";
-import { masthead } from "../top-bar";
+import { topBar } from "../top-bar";
 import { newStoryId, STORY_ID, storyAddress } from "../urls";
 import { Desk } from "./desk";
 
-const FIRST_DIAL_MILLIS = 2_000;
+const FIRST_CONNECT_MILLIS = 2_000;
 
 /** The front page: the desk, and the ways to start or open a story. */
 export function showHome(laptop: Laptop): void {
   const notices = new Notices();
-  const link = element("p", { class: "save-state" });
+  const connection = element("p", { class: "save-state" });
   const start = button(
     { class: "button primary" },
     () => location.assign(storyAddress(newStoryId())),
@@ -23,22 +23,22 @@ export function showHome(laptop: Laptop): void {
     "New story",
   );
 
-  let dialling = true;
+  let connecting = true;
   const refresh = () => {
-    const [kind, words] = linkState(laptop, dialling);
-    link.dataset.kind = kind;
-    say(link, words);
+    const [kind, words] = connectionState(laptop, connecting);
+    connection.dataset.kind = kind;
+    say(connection, words);
   };
   refresh();
   laptop.onStatus(refresh);
   setTimeout(() => {
-    dialling = false;
+    connecting = false;
     refresh();
-  }, FIRST_DIAL_MILLIS);
+  }, FIRST_CONNECT_MILLIS);
   reportLaptopTrouble(laptop, notices, {});
 
   document.body.replaceChildren(
-    masthead(link, element("div", { class: "tools" }, themeButton(), ...account(laptop))),
+    topBar(connection, element("div", { class: "tools" }, themeButton(), ...account(laptop))),
     element(
       "main",
       { class: "home" },
@@ -56,10 +56,10 @@ export function showHome(laptop: Laptop): void {
   start.focus();
 }
 
-function linkState({ node, rejection }: Laptop, dialling: boolean): [string, string] {
+function connectionState({ node, rejection }: Laptop, connecting: boolean): [string, string] {
   if (rejection !== undefined) return ["failed", "Signed out"];
   if (node !== undefined) return ["saved", "Connected"];
-  return dialling ? ["busy", "Connecting"] : ["offline", "Offline"];
+  return connecting ? ["busy", "Connecting"] : ["offline", "Offline"];
 }
 
 function account(laptop: Laptop): Child[] {

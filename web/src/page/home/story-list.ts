@@ -4,35 +4,38 @@ import { count, moment } from "../format";
 import { termsOf } from "../search-terms";
 import { storyAddress } from "../urls";
 import { stateTags } from "../wire-state";
-import type { Card } from "./desk-query";
-import { marked } from "./search-highlight";
+import type { StoryCard } from "./desk-query";
+import { highlightTerms } from "./search-highlight";
 
-export interface Row extends Card {
+export interface Row extends StoryCard {
   /** Edits on this laptop that the cluster lacks. */
   unsaved: number;
 }
 
 const PRESSING: Record<string, string> = { "1": "Flash", "2": "Bulletin", "3": "Urgent" };
-const AIMING_MILLIS = 1_500;
+const FREEZE_MILLIS = 1_500;
 
-/** The rows of the desk. They keep still while somebody is reaching for one. */
+/**
+ * The rows of the desk. They do not move for 1.5 s after the pointer or a key was used on them, so
+ * that nobody opens the wrong story.
+ */
 export class StoryList {
   readonly element = element("ul", { class: "stories" });
   readonly #drawn = new Map<string, { item: HTMLElement; link: HTMLElement; shows: string }>();
-  #aimingUntil = 0;
+  #frozenUntilMillis = 0;
   #postponed: ReturnType<typeof setTimeout> | undefined;
 
   constructor() {
     for (const event of ["pointermove", "keydown"]) {
       this.element.addEventListener(event, () => {
-        this.#aimingUntil = performance.now() + AIMING_MILLIS;
+        this.#frozenUntilMillis = performance.now() + FREEZE_MILLIS;
       });
     }
   }
 
   show(rows: Row[], searched: string): void {
     clearTimeout(this.#postponed);
-    const waitMillis = this.#aimingUntil - performance.now();
+    const waitMillis = this.#frozenUntilMillis - performance.now();
     if (waitMillis > 0) {
       this.#postponed = setTimeout(() => this.show(rows, searched), waitMillis);
       return;
@@ -55,9 +58,9 @@ export class StoryList {
     }
   }
 
-  /** Somebody asked for other rows, so they need not wait. */
+  /** Lets the rows change at once, because the user asked for different ones. */
   release(): void {
-    this.#aimingUntil = 0;
+    this.#frozenUntilMillis = 0;
   }
 
   #draw(row: Row, searched: string): HTMLElement {
@@ -75,15 +78,16 @@ export class StoryList {
 
 function contents(row: Row, when: string, wanted: Set<string>): Child[] {
   const pressing = Object.hasOwn(PRESSING, row.urgency) && PRESSING[row.urgency];
-  const headline = row.headline ? marked(row.headline, wanted) : ["Untitled"];
+  const headline = row.headline ? highlightTerms(row.headline, wanted) : ["Untitled"];
   return [
     element(
       "span",
       { class: "tags" },
       ...stateTags(row.wire),
       pressing && element("span", { class: "eyebrow pressing" }, pressing),
-      element("span", { class: "eyebrow slug" }, ...marked(row.slug || row.id, wanted)),
-      row.byline !== "" && element("span", { class: "remark" }, ...marked(row.byline, wanted)),
+      element("span", { class: "eyebrow slug" }, ...highlightTerms(row.slug || row.id, wanted)),
+      row.byline !== "" &&
+        element("span", { class: "remark" }, ...highlightTerms(row.byline, wanted)),
     ),
     element("span", { class: "when" }, when),
     element("strong", { dir: "auto", class: row.headline ? "" : "untitled" }, ...headline),
@@ -94,11 +98,11 @@ function contents(row: Row, when: string, wanted: Set<string>): Child[] {
         element("span", { class: "unsaved" }, `${count(row.unsaved, "edit")} not saved yet`),
       row.presentCount > 0 && present(row),
     ),
-    element("span", { class: "opening", dir: "auto" }, ...marked(row.excerpt, wanted)),
+    element("span", { class: "opening", dir: "auto" }, ...highlightTerms(row.excerpt, wanted)),
   ];
 }
 
-function present({ present, presentCount }: Card): HTMLElement {
+function present({ present, presentCount }: StoryCard): HTMLElement {
   const more = presentCount - present.length;
   const who = `Open by ${present.join(", ")}${more > 0 ? ` and ${count(more, "other")}` : ""}`;
   return element(

@@ -1,11 +1,11 @@
 import type { AttributedText, Author, Deed } from "../../laptop";
 import type { Examination, Markable } from "./clash-marks";
-import type { Clash, Standing } from "./clashes";
+import type { Clash, MarkStatus } from "./clashes";
 import { type Effect, firstWhere, groupBy, had } from "./edit-effects";
 import type { Move } from "./moved-text";
 import { Excerpt, type Range } from "./sentences";
 
-/** With more people or more text than this, there is no one wording for each to offer. */
+/** No wordings are offered for a sentence with more authors or more characters than this. */
 const MAX_AUTHORS = 4;
 const MAX_LENGTH = 1_000;
 
@@ -25,12 +25,12 @@ export interface Wording {
 export function wordingsOf(
   text: Markable,
   sentences: readonly Examination[],
-  standing: Standing,
+  status: MarkStatus,
 ): Wording[] {
   const [first, last] = [sentences[0], sentences.at(-1)];
   if (!first || !last || first.sentence.runsOn || first.sentence.previous?.runsOn) return [];
   const range = { from: first.sentence.from, to: last.sentence.to };
-  const clashes = first.clashes.some(standing, 256);
+  const clashes = first.clashes.some(status, 256);
   const here = clashes.filter(
     ({ one, other }) => first.own.includes(one) && first.own.includes(other),
   );
@@ -64,12 +64,13 @@ function eachAlone(text: Markable, { own, sentence }: Examination, clashes: Clas
   );
   if (sides.size > MAX_AUTHORS) return [];
   const byAuthor = groupBy(own, ({ author }) => author);
-  // In one order on every screen, so that two people who keep one copy at once keep the same one.
+  // The order is the same on every screen, so two people who both press "Keep one copy" keep the
+  // same duplicate.
   const ordered = [...sides].sort(([a], [b]) => (a.key < b.key ? -1 : 1));
   return ordered.map(([author, effects]) => {
     const earliest = effects.reduce((a, b) => (b.first < a.first ? b : a));
     const undoneFrom = new Map<Author, number>();
-    // What a keeper had on screen when she typed over it stays deleted.
+    // Text that this author saw and typed over stays deleted.
     const overtyped = new Set<Author>();
     for (const other of sides.keys()) {
       if (other === author) continue;
@@ -111,7 +112,10 @@ function sharesWord(text: Markable, { at, length }: AttributedText, position: nu
   return !/\s/.test(text.slice(from, to));
 }
 
-/** The first step of `effects`, all of one author, that `deed` lacked, or of the word that it is in. */
+/**
+ * The first step of `effects` (all by one author) that the author of `deed` had not seen, moved
+ * back to the start of its word.
+ */
 function firstUnseen(text: Markable, deed: Deed, effects: Effect[]): number {
   const inTurn = effects.toSorted((a, b) => a.step - b.step);
   let index = firstWhere(inTurn, (effect) => !had(text, deed, effect));
@@ -124,7 +128,8 @@ function firstUnseen(text: Markable, deed: Deed, effects: Effect[]): number {
     const characters = [...stretch.text];
     while (step > first && /\S/.test(characters[step - 1 - stretch.typed.step] ?? "")) step--;
     const before = inTurn[--index];
-    // The word goes back into the stretch on its left, or replaced what was deleted just before.
+    // Go on only if the word began in the stretch on its left, or replaced text deleted just
+    // before.
     if (step > first || !before || before.step + 1 !== first) break;
     if (before.kind === "deleted" && before.stretch.at >= stretch.at) return before.first;
     if (before.stretch.at + before.stretch.length !== stretch.at || /\s/.test(characters[0] ?? ""))
@@ -134,7 +139,9 @@ function firstUnseen(text: Markable, deed: Deed, effects: Effect[]): number {
   return step;
 }
 
-/** A moved passage with what others did to it at its old place. That may be to cut all of it. */
+/**
+ * A moved passage with the changes that others made at its old place, which may delete all of it.
+ */
 function withChangesLeftBehind(text: Markable, moves: Move[], range: Range): Choice[] {
   const splices: Splice[] = [];
   const users = new Set<string>();

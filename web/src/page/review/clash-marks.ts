@@ -1,20 +1,23 @@
 import type { Author } from "../../laptop";
 import { type Anchoring, ClashScan, type Findings, Place } from "./clash-scan";
-import { Clashes, type Standing } from "./clashes";
+import { Clashes, type MarkStatus } from "./clashes";
 import { type Effect, effectsOn } from "./edit-effects";
 import { type Movable, type Move, MovedText } from "./moved-text";
 import type { ReviewAnnotations } from "./review-annotations";
 import { LINE_BREAK, type Range, type Readable, type Sentence, sentencesAround } from "./sentences";
 
-/** This many marked sentences in a line, each near the last, are one mark. That is a live tally. */
-const MIN_CROWD = 6;
+/**
+ * This many marked sentences in one paragraph, each within `NEAR` characters of the last, become
+ * one mark. A live list of results would otherwise get a mark for every entry.
+ */
+const MIN_GROUPED_SENTENCES = 6;
 const NEAR = 400;
 
 export type Markable = Anchoring & Readable & Movable;
 
 /** What is remembered of a sentence that has a clash. */
 export interface Marked {
-  readonly standing: Standing;
+  readonly status: MarkStatus;
   readonly authors: readonly Author[];
   /** Whether it is only a part of a huge sentence. */
   readonly isPart: boolean;
@@ -25,29 +28,30 @@ export interface Marked {
 /** What a person is asked to check: a sentence, or several that belong together. */
 export type Mark = Place<readonly Place<Marked>[]>;
 
-/** All that is known of a sentence. It holds until the text next changes. */
+/** A sentence with its effects, moves and clashes. It is valid until the text next changes. */
 export interface Examination {
   readonly sentence: Sentence;
   readonly own: readonly Effect[];
   readonly moves: readonly Move[];
-  /** Its own, and those that came with the moves. */
+  /** The sentence's own effects, and those that moves brought from its old place. */
   readonly effects: readonly Effect[];
   readonly clashes: Clashes;
 }
 
-type Link = "apart" | "near" | "together";
+type Adjacency = "apart" | "near" | "together";
 
 /**
- * The marks of one of a story's texts. They follow from the history alone, so every copy that has
- * the same edits has the same marks, whenever it was opened.
+ * The review marks of one section of a story: the sentences that people changed without seeing each
+ * other's changes. Marks follow from the history alone, so every replica with the same edits has
+ * the same marks, whenever it was opened.
  */
 export class ClashMarks {
   readonly scan: ClashScan<Marked>;
   readonly #text: Markable;
   readonly #annotations: ReviewAnnotations;
   readonly #movedText: MovedText;
-  readonly #gathered = new Map<Standing, { revision: number; marks: Mark[] }>();
-  readonly #subscriptions = new WeakMap<Place, { previous: Place; subscription: Link }>();
+  readonly #gathered = new Map<MarkStatus, { revision: number; marks: Mark[] }>();
+  readonly #adjacencies = new WeakMap<Place, { previous: Place; adjacency: Adjacency }>();
 
   constructor(text: Markable, annotations: ReviewAnnotations) {
     this.#text = text;
@@ -57,27 +61,26 @@ export class ClashMarks {
     this.scan.sweep();
   }
 
-  /** Takes note of what does not show as a change to the text. */
+  /**
+   * Queues a rescan for what the change events do not reveal: pastes of cut text, and new checks.
+   */
   catchUp(checkedAuthors: ReadonlySet<Author>): void {
     this.#movedText.noticePastes();
     if (checkedAuthors.size === 0) return;
     for (const { start, end, finding } of this.scan.places) {
-      if (
-        finding.standing !== "cleared" &&
-        finding.authors.some((each) => checkedAuthors.has(each))
-      )
+      if (finding.status !== "cleared" && finding.authors.some((each) => checkedAuthors.has(each)))
         this.scan.revisit(start, end);
     }
   }
 
   /** In the order of the text. O(marks) after a change. */
-  all(standing: Standing): readonly Mark[] {
+  all(status: MarkStatus): readonly Mark[] {
     const { revision, places } = this.scan;
-    let gathered = this.#gathered.get(standing);
+    let gathered = this.#gathered.get(status);
     if (gathered?.revision !== revision) {
-      const sentences = places.filter(({ finding }) => finding.standing === standing);
+      const sentences = places.filter(({ finding }) => finding.status === status);
       gathered = { revision, marks: this.#gather(sentences) };
-      this.#gathered.set(standing, gathered);
+      this.#gathered.set(status, gathered);
     }
     return gathered.marks;
   }
@@ -98,7 +101,7 @@ export class ClashMarks {
     const settled = Math.max(range.to, sentences.findLast(({ from }) => from <= range.to)?.to ?? 0);
     const found = this.#examine(sentences).map(({ sentence, effects, moves, own, clashes }) => {
       const finding = {
-        standing: clashes.standing(),
+        status: clashes.status(),
         authors: [...new Set(effects.map(({ author }) => author))],
         isPart: Boolean(sentence.runsOn ?? sentence.previous?.runsOn),
         pasted: moves[0] && own.find((effect) => this.#movedText.behind(effect).length > 0)?.burst,
@@ -130,34 +133,36 @@ export class ClashMarks {
   }
 
   #gather(sentences: readonly Place<Marked>[]): Mark[] {
-    const runs = (places: readonly Place<Marked>[], joins: (subscription: Link) => boolean) => {
+    const runs = (places: readonly Place<Marked>[], joins: (adjacency: Adjacency) => boolean) => {
       const all: Place<Marked>[][] = [];
       for (const place of places) {
         const run = all.at(-1);
-        if (run && joins(this.#link(run.at(-1) as Place<Marked>, place))) run.push(place);
+        if (run && joins(this.#adjacencyOf(run.at(-1) as Place<Marked>, place))) run.push(place);
         else all.push([place]);
       }
       return all;
     };
-    return runs(sentences, (subscription) => subscription !== "apart")
+    return runs(sentences, (adjacency) => adjacency !== "apart")
       .flatMap((run) =>
-        run.length >= MIN_CROWD ? [run] : runs(run, (subscription) => subscription === "together"),
+        run.length >= MIN_GROUPED_SENTENCES
+          ? [run]
+          : runs(run, (adjacency) => adjacency === "together"),
       )
       .map((run) => new Place(this.#text, (run[0] as Place).start, (run.at(-1) as Place).end, run));
   }
 
-  #link(previous: Place<Marked>, place: Place<Marked>): Link {
-    const known = this.#subscriptions.get(place);
-    if (known?.previous === previous) return known.subscription;
+  #adjacencyOf(previous: Place<Marked>, place: Place<Marked>): Adjacency {
+    const known = this.#adjacencies.get(place);
+    if (known?.previous === previous) return known.adjacency;
     const [from, to] = [previous.to, place.from];
     const gap = to - from <= NEAR ? this.#text.slice(Math.min(from, to), to) : undefined;
     const { pasted } = place.finding;
-    let subscription: Link = gap === undefined || LINE_BREAK.test(gap) ? "apart" : "near";
+    let adjacency: Adjacency = gap === undefined || LINE_BREAK.test(gap) ? "apart" : "near";
     if (pasted !== undefined && pasted === previous.finding.pasted && gap?.trim() === "")
-      subscription = "together";
-    if (subscription === "near" && place.finding.isPart && previous.finding.isPart)
-      subscription = "together";
-    this.#subscriptions.set(place, { previous, subscription });
-    return subscription;
+      adjacency = "together";
+    if (adjacency === "near" && place.finding.isPart && previous.finding.isPart)
+      adjacency = "together";
+    this.#adjacencies.set(place, { previous, adjacency });
+    return adjacency;
   }
 }

@@ -25,7 +25,7 @@ export class Place<Finding = unknown> implements Range {
 export interface Findings<Finding> {
   /** The range that was asked for, and as much around it as a change there can affect. */
   searched: Range;
-  /** Asking for a range that went on to here would have searched no more. */
+  /** The result would be the same if the range had ended anywhere up to this position. */
   settled: number;
   /** In order, and not overlapping. */
   found: (Range & { finding: Finding })[];
@@ -35,17 +35,20 @@ export type Finder<Finding> = (range: Range) => Findings<Finding>;
 
 const START: Caret = { left: undefined };
 const SWEEP_LENGTH = 2_048;
-/** With changes in half this many places, it is cheaper to sweep the whole text again. */
+/**
+ * At this many queued ranges, near ones are merged. If over half remain, a full sweep is cheaper.
+ */
 const MAX_WAITING = 2_048;
 /** Changes this close together are looked at as one. */
 const NEAR = 64;
 
 /**
- * The places in one text where a finder finds something, in order and never overlapping.
+ * An incremental search: the places in one text where a finder finds something, in order and never
+ * overlapping.
  *
- * Places are pinned to characters and not to positions, so a change elsewhere costs nothing and
- * the places on screen are found in O(log² n). The text is swept once, and after that only what
- * changed, all in steps small enough to fit between two frames.
+ * Places are pinned to characters and not to positions, so a change elsewhere costs nothing and the
+ * places on screen are found in O(log² n). The text is swept once, and after that only changed
+ * ranges are rescanned, all in steps small enough to fit between two frames.
  */
 export class ClashScan<Finding> {
   readonly text: Anchoring;
@@ -54,7 +57,7 @@ export class ClashScan<Finding> {
   readonly #finder: Finder<Finding>;
   #places: Place<Finding>[] = [];
   #waiting: Place[] = [];
-  /** In order, the waiting ranges that are being worked through. */
+  /** The current batch of ranges to rescan, with the first in the text last. */
   #due: Place[] = [];
   #sweep: Caret | undefined;
   #sweepAgain = false;
@@ -64,7 +67,10 @@ export class ClashScan<Finding> {
     this.#finder = finder;
   }
 
-  /** A place is replaced by a new object whenever it, or the text before it, is looked at again. */
+  /**
+   * A place becomes a new object when it or the text just before it is rescanned, so callers can
+   * cache by identity.
+   */
   get places(): readonly Place<Finding>[] {
     return this.#places;
   }
@@ -73,12 +79,12 @@ export class ClashScan<Finding> {
     return this.#sweep === undefined && this.#waiting.length + this.#due.length === 0;
   }
 
-  /** Whether the next step, if there is one, takes up a new lot of changes. */
-  get isResting(): boolean {
+  /** Whether the next step, if there is one, starts a new batch of changes. */
+  get isBetweenBatches(): boolean {
     return this.#sweep === undefined && this.#due.length === 0;
   }
 
-  /** Has the whole text looked at. A sweep under way ends first, or a busy one never would. */
+  /** Queues a scan of the whole text. A running sweep ends first, or none would in a busy story. */
   sweep(): void {
     this.#waiting = [];
     this.#due = [];
@@ -101,7 +107,7 @@ export class ClashScan<Finding> {
     if (this.#waiting.length > MAX_WAITING / 2) this.sweep();
   }
 
-  /** Notes changes that the text has just made in turn, even those that came to nothing. */
+  /** Queues a rescan for changes that were just applied in this order, even if they cancel out. */
   received(changes: readonly Change[]): void {
     if (changes.length > MAX_WAITING / 2) {
       this.sweep();
@@ -119,7 +125,7 @@ export class ClashScan<Finding> {
     for (const { from, to } of ranges) this.changed(from, to);
   }
 
-  /** Does one small piece of what is left to do. A sweep comes first, or a busy one would never end. */
+  /** Scans about 2,048 characters. A sweep has priority, or it would never end in a busy story. */
   step(): void {
     if (this.#sweep) {
       const from = this.text.positionOf(this.#sweep) ?? 0;
@@ -142,7 +148,10 @@ export class ClashScan<Finding> {
     return this.#places.slice(first, end);
   }
 
-  /** One look does for all the changes that it settles: a hundred keys in one line cost one. */
+  /**
+   * Rescans a range, and drops the queued ranges that this covered: a hundred keys in one sentence
+   * cost one scan.
+   */
   #lookAgain({ from, to }: Place): void {
     const { text } = this;
     const { settled } = this.#look(from, Math.min(to, from + SWEEP_LENGTH));

@@ -17,7 +17,7 @@ interface Part {
 }
 
 /** A place shown as tracked changes, then in words: who typed and who deleted what. */
-export function passage(
+export function describePassage(
   story: Story,
   place: Range,
   contextLength: number,
@@ -55,7 +55,8 @@ function partsOf(
       next = { text, verb: deeds.length > 0 ? "typed" : undefined, deeds };
     } else {
       const deeds = stretch.deleted.filter(concerns);
-      // Somebody's own slip, typed and taken back, was never in anybody else's copy.
+      // Text that its own author typed and deleted within this clash was never seen by anybody
+      // else.
       const slip = deeds.every(({ author }) => author.key === stretch.typed.author.key);
       if (deeds.length === 0 || (slip && concerns(stretch.typed))) continue;
       next = { text: stretch.text, verb: "deleted", deeds };

@@ -2,7 +2,9 @@ import type { Author, Deed } from "../../laptop";
 import { type Causality, type Effect, firstWhere, groupBy, had } from "./edit-effects";
 import type { Checker, ReviewAnnotations, UnseenReason } from "./review-annotations";
 
-/** A sentence that takes more comparisons than this, some milliseconds' worth, is just marked. */
+/**
+ * A sentence that needs more comparisons than this (a few milliseconds) is marked without proof.
+ */
 const MAX_COMPARISONS = 100_000;
 
 /** Two effects on one sentence, whose authors did not know of each other's. */
@@ -13,19 +15,25 @@ export interface Clash {
   readonly reason: "concurrent" | UnseenReason;
 }
 
-/** Nobody has checked it; somebody has, but no editor; an editor has. */
-export type Standing = "unchecked" | "checked" | "cleared";
+/**
+ * Who has checked a mark: nobody ("unchecked"), only non-editors ("checked"), or an editor
+ * ("cleared").
+ */
+export type MarkStatus = "unchecked" | "checked" | "cleared";
 
 /**
- * The one rule of the review: a sentence is marked while two of the effects on it were made
- * unaware of each other, and nobody has checked it with both.
+ * The clashes in one sentence. The review has one rule: a sentence is marked while two of the
+ * effects on it were made unaware of each other, and no single check covers both.
  *
- * Stamps say who was aware of what. The other cases are brought to this rule from outside: an edit
- * can say that it was unaware of what had arrived (`UnseenClaim`), and a moved passage brings
- * with it the effects on its old place (`MovedText`).
+ * Causal stamps say who was aware of what. Two other cases are reduced to the same rule: an edit
+ * can declare that its author had not noticed a change that had arrived (`UnseenClaim`), and a
+ * moved passage brings along the effects on its old place (`MovedText`).
  */
 export class Clashes {
-  /** Whether it may have been moved away from a clash. Then only a check of all of it will do. */
+  /**
+   * Whether the sentence may have been moved away from a clash. If so, only a check that covers all
+   * its effects counts.
+   */
   readonly isSuspect: boolean;
   readonly #story: Causality;
   readonly #annotations: ReviewAnnotations;
@@ -43,7 +51,7 @@ export class Clashes {
     this.#effects = effects;
   }
 
-  /** Whether there is any, checked or not. If people took turns, it costs only a sort. */
+  /** Whether there is any clash, checked or not. If people took turns, this costs only a sort. */
   get exist(): boolean {
     const effects = this.#effects;
     if (this.isSuspect) return true;
@@ -54,17 +62,19 @@ export class Clashes {
     );
   }
 
-  /** For a sentence in which some `exist`. */
-  standing(): Standing {
+  /** Call this only if clashes `exist`. */
+  status(): MarkStatus {
     if (this.#effects.every((effect) => !this.#annotations.isChecked(effect))) return "unchecked";
     if (this.#unchecked(({ isEditor }) => isEditor).next().done) return "cleared";
     return this.#unchecked(() => true).next().done ? "checked" : "unchecked";
   }
 
-  /** The first few that keep a sentence at this standing; any, if it is cleared. */
-  some(standing: Standing, most: number): Clash[] {
+  /**
+   * Up to `most` of the clashes that keep the sentence at this status. For "cleared", any clashes.
+   */
+  some(status: MarkStatus, most: number): Clash[] {
     const counts = (checker: Checker) =>
-      standing === "unchecked" || (standing === "checked" && checker.isEditor);
+      status === "unchecked" || (status === "checked" && checker.isEditor);
     const clashes: Clash[] = [];
     for (const clash of this.#unchecked(counts)) {
       if (clash === "too-many" || clashes.push(clash) === most) break;
@@ -89,7 +99,8 @@ export class Clashes {
   *#unchecked(counts: (checker: Checker) => boolean): Generator<Clash | "too-many"> {
     const effects = this.#effects.toSorted(inOrder);
     const checkersOf = (effect: Effect) => this.#annotations.checkersOf(effect).filter(counts);
-    // An unchecked clash has a side outside any one check, so one that covers much saves much.
+    // Every unchecked clash has a side that the latest effect's checker does not cover, so only
+    // those effects need comparing with the rest.
     const latest = checkersOf(effects.at(-1) as Effect)[0];
     const outside = new Set(effects.filter((effect) => !latest?.covers(effect)));
     if (outside.size === 0) return;
@@ -123,7 +134,10 @@ export class Clashes {
     });
   }
 
-  /** Of each other author's effects, `one` had the first few, and the last few had `one`. */
+  /**
+   * The effects concurrent with `one`. In each other author's list they lie between those that
+   * `one` had seen and those that had seen `one`.
+   */
   *#concurrentWith(one: Effect, lists: Map<Author, Effect[]>): Generator<Clash> {
     for (const [author, list] of lists) {
       if (author === one.author) continue;
@@ -136,19 +150,22 @@ export class Clashes {
   }
 }
 
-/** Whether each of these was done with all the earlier ones in hand. */
+/** Whether each of these was done after seeing all the earlier ones. */
 export function tookTurns(story: Causality, deeds: readonly Deed[]): boolean {
   return deeds
     .toSorted(inOrder)
     .every((deed, index, all) => index === 0 || had(story, deed, all[index - 1] as Deed));
 }
 
-/** An order in which nothing comes before what its author had. */
+/** A causal order: nothing comes before something that its author had seen. */
 function inOrder(a: Deed, b: Deed): number {
   return a.burst - b.burst || a.step - b.step;
 }
 
-/** Neither the same cut made twice, nor taking back what the other never had, makes new wording. */
+/**
+ * Whether two concurrent effects cannot make a new wording: both deleted the same text, or one
+ * deleted text that the other's author had never seen.
+ */
 function isHarmless(story: Causality, a: Effect, b: Effect): boolean {
   const alsoCut = ({ stretch }: Effect, { author }: Effect) =>
     stretch.deleted.some((deed) => deed.author === author);

@@ -1,9 +1,9 @@
-/** A sentence is known by this many characters at each end: the most of these that it has. */
+/** A sentence is recognised by this many characters at each end: the largest size that it has. */
 const LENGTHS = [32, 16, 8];
 
 /**
- * The two ends of each of some cut sentences, by which a copy of one is recognised. It can take
- * another sentence for a copy, but its cost does not grow with the number of cuts.
+ * An index of the first and last characters of cut sentences, to recognise pasted copies of them.
+ * It can give false positives, but a lookup's cost does not grow with the number of cuts.
  */
 export class CutWords {
   readonly #byCut = new Map<string, readonly string[]>();
@@ -22,7 +22,7 @@ export class CutWords {
     return hasNew || old.some((end) => !this.#counts.has(end));
   }
 
-  /** O(the length of `text`). */
+  /** Whether `text` contains either end of any cut sentence. O(the length of `text`). */
   areIn(text: string): boolean {
     for (const length of LENGTHS) {
       for (let at = 0; at + length <= text.length; at++) {

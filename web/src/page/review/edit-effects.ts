@@ -8,16 +8,19 @@ import {
   sentencesOf,
 } from "./sentences";
 
-/** The parts of a huge sentence share this much, so that no cut comes between two close changes. */
+/**
+ * The parts of a huge sentence overlap by this many characters, so that two close changes always
+ * share a part.
+ */
 const OVERLAP = 200;
 const MAX_EDGE_TOMBSTONES = 128;
 const ONE_CUT_MILLIS = 60_000;
-/** Enough of a sentence's end for the rule to tell whether it goes on. */
+/** Enough of a sentence's end for `sentencesOf` to tell whether it goes on. */
 const TAIL_LENGTH = 32;
 
 /**
- * One author's part in how a sentence reads: some characters are there because they typed them, or
- * gone because they deleted them. As a deed it is the last of its steps, and `first` is the first.
+ * One author's contribution to a sentence: characters that they typed or deleted. The inherited
+ * `step` is the last of those steps, and `first` is the first.
  */
 export interface Effect extends Deed {
   readonly kind: "typed" | "deleted";
@@ -27,7 +30,7 @@ export interface Effect extends Deed {
 
 export type Causality = Pick<Story, "concurrent">;
 
-/** Whether the author of `later` had `earlier` by then. */
+/** Whether the author of `later` had received `earlier` by then: the happened-before relation. */
 export function had(story: Causality, later: Deed, earlier: Deed): boolean {
   if (later.author === earlier.author) return later.step >= earlier.step;
   return later.burst > earlier.burst && !story.concurrent(later, earlier);
@@ -137,7 +140,8 @@ function cutAtEdge(
   own: (row: AttributedText[]) => AttributedText[],
 ): Effect[] {
   if (tombstones.length === 0) return [];
-  // Further off than this, all that is asked is whether a sentence ends anywhere among the nearer.
+  // Only the nearest 128 tombstones are judged one by one. The rest all count, unless a sentence
+  // ends among the nearest.
   const near = tombstones.slice(0, MAX_EDGE_TOMBSTONES);
   const far =
     tombstones.length > near.length && own(near).length === near.length
@@ -199,7 +203,10 @@ function cutFromEnd(
   });
 }
 
-/** The stop or line break that made `left` and `right` out of one sentence. It changed both. */
+/**
+ * The typing of the stop or line break that split one sentence into `left` and `right`, if it was
+ * split. That counts as an effect on both.
+ */
 function split(
   story: Causality,
   { excerpt }: Sentence,
@@ -222,10 +229,10 @@ function split(
   if (!ends.every(isNewer)) return undefined;
   // One stop that was put in the place of another splits nothing.
   for (let index = firstReaching(stretches, left.to - 1); index < stretches.length; index++) {
-    const marker = stretches[index] as AttributedText;
-    if (marker.at > right.from) break;
-    if (marker.length > 0 || !had(story, resumption, marker.typed)) continue;
-    if (hasStop(marker.text.trimEnd()) || LINE_BREAK.test(marker.text)) return undefined;
+    const tombstone = stretches[index] as AttributedText;
+    if (tombstone.at > right.from) break;
+    if (tombstone.length > 0 || !had(story, resumption, tombstone.typed)) continue;
+    if (hasStop(tombstone.text.trimEnd()) || LINE_BREAK.test(tombstone.text)) return undefined;
   }
   const at = ends[0] as number;
   return { at, effect: typing(holding(at), { from: at, to: at + 1 }) };

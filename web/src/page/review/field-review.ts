@@ -9,7 +9,7 @@ import type { ReviewAnnotations } from "./review-annotations";
 interface FieldMark {
   name: Exclude<FieldName, Section>;
   lost: FieldChange[];
-  standing: "unchecked" | "checked";
+  status: "unchecked" | "checked";
   checkedBy: string[];
 }
 
@@ -24,8 +24,8 @@ export interface FieldReviewOptions {
 }
 
 /**
- * The review of a story's fields. A field is replaced whole, so where the text keeps both sides of
- * a clash, a field keeps one. The other is shown here until an editor has chosen between them.
+ * The review of a story's fields. A field is replaced whole, so of two concurrent changes only one
+ * survives. The lost value is shown here until an editor has chosen between them.
  */
 export class FieldReview {
   readonly #cards = element("div");
@@ -49,7 +49,7 @@ export class FieldReview {
     this.#options = options;
   }
 
-  /** Those that no editor has checked. */
+  /** The marks that no editor has checked. */
   marks(): FieldMark[] {
     const checkersOf = (change: FieldChange) =>
       this.#options.annotations.checkersOf(stepOf(change));
@@ -62,7 +62,7 @@ export class FieldReview {
       const checkers = lost.map(checkersOf);
       const isChecked = checkers.every(({ length }) => length > 0);
       const checkedBy = isChecked ? [...new Set(checkers.flat().map(({ user }) => user))] : [];
-      return { name, lost, standing: isChecked ? "checked" : "unchecked", checkedBy };
+      return { name, lost, status: isChecked ? "checked" : "unchecked", checkedBy };
     });
   }
 
@@ -71,7 +71,7 @@ export class FieldReview {
     const missed = this.#options.missed();
     for (const control of this.#options.header.querySelectorAll("[name]")) {
       const isIt = ({ name }: { name: string }) => name === control.getAttribute("name");
-      const isMarked = marks.some((mark) => isIt(mark) && mark.standing === "unchecked");
+      const isMarked = marks.some((mark) => isIt(mark) && mark.status === "unchecked");
       control.classList.toggle("clash", isMarked);
       control.classList.toggle("missed", !isMarked && missed.some(isIt));
       control.ariaDescription = isMarked ? "Two people changed this at once. See Review." : null;
@@ -90,14 +90,14 @@ export class FieldReview {
     this.#shown = shown;
   }
 
-  #card({ name, lost, standing, checkedBy }: FieldMark): HTMLElement {
+  #card({ name, lost, status, checkedBy }: FieldMark): HTMLElement {
     const { laptop, annotations, onChecked } = this.#options;
     const choose = (value?: string) => () => {
       if (value !== undefined) this.#story.setField(name, value);
       annotations.check(lost.map(stepOf), laptop.isEditor);
       onChecked();
     };
-    // Each key is a change, so two people typing at once lose many. Their last says it all.
+    // Each key is a change, so two people typing at once lose many values. Show each user's last.
     const lastLost = new Map(lost.map((change) => [change.set.author.user, change]));
     const row = (verb: string, { value, set }: FieldChange, action: Node | false) =>
       element(
@@ -110,7 +110,7 @@ export class FieldReview {
         action,
       );
     const kept = this.#story.fieldChange(name) as FieldChange;
-    const mayChoose = standing === "checked" ? laptop.isEditor : laptop.role !== "reader";
+    const mayChoose = status === "checked" ? laptop.isEditor : laptop.role !== "reader";
     return element(
       "div",
       { class: "card choice", role: "group", "aria-label": `Mark on the ${name}` },
@@ -127,7 +127,7 @@ export class FieldReview {
           ),
         ),
       ),
-      standing === "checked" &&
+      status === "checked" &&
         element(
           "p",
           { class: "remark why" },

@@ -1,19 +1,21 @@
 import type { Author, Deed, Edit, Story } from "../../laptop";
 import { groupBy } from "./edit-effects";
 
-/** An edit that took this much longer to come than its user's usually do was made offline. */
+/**
+ * An edit counts as made offline if it arrives this many seconds later than is usual for its user.
+ */
 const LATE_SECONDS = 3;
 /** An edit with no stamp was made at most this long after its author's last stamp. */
 const BURST_SECONDS = 10;
 /** A backlog may come in slices, of which only some have a stamp. */
 const SLICE_GAP_MILLIS = 1_000;
-/** If more than this are late in one slice, it is this page that stood still, or saving did. */
+/** If more authors than this are late in one slice, the delay was this page's or the cluster's. */
 const MAX_LATE_TOGETHER = 4;
 
-/** How far behind this clock a user's stamps have been, at the least. */
+/** The smallest age at which a user's stamps have arrived: an estimate of their clock's skew. */
 interface LeastAge {
   seconds: number;
-  /** Once may be a spell offline. Twice is their clock's error. */
+  /** Seen once, the age may be time spent offline. Seen twice, it is taken for clock skew. */
   isRepeated: boolean;
 }
 
@@ -30,7 +32,9 @@ interface LateSteps {
  */
 export class LateArrivals {
   readonly #leastAges = new Map<string, LeastAge>();
-  /** When each author's last stamp arrived. That of any other came before this page opened. */
+  /**
+   * When each author's last stamp arrived. An author with no entry stamped before this page opened.
+   */
   readonly #stampedMillis = new Map<Author, number>();
   readonly #openedMillis = performance.now();
   readonly #late = new Map<Author, LateSteps[]>();
@@ -96,7 +100,9 @@ export class LateArrivals {
     else this.#late.set(author, [...(this.#late.get(author) ?? []), range]);
   }
 
-  /** The late steps that these are the next slice of. */
+  /**
+   * The range of late steps that these edits continue, if they are the same backlog's next slice.
+   */
   #runningOn(author: Author, edits: Edit[]): LateSteps | undefined {
     const last = this.#late.get(author)?.at(-1);
     const isNext = last !== undefined && last.to === edits[0]?.number;

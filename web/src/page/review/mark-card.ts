@@ -3,13 +3,13 @@ import { button, type Child, element } from "../element";
 import { listed } from "../format";
 import type { Wording } from "./alternative-wordings";
 import type { Examination } from "./clash-marks";
-import { deedRow, passage, shortened } from "./clash-view";
-import type { Clash, Standing } from "./clashes";
+import { deedRow, describePassage, shortened } from "./clash-view";
+import type { Clash, MarkStatus } from "./clashes";
 import { type Effect, groupBy, had } from "./edit-effects";
 import type { Checker } from "./review-annotations";
 import type { Range } from "./sentences";
 
-const MAX_CLASHES_TOLD = 32;
+const MAX_CLASHES_SHOWN = 32;
 const MAX_ROWS = 4;
 
 /** Why some sentences are marked, how they came to read as they do, and who has checked them. */
@@ -17,9 +17,9 @@ export function describeMark(
   text: Story,
   range: Range,
   sentences: readonly Examination[],
-  standing: Standing,
+  status: MarkStatus,
 ): Child[] {
-  const clashes = sentences.flatMap((each) => each.clashes.some(standing, MAX_CLASHES_TOLD));
+  const clashes = sentences.flatMap((each) => each.clashes.some(status, MAX_CLASHES_SHOWN));
   const own = new Set(sentences.flatMap((each) => each.own));
   const here = clashes.filter(({ one, other }) => own.has(one) && own.has(other));
   const sides = here.flatMap(({ one, other }) => [one, other]);
@@ -27,16 +27,16 @@ export function describeMark(
     sides.some((side) => isPartOf(deed, side) || text.concurrent(deed, side));
   const isSuspect = sentences.some((each) => each.clashes.isSuspect);
   const checkers =
-    standing === "unchecked" ? [] : sentences.flatMap((each) => each.clashes.checkers());
+    status === "unchecked" ? [] : sentences.flatMap((each) => each.clashes.checkers());
   return [
-    ...passage(text, range, 0, concerns),
+    ...describePassage(text, range, 0, concerns),
     element(
       "ul",
       { class: "deeds" },
       ...(here.length === 0 ? whatMoved(text, sentences, clashes, own) : []),
       ...whoChecked(checkers),
     ),
-    standing === "unchecked" &&
+    status === "unchecked" &&
       element("p", { class: "remark why" }, why(here[0], clashes.length > 0, isSuspect)),
   ];
 }

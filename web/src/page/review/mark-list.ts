@@ -3,16 +3,16 @@ import type { Laptop, Section, Story, StoryVersion } from "../../laptop";
 import { button, type Child, element } from "../element";
 import { wordingsOf } from "./alternative-wordings";
 import type { ClashMarks, Examination, Mark } from "./clash-marks";
-import type { Standing } from "./clashes";
+import type { MarkStatus } from "./clashes";
 import { describeMark, offerWordings } from "./mark-card";
 import { MarkNavigator, SECTIONS_IN_ORDER } from "./mark-navigator";
 import type { ReviewAnnotations } from "./review-annotations";
 import { RESOLVE } from "./unseen-edits";
 
-/** A card tells only of the start of a mark that has more. */
+/** A card describes at most this many of a mark's sentences. */
 const MAX_SENTENCES_DRAWN = 24;
 
-const HEADINGS: Record<Standing, { title: string; noun: string; remark: string }> = {
+const HEADINGS: Record<MarkStatus, { title: string; noun: string; remark: string }> = {
   unchecked: {
     title: "Marks to check",
     noun: "mark",
@@ -36,24 +36,24 @@ export interface MarkListOptions {
   annotations: ReviewAnnotations;
   marks: Record<Section, ClashMarks>;
   views: ReadonlyMap<Section, EditorView>;
-  /** Whether the whole story has been looked at. */
+  /** Whether the whole story has been scanned. */
   isFinished(): boolean;
   finish(): void;
   onStep(mark: Mark): void;
   onChecked(): void;
 }
 
-/** The section of the review pane for the marks of one standing, and what can be done about them. */
+/** The section of the review pane that lists the marks of one status, with their actions. */
 export class MarkList {
   readonly markNavigator: MarkNavigator<Mark["finding"]>;
-  readonly #standing: Standing;
+  readonly #status: MarkStatus;
   readonly #options: MarkListOptions;
   /** What the card shows. A check covers that, and not what has arrived since it was drawn. */
   #shown: { mark: Mark; version: StoryVersion } | undefined;
 
-  constructor(standing: Standing, options: MarkListOptions) {
-    const { title, noun, remark } = HEADINGS[standing];
-    this.#standing = standing;
+  constructor(status: MarkStatus, options: MarkListOptions) {
+    const { title, noun, remark } = HEADINGS[status];
+    this.#status = status;
     this.#options = options;
     const whenEmpty = () =>
       options.isFinished()
@@ -64,7 +64,7 @@ export class MarkList {
       noun,
       places: () => this.all(),
       remark: () =>
-        this.markNavigator.size > 0 ? remark : standing === "unchecked" ? whenEmpty() : "",
+        this.markNavigator.size > 0 ? remark : status === "unchecked" ? whenEmpty() : "",
       draw: (mark) => this.#draw(mark),
       onStep: options.onStep,
     });
@@ -73,26 +73,23 @@ export class MarkList {
   /** In the order of the page. */
   all(): Mark[] {
     const lists = SECTIONS_IN_ORDER.map((section) =>
-      this.#options.marks[section].all(this.#standing),
+      this.#options.marks[section].all(this.#status),
     );
     return ([] as Mark[]).concat(...lists);
   }
 
   #draw(mark: Mark): { passage: Child[]; actions: Child[] } {
     const { laptop, story } = this.#options;
-    const standing = this.#standing;
+    const status = this.#status;
     const text = story.section(mark.text.sectionName);
     this.#shown = { mark, version: story.version() };
     const sentences = this.#examine(mark, MAX_SENTENCES_DRAWN);
-    const passage = describeMark(text, mark, sentences, standing);
+    const passage = describeMark(text, mark, sentences, status);
     const mayCheck =
-      standing === "unchecked"
-        ? laptop.role !== "reader"
-        : standing === "checked" && laptop.isEditor;
+      status === "unchecked" ? laptop.role !== "reader" : status === "checked" && laptop.isEditor;
     if (!mayCheck) return { passage, actions: [] };
     const isWhole = mark.finding.length <= MAX_SENTENCES_DRAWN;
-    const wordings =
-      standing === "unchecked" && isWhole ? wordingsOf(text, sentences, standing) : [];
+    const wordings = status === "unchecked" && isWhole ? wordingsOf(text, sentences, status) : [];
     const buttons = element(
       "div",
       { class: "card-actions" },
@@ -106,11 +103,11 @@ export class MarkList {
     };
   }
 
-  /** Sentences of other standings may lie between those of a mark. */
+  /** A mark's sentences, without those of another status that lie between them. */
   #examine(mark: Mark, most = Infinity): Examination[] {
     const { to } = mark.finding[most - 1] ?? mark;
     const sentences = this.#options.marks[mark.text.sectionName].examine({ from: mark.from, to });
-    return sentences.filter(({ clashes }) => clashes.standing() === this.#standing);
+    return sentences.filter(({ clashes }) => clashes.status() === this.#status);
   }
 
   #checkShown(): void {
@@ -137,7 +134,7 @@ export class MarkList {
     if (section) this.#options.views.get(section)?.focus();
   }
 
-  /** Gives the mark in hand this wording and checks it, unless it has changed meanwhile. */
+  /** Gives the selected mark this wording and checks it, unless it has changed meanwhile. */
   #keep(words: string): void {
     const { story, marks, views, finish } = this.#options;
     finish();
@@ -145,20 +142,20 @@ export class MarkList {
     const section = mark?.text.sectionName ?? "body";
     const view = views.get(section);
     const text = story.section(section);
-    const wordings = mark ? wordingsOf(text, this.#examine(mark), this.#standing) : [];
+    const wordings = mark ? wordingsOf(text, this.#examine(mark), this.#status) : [];
     const wording = wordings.find((each) => each.text === words);
     if (!mark || !view || !wording) {
       this.markNavigator.refresh();
       return;
     }
     const before = text.slice(mark.from, mark.to);
-    // Of a passage that was moved twice, the copy that stays has just been read too.
+    // When one copy of a twice-moved passage is removed, the copy that stays counts as checked too.
     const twins = this.all()
       .filter((each) => words === "" && each !== mark && each.text === mark.text)
       .map(({ from, to }) => ({ from, to }))
       .filter(({ from, to }) => text.slice(from, to) === before);
-    // A colleague may be removing the other copy just now. So whoever removes the last one writes
-    // the one before it anew, and the passage cannot be lost.
+    // A colleague may be removing the other copy at the same moment. So whoever removes the later
+    // copy also retypes the earlier one, and the passage cannot be lost.
     const last = twins.at(-1);
     const anew = last && last.to <= mark.from ? [{ ...last, insert: before }] : [];
     const changes = view.state.changes([...anew, ...wording.splices]);

@@ -5,7 +5,7 @@ import { iconButton } from "../icons";
 import type { Place } from "./clash-scan";
 import { firstWhere } from "./edit-effects";
 
-/** As they stand on the page. */
+/** In the order of the page. */
 export const SECTIONS_IN_ORDER = ["headline", "note", "body"] as const satisfies Section[];
 
 const WHERE = { headline: " · in the headline", note: " · in the note", body: "" };
@@ -31,8 +31,8 @@ export class MarkNavigator<Finding> {
   readonly #passage = element("div", { "aria-live": "polite" });
   readonly #actions = element("div");
   readonly #card: HTMLElement;
-  /** Places come and go, so the one in hand is remembered by where it is. */
-  #inHand: Place | undefined;
+  /** Rescans replace place objects, so the selected one is found again by its position. */
+  #selected: Place | undefined;
 
   constructor(options: MarkNavigatorOptions<Finding>) {
     this.#options = options;
@@ -67,7 +67,9 @@ export class MarkNavigator<Finding> {
     return places[this.#indexIn(places)];
   }
 
-  /** Goes forward or back, round the end of the story; by 0, to the place in hand. */
+  /**
+   * Goes forward or back, wrapping at the ends of the story. With 0, goes to the selected place.
+   */
   step(by: number): void {
     const places = this.#options.places();
     const place = places[(this.#indexIn(places) + by + places.length) % places.length];
@@ -77,7 +79,7 @@ export class MarkNavigator<Finding> {
   }
 
   take(place: Place): void {
-    this.#inHand = place;
+    this.#selected = place;
   }
 
   refresh(): void {
@@ -101,24 +103,27 @@ export class MarkNavigator<Finding> {
   }
 
   #indexIn(places: readonly Place[]): number {
-    if (!this.#inHand) return 0;
+    if (!this.#selected) return 0;
     const rank = ({ text }: Place) => SECTIONS_IN_ORDER.indexOf(text.sectionName);
-    const { from, to } = this.#inHand;
-    const own = rank(this.#inHand);
+    const { from, to } = this.#selected;
+    const own = rank(this.#selected);
     const reach = Math.min(from + 1, to);
     const index = firstWhere(places, (place) => (rank(place) - own || place.to - reach) >= 0);
     return index < places.length ? index : 0;
   }
 }
 
-/** A screen reader reads out whatever is replaced, and a button that is replaced loses the focus. */
+/**
+ * Redraws only if something changed: a screen reader reads out whatever is replaced, and a replaced
+ * button loses the focus.
+ */
 function redraw(host: HTMLElement, children: Child[]): void {
   const drawn = element("div", {}, ...children);
   if (!drawn.isEqualNode(host.firstChild)) fill(host, drawn);
 }
 
-/** A stepper, whatever its places hold. */
-export type Stepping = Pick<
+/** A `MarkNavigator` of any kind of finding. */
+export type AnyMarkNavigator = Pick<
   MarkNavigator<unknown>,
   "element" | "size" | "place" | "step" | "refresh"
 >;

@@ -4,7 +4,7 @@ import { FIELD_LABELS, REPLACED_FIELDS } from "../fields";
 import { count, listed, names } from "../format";
 import type { Notices } from "../notices";
 import { ClashScan, type Findings, type Place } from "./clash-scan";
-import { passage } from "./clash-view";
+import { describePassage } from "./clash-view";
 import { MarkNavigator, SECTIONS_IN_ORDER } from "./mark-navigator";
 import type { Range } from "./sentences";
 
@@ -37,7 +37,7 @@ export class MissedChanges {
   readonly scans: ReadonlyMap<Section, ClashScan<Set<string>>>;
   readonly #story: Story;
   readonly #options: MissedChangesOptions;
-  #hasNews = false;
+  #isUnannounced = false;
 
   constructor(story: Story, options: MissedChangesOptions) {
     const { title, explanation, source, onStep } = options;
@@ -55,8 +55,11 @@ export class MissedChanges {
       places: () => this.#places(),
       remark: () => (this.#places().length > 0 ? explanation : ""),
       draw: (place) => ({
-        passage: passage(story.section(place.text.sectionName), place, CONTEXT_LENGTH, (deed) =>
-          source.missed(deed),
+        passage: describePassage(
+          story.section(place.text.sectionName),
+          place,
+          CONTEXT_LENGTH,
+          (deed) => source.missed(deed),
         ),
         actions: [
           element(
@@ -70,9 +73,9 @@ export class MissedChanges {
     });
   }
 
-  /** The source has more. */
-  onNews(): void {
-    this.#hasNews = true;
+  /** Call this when the source has new missed steps. It starts a scan for them. */
+  onMissed(): void {
+    this.#isUnannounced = true;
     for (const scan of this.scans.values()) scan.sweep();
   }
 
@@ -85,8 +88,8 @@ export class MissedChanges {
 
   /** Puts up the notice, once all that is new has been found. */
   announce(): void {
-    if (!this.#hasNews || [...this.scans.values()].some(({ finished }) => !finished)) return;
-    this.#hasNews = false;
+    if (!this.#isUnannounced || [...this.scans.values()].some(({ finished }) => !finished)) return;
+    this.#isUnannounced = false;
     const { title, noticeTitle, notices, onReview } = this.#options;
     const placesIn = (section: Section) => this.scans.get(section)?.places.length ?? 0;
     const fields = this.fields();

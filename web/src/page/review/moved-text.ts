@@ -11,12 +11,13 @@ const MIN_LENGTH = 8;
 /** A copy may be made this long before the original is cut, or this long after. */
 const BEFORE_MILLIS = 60_000;
 const AFTER_MILLIS = 3_600_000;
-/** A cut is followed across this many stretches that it did not hit. */
+/** One cut may span this many consecutive stretches that it did not delete. */
 const MAX_SKIPPED = 256;
 const MAX_COPIES = 8;
 /**
- * Moves are followed until one user's cuts have more sentences with a possible clash than this. Each
- * move is carried into the later ones, so thousands of overlapping cuts would hang the page.
+ * Moves are followed until one user's cuts hold more than this many sentences with a possible
+ * clash. Each move is carried into the later ones, so thousands of overlapping cuts would hang the
+ * page.
  */
 const MAX_FOLLOWED_SENTENCES = 256;
 
@@ -33,7 +34,7 @@ export interface Move {
 
 interface CutSentence extends Omit<Move, "copy"> {
   readonly place: Caret;
-  /** Of its first character. */
+  /** The typing of its first character. */
   readonly typed: Deed;
 }
 
@@ -48,7 +49,7 @@ interface FollowedCut {
   readonly moves: readonly Move[];
 }
 
-type Surveying = Pick<ClashScan<unknown>, "revisit" | "sweep">;
+type Rescanner = Pick<ClashScan<unknown>, "revisit" | "sweep">;
 
 export type Movable = Pick<
   Story,
@@ -56,20 +57,20 @@ export type Movable = Pick<
 >;
 
 /**
- * Follows passages that were moved. To the text a move is a delete and an unrelated insert, so what
- * a colleague did to the passage meanwhile stays behind, and so would a mark on it.
+ * Detects passages that were moved. To the CRDT a move is a delete and an unrelated insert, so a
+ * colleague's concurrent change stays at the old place, and so would its mark.
  *
- * A move is known by its words: the user who cut a sentence also inserted the same characters. So
- * it does not matter whether that was a paste, a drag, an undo or a script. Only sentences that have
- * a possible clash are followed, which is few, so the search for a copy can be a plain one.
+ * A move is recognised by its text: the user who cut a sentence also inserted the same characters.
+ * So it does not matter whether that was a paste, a drag, an undo or a script. Only the few
+ * sentences with a possible clash are followed, so a plain string search finds their copies.
  *
- * If they are too many, none is followed, since copies would differ in which they came to first.
- * Instead, whatever has the words of one of them is suspected of being its copy.
+ * If there are too many, none is followed, since replicas would differ in which they reached first.
+ * Instead, any sentence that contains either end of one is suspected of being its copy.
  */
 export class MovedText {
   readonly #story: Movable;
   readonly #annotations: ReviewAnnotations;
-  readonly #survey: Surveying;
+  readonly #scan: Rescanner;
   /** By the copy's author. */
   readonly #moves = new Map<Author, Set<Move>>();
   /** By user, the cuts that have a possible clash, whether or not they have been pasted yet. */
@@ -78,15 +79,15 @@ export class MovedText {
   readonly #inserted = new Map<string, string>();
   /** By user, how many sentences those cuts have. */
   readonly #followed = new Map<string, number>();
-  /** Takes the place of all the above once there are too many. */
+  /** Replaces the four maps above once there are too many cuts to follow. */
   #cutWords: CutWords | undefined;
   #searched: ReadonlyMap<Author, number>;
 
-  /** @param survey hears of places that must be looked at again */
-  constructor(story: Movable, annotations: ReviewAnnotations, survey: Surveying) {
+  /** @param scan is told which places must be scanned again */
+  constructor(story: Movable, annotations: ReviewAnnotations, scan: Rescanner) {
     this.#story = story;
     this.#annotations = annotations;
-    this.#survey = survey;
+    this.#scan = scan;
     this.#searched = story.counts();
   }
 
@@ -126,7 +127,7 @@ export class MovedText {
       this.#inserted.set(author.user, inserted + textOf(runs));
       for (const { sentences } of this.#cuts.get(author.user)?.values() ?? []) {
         const pasted = sentences.find((sentence) => this.#copiesOf(sentence, runs).length > 0);
-        if (pasted) this.#survey.revisit(pasted.place, pasted.place);
+        if (pasted) this.#scan.revisit(pasted.place, pasted.place);
       }
     }
   }
@@ -173,12 +174,13 @@ export class MovedText {
 
   #follow({ cut, among }: Cut): void {
     const { user } = cut.author;
-    // Its first step stays the same while it grows, whichever way.
+    // A cut's first step stays the same as the cut grows in either direction, so it is a stable
+    // key.
     const key = `${cut.burst} ${firstHit(cut, among).first}`;
     const sentences = this.#contested(cut, among);
     if (this.#cutWords) {
       const words = sentences.map(({ text }) => text);
-      if (this.#cutWords.set(key, words)) this.#survey.sweep();
+      if (this.#cutWords.set(key, words)) this.#scan.sweep();
       return;
     }
     if (sentences.length === 0 && !this.#cuts.has(user)) return;
@@ -204,14 +206,14 @@ export class MovedText {
       this.#moves.set(move.copy.author, (this.#moves.get(move.copy.author) ?? new Set()).add(move));
     }
     for (const same of groupBy([...old, ...moves], fingerprint).values()) {
-      if (same.length === 1) this.#survey.revisit(...endsOf((same[0] as Move).copy));
+      if (same.length === 1) this.#scan.revisit(...endsOf((same[0] as Move).copy));
     }
   }
 
   #stopFollowing(): void {
     for (const known of [this.#moves, this.#cuts, this.#inserted, this.#followed]) known.clear();
     this.#cutWords = new CutWords();
-    this.#survey.sweep();
+    this.#scan.sweep();
   }
 
   /** The runs of a user that may hold a copy of one of these. */
@@ -237,7 +239,7 @@ export class MovedText {
       const others = stretch.deleted.filter((deed) => !isCut(deed));
       const isText = stretch.length > 0 || others.length < stretch.deleted.length;
       const own = isText ? [typing(stretch)] : [];
-      // Only from earlier moves, so that no move ever rests on itself.
+      // Effects are carried only from earlier moves, so that no move depends on itself.
       const carried = (others.length < stretch.deleted.length ? this.behind(typing(stretch)) : [])
         .filter((move) => move.cut.burst !== cut.burst && had(this.#story, cut, move.cut))
         .flatMap((move) => move.effects);
@@ -269,7 +271,8 @@ export class MovedText {
         .filter((part) => part.from < to || part.stretch.text.trim() !== "");
       const effects = own
         .flatMap(({ stretch }) => effectsOf(stretch))
-        // This asks the history about each effect, and skipping it can only add a mark.
+        // This filter costs a history lookup for each effect, so it is skipped when there are too
+        // many cuts. Skipping it can only add a mark.
         .filter((effect) => this.#cutWords || !had(this.#story, effect, cut));
       const opening = own[0];
       if (!opening || to - from < MIN_LENGTH || !isContested(effects)) return [];

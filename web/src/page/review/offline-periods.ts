@@ -1,12 +1,15 @@
 import type { Author, Deed, Story, StoryVersion } from "../../laptop";
 
-/** A move to another node is over sooner than this, and is not worth a word. */
-const MIN_ABSENCE_MILLIS = 2_000;
-/** Unless somebody did more meanwhile than they could have typed, as a returning reporter does. */
-const MAX_STEPS_UNTOLD = 200;
-const MAX_ABSENCES = 8;
+/** A shorter period, such as a failover to another node, is not reported. */
+const MIN_PERIOD_MILLIS = 2_000;
+/**
+ * Even a short period is reported if one author added more steps than this during it, as a
+ * returning reporter does.
+ */
+const MAX_UNREPORTED_STEPS = 200;
+const MAX_PERIODS = 8;
 
-/** The times when this copy was not live, each as its version before and after catching up. */
+/** The periods when this replica was not live, each as its version before and after catching up. */
 export class OfflinePeriods {
   readonly #user: string;
   readonly #story: Story;
@@ -17,7 +20,7 @@ export class OfflinePeriods {
     this.#user = user;
     this.#story = story;
     let wasLive = story.live;
-    // A copy from an earlier visit has been away since then. With no copy, nothing was missed.
+    // A replica stored on an earlier visit has been offline since. A blank one has missed nothing.
     if (!wasLive && !story.isBlank) this.#leave(Number.NEGATIVE_INFINITY);
     story.onStatus(() => {
       if (story.live === wasLive) return;
@@ -48,15 +51,16 @@ export class OfflinePeriods {
   }
 
   #return(): boolean {
-    const absence = this.#current;
+    const period = this.#current;
     this.#current = undefined;
-    if (!absence) return false;
+    if (!period) return false;
     const isMuch = ([author, count]: [Author, number]) =>
-      count > MAX_STEPS_UNTOLD && !absence.before.has({ author, step: count - MAX_STEPS_UNTOLD });
-    const isBrief = performance.now() - absence.sinceMillis < MIN_ABSENCE_MILLIS;
+      count > MAX_UNREPORTED_STEPS &&
+      !period.before.has({ author, step: count - MAX_UNREPORTED_STEPS });
+    const isBrief = performance.now() - period.sinceMillis < MIN_PERIOD_MILLIS;
     if (isBrief && ![...this.#story.counts()].some(isMuch)) return false;
-    const ended = { before: absence.before, after: this.#story.version() };
-    this.#ended = [...this.#ended, ended].slice(-MAX_ABSENCES);
+    const ended = { before: period.before, after: this.#story.version() };
+    this.#ended = [...this.#ended, ended].slice(-MAX_PERIODS);
     return true;
   }
 }

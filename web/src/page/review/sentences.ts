@@ -160,7 +160,7 @@ export function sentencesAround(
   for (let margin = 512 * (1 + after); ; margin *= 6) {
     const excerpt = new Excerpt(story, from - margin, to + margin);
     const [isStart, isEnd] = [excerpt.from === 0, excerpt.to === story.length];
-    // Where the excerpt is cut off, the rule lacks what it needs.
+    // Drop the sentences at the excerpt's cut edges, where `sentencesOf` lacks context.
     const all = sentencesOf(excerpt.text)
       .filter(({ from: start }, index, each) => {
         const unsure = 2 * LOOK_BEHIND + (each[index - 1]?.runsOn ? UNCUT_LENGTH : 0);

@@ -1,7 +1,7 @@
 import { type Child, element, fill } from "../element";
 import { FIELD_LABELS, FIELD_NAMES, inWords } from "../fields";
 import { count, moment } from "../format";
-import { revealed } from "./invisible-badges";
+import { withInvisibleBadges } from "./invisible-badges";
 import type { SignOff } from "./sign-offs";
 import { type Difference, differences } from "./word-diff";
 
@@ -13,7 +13,7 @@ const QUOTED_LENGTH = 160;
  * Lists what has changed since an item last went. Words that were taken out appear only here, so
  * that the text below it is exactly what will go.
  */
-export class ChangesSince {
+export class ChangesSinceSent {
   readonly element = element("section", { class: "changes-since", "aria-label": "Changes" });
   readonly #earlier: SignOff;
   readonly #onPick: (at: number) => void;
@@ -87,5 +87,5 @@ function quoted(text: string): Child[] {
   const half = QUOTED_LENGTH / 2;
   const brief =
     text.length > QUOTED_LENGTH ? `${text.slice(0, half)} […] ${text.slice(-half)}` : text;
-  return revealed(brief.toWellFormed().replace(/\r?\n/g, " ¶ "));
+  return withInvisibleBadges(brief.toWellFormed().replace(/\r?\n/g, " ¶ "));
 }

@@ -1,6 +1,6 @@
 import { readEmbargo, zonedTime } from "../embargo";
 import type { Notice, Notices } from "../notices";
-import { askToSignOff, type Desk } from "./sign-off-dialog";
+import { askToSignOff, type SignOffContext } from "./sign-off-dialog";
 import type { ItemHistory } from "./sign-off-history";
 import { askToWithdraw } from "./withdrawal-dialog";
 
@@ -8,8 +8,8 @@ import { askToWithdraw } from "./withdrawal-dialog";
  * A sign-off keeps the embargo that it was signed with. Whenever the story's field says otherwise,
  * this tells everybody in the story, and offers an editor the sign-off that would put it right.
  */
-export function watchEmbargo(desk: Desk, notices: Notices, maySign: boolean): void {
-  const { story, record } = desk;
+export function watchEmbargo(context: SignOffContext, notices: Notices, maySign: boolean): void {
+  const { story, history } = context;
   const dismissed = new Set<string>();
   const noticeFor = (item: ItemHistory, wanted: Date | undefined): Notice | undefined => {
     if (item.until !== null && Date.parse(item.until) !== wanted?.getTime()) {
@@ -19,16 +19,16 @@ export function watchEmbargo(desk: Desk, notices: Notices, maySign: boolean): vo
         title: "The item that was signed off keeps its old embargo.",
         detail: `It will go out on ${zonedTime(new Date(item.until))}. It takes an editor's update to ${outcome}.`,
         actions: {
-          [wanted ? "Move it…" : "Release it…"]: () => askToSignOff(desk, "update", item),
+          [wanted ? "Move it…" : "Release it…"]: () => askToSignOff(context, "update", item),
         },
       };
     }
-    if (item.state === "released" && wanted && wanted.getTime() > record.nowMillis) {
+    if (item.state === "released" && wanted && wanted.getTime() > history.nowMillis) {
       return {
         alarm: false,
         title: "This story is already out.",
         detail: "The embargo will apply only to what is signed off from now on.",
-        actions: { "Hold it…": () => askToWithdraw(record, "hold", item) },
+        actions: { "Hold it…": () => askToWithdraw(history, "hold", item) },
       };
     }
     return undefined;
@@ -38,7 +38,7 @@ export function watchEmbargo(desk: Desk, notices: Notices, maySign: boolean): vo
     const value = story.field("embargo");
     const embargo = readEmbargo(value);
     const wanted = embargo.kind === "time" ? embargo.date : undefined;
-    const items = embargo.kind === "time" || embargo.kind === "none" ? (record.items ?? []) : [];
+    const items = embargo.kind === "time" || embargo.kind === "none" ? (history.items ?? []) : [];
     // An embargoed one first, since that is about to go out at the wrong time.
     for (const item of items.toSorted(
       (a, b) => Number(b.until !== null) - Number(a.until !== null),
@@ -52,7 +52,7 @@ export function watchEmbargo(desk: Desk, notices: Notices, maySign: boolean): vo
         dismissed.add(key);
         review();
       };
-      // The same words may now be about another item.
+      // Remove the old notice first: the new one may have the same words but concern another item.
       notices.set("embargo", undefined);
       notices.set("embargo", { ...notice, actions: { ...(maySign && notice.actions), Dismiss } });
       return;
@@ -66,5 +66,5 @@ export function watchEmbargo(desk: Desk, notices: Notices, maySign: boolean): vo
     last = story.field("embargo");
     review();
   });
-  record.onChange(review);
+  history.onChange(review);
 }

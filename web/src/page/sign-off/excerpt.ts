@@ -7,12 +7,12 @@ export interface Range {
 }
 
 /**
- * Where an excerpt that was signed off stands in `text`, the story as it is now. Undefined if this
- * copy does not have its characters, or if they are all gone and several lines stand in their place.
+ * Where an excerpt that was signed off lies in `text`, the story as it is now. Undefined if this
+ * replica lacks its characters, or if they are all deleted and several lines stand in their place.
  *
- * It runs from its first character to its last, and takes in what has since been typed against
- * either end on the same line, as a replaced figure is. It never takes in a new paragraph beyond
- * its ends, or a character that was there and was left out.
+ * The range runs from its first character to its last, and includes what has since been typed
+ * against either end on the same line, such as a replaced figure. It never includes a new paragraph
+ * beyond its ends, or a character that was there and was left out.
  */
 export function findExcerpt(story: Story, text: string, excerpt: Excerpt): Range | undefined {
   if (excerpt.first === null || excerpt.last === null) return { from: 0, to: 0 };

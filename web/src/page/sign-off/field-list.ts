@@ -1,7 +1,7 @@
 import { element } from "../element";
 import { readEmbargo, zonedTime } from "../embargo";
 import { FIELD_LABELS, FIELD_NAMES, inWords } from "../fields";
-import { revealed } from "./invisible-badges";
+import { withInvisibleBadges } from "./invisible-badges";
 
 /** The fields that go out with a sign-off. It says so if there is no headline, or no embargo. */
 export function fieldList(
@@ -15,7 +15,7 @@ export function fieldList(
     if (value !== "") {
       return [
         label,
-        element("dd", { class: name, dir: "auto" }, ...revealed(inWords(name, value))),
+        element("dd", { class: name, dir: "auto" }, ...withInvisibleBadges(inWords(name, value))),
       ];
     }
     return name === "headline"
@@ -28,7 +28,7 @@ export function fieldList(
 function embargoLine(value: string, nowMillis: number): HTMLElement {
   const embargo = readEmbargo(value);
   const line = (tone: string, words: string) =>
-    element("dd", { class: `embargo ${tone}` }, ...revealed(words));
+    element("dd", { class: `embargo ${tone}` }, ...withInvisibleBadges(words));
   switch (embargo.kind) {
     case "none":
       return line("over", "No embargo");

@@ -7,7 +7,7 @@ import { findInvisible, type InvisibleRun, nameInvisible } from "./invisible-cha
  * Draws a badge in place of each run of invisible characters. They then have no effect on the words
  * around them, which appear in the order in which a customer's system will read them.
  */
-export function revealed(text: string): Child[] {
+export function withInvisibleBadges(text: string): Child[] {
   let from = 0;
   const parts = findInvisible(text).flatMap((run) => {
     const visible = text.slice(from, run.from);
@@ -18,7 +18,7 @@ export function revealed(text: string): Child[] {
 }
 
 /** The same for a text that CodeMirror shows. */
-export function revealing(text: string, runs: readonly InvisibleRun[]): Extension {
+export function invisibleBadges(text: string, runs: readonly InvisibleRun[]): Extension {
   const badges = runs.map(({ from, to }) =>
     Decoration.replace({ widget: new Badge(text.slice(from, to)) }).range(from, to),
   );
@@ -36,6 +36,6 @@ class Badge extends WidgetType {
 }
 
 function badge(run: string): HTMLElement {
-  // Its letters must not decide the direction of the line, and a `bdi` does not.
+  // The badge's letters must not decide the direction of the line, so `bdi` isolates them.
   return element("bdi", { class: "invisible", title: "Invisible characters" }, nameInvisible(run));
 }

@@ -54,7 +54,7 @@ export function findInvisible(text: string): InvisibleRun[] {
   for (const { 0: character, index: from } of text.matchAll(CANDIDATES)) {
     if (excused.delete(from)) continue;
     const mayJudge = !DIRECTION_CONTROL.test(character) || judged++ < MAX_JUDGED;
-    if (mayJudge && isHonest(text, from, character, excused)) continue;
+    if (mayJudge && isLegitimate(text, from, character, excused)) continue;
     const last = runs.at(-1);
     if (last?.to === from) last.to += character.length;
     else runs.push({ from, to: from + character.length });
@@ -63,7 +63,7 @@ export function findInvisible(text: string): InvisibleRun[] {
 }
 
 /** @param excused gains the places of later characters that belong with this one */
-function isHonest(text: string, at: number, character: string, excused: Set<number>): boolean {
+function isLegitimate(text: string, at: number, character: string, excused: Set<number>): boolean {
   const end = at + character.length;
   const before = [...text.slice(Math.max(0, at - 2), at)].at(-1) ?? "";
   const after = [...text.slice(end, end + 2)][0] ?? "";
@@ -90,7 +90,7 @@ function isHonest(text: string, at: number, character: string, excused: Set<numb
     case "\u200e":
     case "\u200f":
     case "\u061c":
-      return !/^[\u200e\u200f\u061c]{3}/.test(text.slice(at, at + 3)) && isHonestMark(text, at);
+      return !/^[\u200e\u200f\u061c]{3}/.test(text.slice(at, at + 3)) && isLegitimateMark(text, at);
   }
   if ((code >= 0xfe00 && code <= 0xfe0d) || (code >= 0xe0100 && code <= 0xe01ef)) {
     return HAN.test(before);
@@ -102,16 +102,16 @@ function isHonest(text: string, at: number, character: string, excused: Set<numb
     return true;
   }
   const isolate = ISOLATE.exec(text.slice(at, at + REACH))?.[0];
-  if (!isolate || !isHonestIsolate(text, at, isolate)) return false;
+  if (!isolate || !isLegitimateIsolate(text, at, isolate)) return false;
   excused.add(at + isolate.length - 1);
   return true;
 }
 
 /**
- * A direction mark has work to do beside right-to-left words, or at the edge of a line that has
+ * A direction mark is legitimate beside right-to-left words, or at the edge of a line that has
  * some. Between Latin words or inside a number it can only change their order.
  */
-function isHonestMark(text: string, at: number): boolean {
+function isLegitimateMark(text: string, at: number): boolean {
   const { left, right, letters } = surroundings(text, at, at + 1);
   if (splitsNumber(left, right) || !letters.some((it) => it === "rtl" || it === "none")) {
     return false;
@@ -120,7 +120,7 @@ function isHonestMark(text: string, at: number): boolean {
 }
 
 /** Right-to-left words inside other text, or other text inside right-to-left words. */
-function isHonestIsolate(text: string, at: number, isolate: string): boolean {
+function isLegitimateIsolate(text: string, at: number, isolate: string): boolean {
   const inside = isolate.slice(1, -1);
   const { left, right, letters } = surroundings(text, at, at + isolate.length);
   if (splitsNumber(left, inside) || splitsNumber(inside, right)) return false;

@@ -4,11 +4,11 @@ import { type Item, type Listing, Refusal, type SignOff, SignOffs } from "./sign
 
 const RETRY_MILLIS = 2_000;
 
-/** A node says when there is a new sign-off, but one that dies at that moment may not. */
+/** A node announces each new sign-off, but may die before it does, so the page also polls. */
 const RECHECK_MILLIS = 30_000;
 
 /** However fast sign-offs come, as in a kill of every item, a page asks no more often than this. */
-const DELAY_MILLIS = 500;
+const MIN_FETCH_GAP_MILLIS = 500;
 
 /** An item with its sign-offs. */
 export interface ItemHistory extends Item {
@@ -16,7 +16,7 @@ export interface ItemHistory extends Item {
   signOffs: SignOff[];
   /** The one that `latest` names. */
   head: SignOff;
-  /** The nearest to the head that has words. */
+  /** The latest sign-off that has words. A hold or a kill has none. */
   lastWords: SignOff;
 }
 
@@ -95,7 +95,7 @@ export class SignOffHistory {
     while (this.#hasNews) {
       this.#hasNews = false;
       await this.fetch().catch(() => {});
-      await new Promise((wake) => setTimeout(wake, DELAY_MILLIS));
+      await new Promise((wake) => setTimeout(wake, MIN_FETCH_GAP_MILLIS));
     }
     this.#isFollowingNews = false;
   }

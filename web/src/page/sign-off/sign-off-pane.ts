@@ -13,9 +13,9 @@ import type { Pane } from "../story/side-panel";
 import { STATE_LABELS, stateTags } from "../wire-state";
 import { watchEmbargo } from "./embargo-notice";
 import { fieldList } from "./field-list";
-import { revealed, revealing } from "./invisible-badges";
+import { invisibleBadges, withInvisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
-import { askToSignOff, type Desk } from "./sign-off-dialog";
+import { askToSignOff, type SignOffContext } from "./sign-off-dialog";
 import { extentOf, type ItemHistory, SignOffHistory, titleOf } from "./sign-off-history";
 import { type Kind, Refusal, type SignOff } from "./sign-offs";
 import { askToWithdraw } from "./withdrawal-dialog";
@@ -38,11 +38,13 @@ export class SignOffPane implements Pane {
     icon("wire"),
     element("span", { class: "label" }, "Wire"),
   );
-  /** The story's state, for the masthead, and again for the foot of a screen too narrow for that. */
+  /**
+   * The story's state on the wire, for the top bar, and again for the footer of a narrow screen.
+   */
   readonly tags = element("span", { class: "wire-states", role: "status" });
   readonly narrowTags = element("span", { class: "wire-states", role: "status" });
   readonly element: HTMLElement;
-  readonly #desk: Desk;
+  readonly #context: SignOffContext;
   readonly #maySign: boolean;
   readonly #actions = element("div", { class: "wire-actions" });
   readonly #remark = element("p", { class: "remark", role: "status" }, "Looking…");
@@ -51,24 +53,24 @@ export class SignOffPane implements Pane {
   #shown = "";
 
   constructor(laptop: Laptop, story: Story, views: SectionViews, review: Review, notices: Notices) {
-    const record = new SignOffHistory(story);
-    this.#desk = { story, views, review, record };
+    const history = new SignOffHistory(story);
+    this.#context = { story, views, review, history };
     this.#maySign = laptop.role === "editor" || laptop.role === "admin";
     this.element = element("div", { class: "wire-pane" }, this.#actions, this.#remark, this.#list);
-    record.onChange(() => {
+    history.onChange(() => {
       this.#showState();
       this.#showItems();
     });
-    watchEmbargo(this.#desk, notices, this.#maySign);
+    watchEmbargo(this.#context, notices, this.#maySign);
   }
 
   refresh(): void {
     this.#showItems();
-    this.#desk.record.refresh();
+    this.#context.history.refresh();
   }
 
   #showState(): void {
-    const states = (this.#desk.record.items ?? []).map(({ state }) => state);
+    const states = (this.#context.history.items ?? []).map(({ state }) => state);
     for (const place of [this.tags, this.narrowTags]) {
       const tags = stateTags(states);
       if (place.textContent !== tags.map((tag) => tag.textContent).join("")) fill(place, ...tags);
@@ -77,7 +79,7 @@ export class SignOffPane implements Pane {
 
   #showItems(): void {
     if (!this.element.isConnected) return;
-    const { items, trouble } = this.#desk.record;
+    const { items, trouble } = this.#context.history;
     if (trouble) say(this.#remark, items ? `${trouble} This list may be old.` : trouble);
     else if (items) say(this.#remark, items.length === 0 ? "Nothing has gone to the wire." : "");
     // Drawing it again would take the focus from its buttons.
@@ -105,13 +107,13 @@ export class SignOffPane implements Pane {
 
   /** Once a story is out, what comes next is mostly a newer version of the same item. */
   #mainActions(items: ItemHistory[]): Child[] {
-    const desk = this.#desk;
+    const context = this.#context;
     const item = items.find(({ state }) => state !== "killed");
-    const anew = () => askToSignOff(desk, "release");
+    const anew = () => askToSignOff(context, "release");
     if (!item)
       return [button({ class: items.length > 0 ? "button" : "button primary" }, anew, "Sign off…")];
     const isHeld = item.state === "held";
-    const next = () => askToSignOff(desk, isHeld ? "release" : "update", item);
+    const next = () => askToSignOff(context, isHeld ? "release" : "update", item);
     return [
       button({ class: "button primary" }, next, isHeld ? "Lift the hold…" : "Update…"),
       button({ class: "button" }, anew, "Separate item…"),
@@ -131,7 +133,7 @@ export class SignOffPane implements Pane {
         element("h3", { class: `wire-state ${state}` }, STATE_LABELS[state]),
         element("span", {}, `version ${head.revision}`),
       ),
-      element("p", { class: "item-title", dir: "auto" }, ...revealed(titleOf(item))),
+      element("p", { class: "item-title", dir: "auto" }, ...withInvisibleBadges(titleOf(item))),
       element("p", { class: "remark" }, extentOf(item)),
       until !== null && element("p", { class: "until" }, `Until ${zonedTime(new Date(until))}`),
       until !== null &&
@@ -144,15 +146,15 @@ export class SignOffPane implements Pane {
 
   #itemActions(item: ItemHistory): Child[] {
     if (item.state === "killed") return [];
-    const desk = this.#desk;
+    const context = this.#context;
     const action = (label: string, act: () => void) => button({ class: "button" }, act, label);
-    const kill = action("Kill", () => askToWithdraw(desk.record, "kill", item));
+    const kill = action("Kill", () => askToWithdraw(context.history, "kill", item));
     if (item.state === "held")
-      return [action("Release", () => askToSignOff(desk, "release", item)), kill];
+      return [action("Release", () => askToSignOff(context, "release", item)), kill];
     return [
-      action("Update", () => askToSignOff(desk, "update", item)),
-      action("Correct", () => askToSignOff(desk, "correction", item)),
-      action("Hold", () => askToWithdraw(desk.record, "hold", item)),
+      action("Update", () => askToSignOff(context, "update", item)),
+      action("Correct", () => askToSignOff(context, "correction", item)),
+      action("Hold", () => askToWithdraw(context.history, "hold", item)),
       kill,
     ];
   }
@@ -170,7 +172,7 @@ export class SignOffPane implements Pane {
         element("span", { class: "when" }, `${by}, ${moment(Date.parse(signedAt))}`),
       ),
       words !== null && button({ class: "tool" }, () => this.#read(signOff), "Read"),
-      reason !== "" && element("p", { class: "why", dir: "auto" }, ...revealed(reason)),
+      reason !== "" && element("p", { class: "why", dir: "auto" }, ...withInvisibleBadges(reason)),
       withdrawn && element("p", { class: "remark" }, "Withdrawn before it went out"),
       conflictsWith.length > 0 &&
         element(
@@ -182,17 +184,17 @@ export class SignOffPane implements Pane {
   }
 
   #read({ id, kind, revision, by, fields }: SignOff): void {
-    const { record } = this.#desk;
-    record.signOffs.text(id).then(
+    const { history } = this.#context;
+    history.signOffs.text(id).then(
       (text) => {
         const readOnlyView = new ReadOnlyView("Words signed off");
-        readOnlyView.show(text, revealing(text, findInvisible(text)));
+        readOnlyView.show(text, invisibleBadges(text, findInvisible(text)));
         readOnlyView.element.dataset.empty =
           text === "" ? "No text: only the fields above were sent." : "";
         const dialog = openDialog(
           "sign-off",
           `Version ${revision}: ${KINDS[kind].toLowerCase()} by ${by}`,
-          fieldList(fields, record.nowMillis),
+          fieldList(fields, history.nowMillis),
           readOnlyView.element,
         );
         dialog.addEventListener("close", () => readOnlyView.view.destroy());

@@ -56,7 +56,7 @@ export interface Listing {
   cursor: string;
 }
 
-/** The desk said no. Any other failure leaves it unknown what became of a request. */
+/** A node refused the request. After any other failure it is unknown whether it took effect. */
 export class Refusal extends Error {}
 
 /** One story's sign-offs. Nothing here works offline (R9). */

@@ -24,14 +24,15 @@ interface Situation {
 }
 
 /** What can be sent, and what is offered first. A later version starts from what the item was. */
-export function choicesOfWords(
+export function textChoices(
   story: Story,
   versionedText: VersionedText,
   situation: Situation,
 ): Choices {
   const { text, fields } = versionedText;
   const { selection, earlier, isCorrection } = situation;
-  // A flash that went before there was any text grows by an update, but is corrected as it was.
+  // A flash that was sent as a headline alone is updated with the whole story, but is corrected as
+  // a headline alone.
   const wasHeadline = earlier?.words?.to === 0 && (isCorrection || earlier.excerpt !== null);
   const wasPart = wasHeadline || Boolean(earlier?.excerpt);
   const part = wasHeadline

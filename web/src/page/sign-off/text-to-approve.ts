@@ -6,22 +6,22 @@ import { readEmbargo } from "../embargo";
 import { count } from "../format";
 import type { Place } from "../review/clash-scan";
 import type { Review } from "../review/review";
-import { ChangesSince } from "./changes-since-sent";
+import { ChangesSinceSent } from "./changes-since-sent";
 import type { Range } from "./excerpt";
 import { fieldList } from "./field-list";
-import { revealing } from "./invisible-badges";
+import { invisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
 import type { SignOffHistory } from "./sign-off-history";
 import type { SignOff, Words } from "./sign-offs";
-import { type Choice, choicesOfWords } from "./text-choices";
+import { type Choice, textChoices } from "./text-choices";
 import { codePoints, VersionedText } from "./versioned-text";
 import { confirmation, warning } from "./warning";
 import type { Difference } from "./word-diff";
 
-export interface CopyOptions {
+export interface TextToApproveOptions {
   story: Story;
   review: Review;
-  record: SignOffHistory;
+  history: SignOffHistory;
   selection: Range;
   /** The words that these will replace. */
   earlier: SignOff | undefined;
@@ -36,29 +36,29 @@ export interface CopyOptions {
 const ADDED = Decoration.mark({ tagName: "ins", class: "added" });
 
 /**
- * The part of the sign-off dialog that shows the words. They stand still from the moment it opens,
+ * The part of the sign-off dialog that shows the words. They are a snapshot from when it opened,
  * whatever others type, so that what is approved is what was read.
  */
 export class TextToApprove {
   readonly elements: HTMLElement[];
   /** Why these words cannot be sent, whatever is confirmed. */
   readonly obstacle: string | undefined;
-  /** Whether the copy was behind when these words were taken from it, and has since found changes. */
+  /** Whether the replica was behind when the snapshot was taken, and has since received changes. */
   missedChanges = false;
-  readonly #options: CopyOptions;
+  readonly #options: TextToApproveOptions;
   readonly #versionedText: VersionedText;
   readonly #readOnlyView = new ReadOnlyView("Words to sign off");
   readonly #warnings = element("div", { class: "warnings" });
-  readonly #changes: ChangesSince | undefined;
+  readonly #changes: ChangesSinceSent | undefined;
   readonly #stopListening: (() => void)[];
   #earlierText: string | undefined;
   #choice: Choice | undefined;
 
-  constructor(options: CopyOptions) {
-    const { story, record, earlier } = options;
+  constructor(options: TextToApproveOptions) {
+    const { story, history, earlier } = options;
     this.#options = options;
     this.#versionedText = new VersionedText(story);
-    const { choices, first, hint } = choicesOfWords(story, this.#versionedText, options);
+    const { choices, first, hint } = textChoices(story, this.#versionedText, options);
     this.obstacle = obstacleTo(this.#versionedText, choices);
     this.#changes = earlier && this.#compareWith(earlier);
 
@@ -97,7 +97,7 @@ export class TextToApprove {
         element(
           "div",
           { class: "to-send" },
-          fieldList(this.#versionedText.fields, record.nowMillis),
+          fieldList(this.#versionedText.fields, history.nowMillis),
           this.#readOnlyView.element,
         ),
       ),
@@ -122,12 +122,12 @@ export class TextToApprove {
     this.#readOnlyView.view.destroy();
   }
 
-  #compareWith(earlier: SignOff): ChangesSince {
-    const changes = new ChangesSince(earlier, (at) =>
+  #compareWith(earlier: SignOff): ChangesSinceSent {
+    const changes = new ChangesSinceSent(earlier, (at) =>
       this.#readOnlyView.view.dispatch({ effects: EditorView.scrollIntoView(at, { y: "center" }) }),
     );
     changes.say(`Comparing with version ${earlier.revision}…`);
-    this.#options.record.signOffs.text(earlier.id).then(
+    this.#options.history.signOffs.text(earlier.id).then(
       (text) => {
         this.#earlierText = text;
         if (this.#stopListening.length > 0) this.#showWords();
@@ -181,7 +181,7 @@ export class TextToApprove {
       .map(({ from, to }) => ADDED.range(from, to));
     this.#readOnlyView.show(
       text,
-      revealing(text, findInvisible(text)),
+      invisibleBadges(text, findInvisible(text)),
       EditorView.decorations.of(Decoration.set(added)),
     );
     const emptiness = this.#choice

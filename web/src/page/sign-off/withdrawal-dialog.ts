@@ -2,8 +2,8 @@ import { openDialog } from "../dialog";
 import { element } from "../element";
 import { count, moment } from "../format";
 import { stateTags } from "../wire-state";
-import { revealed } from "./invisible-badges";
-import { reasonField, sendingForm } from "./send-form";
+import { withInvisibleBadges } from "./invisible-badges";
+import { reasonField, sendForm } from "./send-form";
 import { extentOf, type ItemHistory, type SignOffHistory, titleOf } from "./sign-off-history";
 import { warning } from "./warning";
 
@@ -19,28 +19,28 @@ const WORDING = {
  * @param lastReason given if the item came out while the editor was withdrawing the others
  */
 export function askToWithdraw(
-  record: SignOffHistory,
+  history: SignOffHistory,
   kind: "hold" | "kill",
   item: ItemHistory,
   lastReason?: string,
 ): void {
   const needsIt = ({ state }: ItemHistory) =>
     state !== "killed" && (kind === "kill" || state !== "held");
-  const others = (record.items ?? []).filter((it) => it.uri !== item.uri && needsIt(it));
+  const others = (history.items ?? []).filter((it) => it.uri !== item.uri && needsIt(it));
   const [every, only] = [radio(), radio()];
   const [reason, reasonLabel] = reasonField(true);
   reason.value = lastReason ?? "";
   const shown = new Set([item, ...others].map(({ uri }) => uri));
   const askAboutNewItem = async () => {
-    const { items = [] } = await record.fetch().catch(() => record);
+    const { items = [] } = await history.fetch().catch(() => history);
     const unseen = items.find((it) => !shown.has(it.uri) && needsIt(it));
-    if (unseen) askToWithdraw(record, kind, unseen, reason.value);
+    if (unseen) askToWithdraw(history, kind, unseen, reason.value);
   };
-  const form = sendingForm(
+  const form = sendForm(
     {
-      record,
+      history,
       action: `Send the ${kind}`,
-      isGrave: kind === "kill",
+      isDestructive: kind === "kill",
       effect: WORDING[kind].effect,
       // It follows whatever is the latest by then, so a colleague's update does not escape it.
       prepare: async (signedAt, items) => {
@@ -102,7 +102,7 @@ function itemList(items: ItemHistory[]): HTMLElement {
         element(
           "span",
           { dir: "auto" },
-          ...revealed(titleOf(item)),
+          ...withInvisibleBadges(titleOf(item)),
           element("span", { class: "when" }, extentOf(item)),
         ),
         element("time", { class: "when" }, moment(Date.parse(item.head.signedAt))),

@@ -8,8 +8,8 @@ const CARRIED_ON = "carried-on";
 const PAUSE_MILLIS = 5_000;
 
 /**
- * When an operator archives the story, this laptop's copy is erased and the page goes on to the
- * story that carries its text on. With unsent edits it stays, since they exist nowhere else.
+ * When an operator archives the story, this laptop's replica is erased and the page goes to the
+ * story's successor. With unsent edits the page stays, since they exist nowhere else.
  */
 export function followIfArchived(story: Story, notices: Notices): void {
   explainArrival(notices);
@@ -30,7 +30,7 @@ export function followIfArchived(story: Story, notices: Notices): void {
     if (!archived.readable && story.unsaved === 0 && typing === undefined) {
       isLeaving = true;
       if (story.isBlank) return location.replace(`${address}?${CARRIED_ON}`);
-      // The page reloads when the copy is gone, and comes here again with a blank one.
+      // The page reloads once the replica is erased, and then gets here again with a blank story.
       isLeaving = await story.eraseIfSaved().catch(() => false);
       if (isLeaving) return;
     }

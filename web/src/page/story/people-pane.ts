@@ -12,7 +12,7 @@ const MAX_ROWS = 200;
 /** With more people than this, the list can be searched. */
 const FEW = 12;
 
-/** Who is in the story: a few faces in the masthead, and a list that leads to each caret. */
+/** Who is in the story: a few faces in the top bar, and a list that leads to each caret. */
 export class PeoplePane implements Pane {
   readonly title = "Who is here";
   readonly opener = element("button", { type: "button", class: "tool faces" });

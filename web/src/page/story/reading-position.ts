@@ -17,7 +17,7 @@ type Anchor = [string, string, number] | null;
 interface Place {
   story: string;
   caret: Anchor;
-  /** At the top of the screen. None if the page was not scrolled past the start of the body. */
+  /** The character at the top of the screen. Null if the page was not scrolled into the body. */
   top: Anchor;
 }
 
@@ -25,11 +25,12 @@ interface Place {
  * Opens a story at the words that were searched for, or else where this browser left it. A place is
  * kept as characters and not as positions, so what others have typed since does not move it.
  */
-export function keepReadingPlace(story: Story, view: EditorView): void {
+export function keepReadingPosition(story: Story, view: EditorView): void {
   const searched = takeSearchedWords();
   if (searched === undefined) goBack(story, view);
   else if (!goToHit(searched, view) && !story.live) {
-    // The words may be in a part that this copy has yet to get. Whoever has moved is left alone.
+    // The words may be in a part that has yet to arrive. Try again once the story is live, unless
+    // the user has moved the caret or scrolled.
     const { selection } = view.state;
     const stop = story.onStatus(() => {
       if (!story.live) return;
@@ -48,7 +49,7 @@ export function keepReadingPlace(story: Story, view: EditorView): void {
 function goToHit(searched: string, view: EditorView): boolean {
   const hit = bestHit(view.state.doc.toString(), searched);
   if (!hit) return false;
-  // A caret and no selection, which the next key would replace and a sign-off would offer.
+  // Set only a caret: the next key would replace a selection, and a sign-off would offer it.
   view.dispatch({
     selection: { anchor: hit.from },
     effects: [EditorView.scrollIntoView(hit.from, { y: "center" }), showHit(hit)],
@@ -57,7 +58,7 @@ function goToHit(searched: string, view: EditorView): boolean {
 }
 
 /** The places name stories and their authors, so they go when the user signs out. */
-export function forgetReadingPlaces(): void {
+export function forgetReadingPositions(): void {
   remember(PREFERENCE, undefined);
 }
 

@@ -6,9 +6,9 @@ import { type SaveState, saveState } from "./save-state";
 const SETTLE_MILLIS = 350;
 const OVERDUE_MILLIS = 3_000;
 /** A catch-up shorter than this gets no progress bar. */
-const TIMEOUT_MILLIS = 400;
-/** A page that has just opened is not called offline while it dials. */
-const FIRST_DIAL_MILLIS = 1_500;
+const PROGRESS_DELAY_MILLIS = 400;
+/** A page that has just opened gets this long to connect before it says "Offline". */
+const FIRST_CONNECT_MILLIS = 1_500;
 
 /** Shows the save state and a catch-up's progress, and tells a screen reader when it matters. */
 export class SaveIndicator {
@@ -44,7 +44,7 @@ export class SaveIndicator {
 
     if (progress === undefined) this.#caughtUpAt = now;
     else this.#bar.value = progress;
-    this.#bar.toggleAttribute("hidden", now - this.#caughtUpAt < TIMEOUT_MILLIS);
+    this.#bar.toggleAttribute("hidden", now - this.#caughtUpAt < PROGRESS_DELAY_MILLIS);
   }
 
   #state(now: number): SaveState {
@@ -53,7 +53,7 @@ export class SaveIndicator {
       unsaved: this.#story.unsaved,
       unstored: this.#story.unstored,
       allAcknowledged: this.#story.isAcknowledged,
-      connected: node !== undefined || now - this.#startedAt < FIRST_DIAL_MILLIS,
+      connected: node !== undefined || now - this.#startedAt < FIRST_CONNECT_MILLIS,
       signedOut: rejection !== undefined,
       storageFailed: storageFailure !== undefined,
       live: this.#story.live,

@@ -22,9 +22,11 @@ export interface SaveState {
   words: string;
 }
 
-/** What to tell the user. It is "Saved" only if every edit is acknowledged and the copy is live. */
+/**
+ * What to tell the user. It is "Saved" only if every edit is acknowledged and the story is live.
+ */
 export function saveState(facts: SaveFacts): SaveState {
-  const waiting = facts.unsaved > 0 ? `, ${whereabouts(facts)}` : "";
+  const waiting = facts.unsaved > 0 ? `, ${describeUnsaved(facts)}` : "";
   if (facts.signedOut) return { kind: "failed", words: `Signed out${waiting}` };
   if (waiting && facts.refusal?.retryable === false) {
     return { kind: "failed", words: `Not saved: ${facts.refusal.reason}` };
@@ -50,7 +52,7 @@ export function saveState(facts: SaveFacts): SaveState {
     : { kind: "saved", words: "Saved" };
 }
 
-function whereabouts({ unsaved, unstored, storageFailed }: SaveFacts): string {
+function describeUnsaved({ unsaved, unstored, storageFailed }: SaveFacts): string {
   if (storageFailed) return `${count(unsaved, "edit")} in this tab only`;
   return `${count(Math.max(0, unsaved - unstored), "edit")} on this laptop`;
 }

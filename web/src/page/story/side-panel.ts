@@ -3,7 +3,7 @@ import { iconButton } from "../icons";
 
 export interface Pane {
   readonly title: string;
-  /** The button in the masthead that opens and closes it. */
+  /** The button in the top bar that opens and closes it. */
   readonly opener: HTMLElement;
   readonly element: HTMLElement;
   /** Called when it comes into view. A pane out of view need not keep itself up to date. */

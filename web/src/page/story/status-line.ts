@@ -11,23 +11,26 @@ import { throttle } from "../throttle";
 export class StatusLine {
   readonly #words = element("span");
   readonly #author = element("span");
-  readonly #link = element("span", { class: "link" });
+  readonly #connection = element("span", { class: "link" });
   readonly element = element(
     "footer",
     { class: "status-line" },
     this.#words,
     this.#author,
-    this.#link,
+    this.#connection,
   );
   readonly extension: Extension;
 
   constructor(laptop: Laptop, story: Story) {
-    const showLink = () => {
+    const showConnection = () => {
       const role = laptop.role === "reader" ? "Read only · " : "";
-      say(this.#link, `${role}${story.id}${laptop.node === undefined ? "" : ` · ${laptop.node}`}`);
+      say(
+        this.#connection,
+        `${role}${story.id}${laptop.node === undefined ? "" : ` · ${laptop.node}`}`,
+      );
     };
-    laptop.onStatus(showLink);
-    showLink();
+    laptop.onStatus(showConnection);
+    showConnection();
 
     const plugin = ViewPlugin.define((view) => {
       const show = () => {

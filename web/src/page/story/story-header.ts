@@ -53,7 +53,7 @@ export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts
   );
 }
 
-/** A caret that is after what changed keeps its distance from the end. */
+/** Sets a control's value. A caret that is after the change keeps its distance from the end. */
 function showKeepingCaret(control: Control, value: string): void {
   control.dataset.value = value;
   const old = control.value;

@@ -3,23 +3,23 @@ import type { Laptop, Story } from "../../laptop";
 import { authorship } from "../editor/authorship";
 import { type EditorOptions, mountEditor, type SectionViews } from "../editor/editor";
 import { mountHeadline, mountNote } from "../editor/headline-and-note";
-import { carets } from "../editor/remote-carets";
+import { remoteCarets } from "../editor/remote-carets";
 import { button, element, fill, say } from "../element";
 import { sentence } from "../format";
 import { showHistory } from "../history/history-dialog";
 import { iconButton } from "../icons";
 import { reportLaptopTrouble } from "../laptop-notices";
 import { Notices } from "../notices";
-import { reportWipes } from "../review/large-deletes";
+import { reportLargeDeletes } from "../review/large-deletes";
 import { Review } from "../review/review";
 import { SignOffPane } from "../sign-off/sign-off-pane";
-import { masthead } from "../top-bar";
+import { topBar } from "../top-bar";
 import { wasBegunHere } from "../urls";
 import { followIfArchived } from "./archived-story";
 import { download } from "./download";
 import { PeoplePane } from "./people-pane";
 import { printWhole } from "./print";
-import { keepReadingPlace } from "./reading-position";
+import { keepReadingPosition } from "./reading-position";
 import { askToSetAside } from "./refused-edits-dialog";
 import { SaveIndicator } from "./save-indicator";
 import { SidePanel } from "./side-panel";
@@ -27,13 +27,15 @@ import { StatusLine } from "./status-line";
 import { storyHeader } from "./story-header";
 import { toolbar } from "./toolbar";
 
-/** How long a first open may keep the user from typing: for the node to answer, and in all. */
-const FIRST_WORD_MILLIS = 1_000;
-const FIRST_COPY_MILLIS = 4_000;
+/**
+ * How long a first open may keep the user from typing: 1 s for a node's first reply, 4 s in all.
+ */
+const FIRST_REPLY_MILLIS = 1_000;
+const FIRST_LOAD_MILLIS = 4_000;
 
 const TITLE_LENGTH = 300;
 
-/** Lays out one story's page, and introduces its parts to each other. */
+/** Lays out one story's page, and connects its parts to each other. */
 export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   const readOnly = laptop.role === "reader";
   const notices = new Notices();
@@ -49,7 +51,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   const tools = element("div", { class: "tools" });
   const sheet = element("div", { class: "sheet" }, element("p", { class: "opening" }, "Opening…"));
   const skip = button({ class: "button skip" }, () => view.focus(), "Skip to the text");
-  const bar = masthead(...new SaveIndicator(laptop, story).elements, tools);
+  const bar = topBar(...new SaveIndicator(laptop, story).elements, tools);
   const main = element("main", {}, title, sheet, notices.element);
   document.body.replaceChildren(
     bar,
@@ -59,7 +61,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   guardUnsavedWork(laptop, story, notices);
   followIfArchived(story, notices);
 
-  await firstCopy(story);
+  await waitForFirstLoad(story);
   keepNamed(story, title);
   warnUntilFetched(story, notices);
   warnIfNew(story, readOnly, notices);
@@ -67,7 +69,12 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   fill(sheet, header);
   const optionsFor = (text: Story, ...extensions: Extension[]): EditorOptions => ({
     readOnly,
-    extensions: [carets(text), authorship(text), review.extensionFor(text.sectionName), extensions],
+    extensions: [
+      remoteCarets(text),
+      authorship(text),
+      review.extensionFor(text.sectionName),
+      extensions,
+    ],
     onRefused: (detail) =>
       notices.set("edit", {
         alarm: true,
@@ -85,28 +92,28 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   };
   const people = new PeoplePane(laptop.user, story, views);
   panel.add(people);
-  const wire = new SignOffPane(laptop, story, views, review, notices);
-  tools.before(wire.tags);
-  status.element.prepend(wire.narrowTags);
-  panel.add(wire);
+  const signOffPane = new SignOffPane(laptop, story, views, review, notices);
+  tools.before(signOffPane.tags);
+  status.element.prepend(signOffPane.narrowTags);
+  panel.add(signOffPane);
   const openHistory = () => showHistory(story, views);
-  reportWipes(laptop.user, story, notices, openHistory);
+  reportLargeDeletes(laptop.user, story, notices, openHistory);
   const history = iconButton("history", "History", openHistory);
-  fill(tools, ...toolbar(story, views), history, review.opener, wire.opener, people.opener);
+  fill(tools, ...toolbar(story, views), history, review.opener, signOffPane.opener, people.opener);
   bar.prepend(skip);
-  panel.addShortcut(wire, "Enter");
-  keepReadingPlace(story, view);
+  panel.addShortcut(signOffPane, "Enter");
+  keepReadingPosition(story, view);
   view.focus();
 }
 
 /** Waits briefly for a story that is new to this laptop: it loads far faster with no editor on it. */
-function firstCopy(story: Story): Promise<void> {
+function waitForFirstLoad(story: Story): Promise<void> {
   if (!story.isBlank || !navigator.onLine) return Promise.resolve();
   return new Promise((resolve) => {
     const check = () => story.live && resolve();
     story.onStatus(check);
-    setTimeout(() => story.progress === undefined && resolve(), FIRST_WORD_MILLIS);
-    setTimeout(resolve, FIRST_COPY_MILLIS);
+    setTimeout(() => story.progress === undefined && resolve(), FIRST_REPLY_MILLIS);
+    setTimeout(resolve, FIRST_LOAD_MILLIS);
     check();
   });
 }

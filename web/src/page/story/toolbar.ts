@@ -8,7 +8,7 @@ import { iconButton } from "../icons";
 import { themeButton } from "../theme";
 import { download } from "./download";
 
-/** The masthead's buttons that act on the text. Undo and redo act where the caret last was. */
+/** The top bar's buttons that act on the text. Undo and redo act where the caret last was. */
 export function toolbar(story: Story, views: SectionViews): HTMLElement[] {
   const view = views.body;
   let inUse = view;

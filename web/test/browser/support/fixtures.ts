@@ -20,16 +20,17 @@ export let story = "";
 let machines: Machine[] = [];
 let complaints: string[] = [];
 
-/** Somebody's computer: a browser with its own storage and its own line to the cluster. */
+/** Somebody's computer: a browser with its own storage, and its own proxy to the cluster. */
 export class Machine {
   private constructor(
     readonly context: BrowserContext,
-    readonly line: SocksProxy,
+    readonly proxy: SocksProxy,
   ) {
     context.setDefaultTimeout(20_000);
     context.on("weberror", (error) => complaints.push(String(error.error().stack)));
     context.on("console", (message) => {
-      // A request on a cut line is expected to fail. Anything else, the CSP included, is a bug.
+      // A request through a cut proxy is expected to fail. Any other error, the CSP's included, is
+      // a bug.
       const expected = /WebSocket connection|net::ERR_|fetching the script/.test(message.text());
       if (message.type() === "error" && !expected) complaints.push(message.text());
     });
@@ -38,13 +39,13 @@ export class Machine {
 
   /** With a `profile` folder its storage is on disk, and outlives the browser. */
   static async start(options: BrowserContextOptions = {}, profile?: string): Promise<Machine> {
-    const line = new SocksProxy();
-    const settings = { ...options, proxy: await line.open() };
-    if (!profile) return new Machine(await browser.newContext(settings), line);
+    const proxy = new SocksProxy();
+    const settings = { ...options, proxy: await proxy.open() };
+    if (!profile) return new Machine(await browser.newContext(settings), proxy);
     // A browser that is killed leaves its temporary files, so they go where the profile does.
     const env = { ...process.env, TMPDIR: dirname(profile) };
     const persistent = { ...launchOptions, ...settings, env };
-    return new Machine(await chromium.launchPersistentContext(profile, persistent), line);
+    return new Machine(await chromium.launchPersistentContext(profile, persistent), proxy);
   }
 
   async visit(url: string): Promise<Tab> {
@@ -66,7 +67,7 @@ export async function arrive(user: string, node = 0, options?: BrowserContextOpt
   const machine = await Machine.start(options);
   const tab = await machine.open(tokenOf(user), node);
   await tab.says(UP_TO_DATE);
-  return Object.assign(tab, { machine, line: machine.line });
+  return Object.assign(tab, { machine, proxy: machine.proxy });
 }
 
 /** The story as the cluster has saved it. */
@@ -87,9 +88,9 @@ beforeEach(() => {
 });
 
 afterEach(async () => {
-  for (const { context, line } of machines) {
+  for (const { context, proxy } of machines) {
     await context.close();
-    line.close();
+    proxy.close();
   }
   machines = [];
   expect(complaints).toEqual([]);

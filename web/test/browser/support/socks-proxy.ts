@@ -2,13 +2,14 @@ import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 
 /**
- * A browser's way to the cluster: a SOCKS proxy that can be cut. It carries the service worker's
- * traffic and open WebSockets too, and the browser is not told, as in a tunnel.
+ * A SOCKS proxy between a browser and the cluster, which a test can cut. It carries the service
+ * worker's traffic and open WebSockets too. As in a railway tunnel, the browser is not told that it
+ * is offline.
  */
 export class SocksProxy {
   /** Where a connection to a port of this machine really goes; nowhere, if undefined. */
   route: (port: number) => number | undefined = (port) => port;
-  /** The line is cut once the browser has sent this many more bytes. */
+  /** The proxy cuts itself once the browser has sent this many more bytes. */
   bytesLeft = Infinity;
   readonly #server = createServer((socket) => this.#carry(socket).catch(() => socket.destroy()));
   readonly #sockets = new Set<Socket>();

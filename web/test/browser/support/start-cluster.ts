@@ -14,7 +14,7 @@ declare module "vitest" {
   }
 }
 
-/** Thirty ports below those that the system hands out. Other runs see a UDP socket on the first. */
+/** Claims a block of 30 ports below the ephemeral range. A UDP socket on the first is the lock. */
 async function claimPorts(): Promise<Socket> {
   for (let port = 18_000; port < 18_900; port += 30) {
     const claim = createSocket("udp4").bind(port, "127.0.0.1").unref();

@@ -2,7 +2,7 @@ import { readFileSync } from "node:fs";
 import type { Locator, Page } from "playwright-core";
 import { expect } from "vitest";
 
-/** What the masthead says of a live copy with nothing to save, whether or not it is blank. */
+/** What the top bar says of a live story with nothing to save, whether or not it is blank. */
 export const UP_TO_DATE = /^(Saved|Nothing written)$/;
 
 /** One open page, used as a journalist would: by its labels and the keyboard. */

@@ -1,11 +1,11 @@
 import { type Wording, wordingsOf } from "../../../src/page/review/alternative-wordings";
 import { ClashMarks, type Markable } from "../../../src/page/review/clash-marks";
-import type { Standing } from "../../../src/page/review/clashes";
+import type { MarkStatus } from "../../../src/page/review/clashes";
 import { ReviewAnnotations } from "../../../src/page/review/review-annotations";
 import { Author, type Edit, Replica, type SectionChange } from "../../../src/text";
 import { lacking } from "../../text/support/random-writers";
 
-/** One person's copy of a story, with the marks that their page would keep of it. */
+/** One person's replica of a story, with the marks that their page would show. */
 export class Reviewer {
   readonly replica: Replica;
   readonly author: Author;
@@ -76,16 +76,16 @@ export class Reviewer {
     return this;
   }
 
-  marked(standing: Standing = "unchecked"): string[] {
+  marked(status: MarkStatus = "unchecked"): string[] {
     this.#finish();
-    return this.marks.all(standing).map(({ from, to }) => this.replica.text(from, to));
+    return this.marks.all(status).map(({ from, to }) => this.replica.text(from, to));
   }
 
   /** Each sentence that has a clash, by where it starts. */
-  standings(): Record<number, Standing> {
+  statuses(): Record<number, MarkStatus> {
     this.#finish();
     return Object.fromEntries(
-      this.marks.scan.places.map(({ from, finding }) => [from, finding.standing]),
+      this.marks.scan.places.map(({ from, finding }) => [from, finding.status]),
     );
   }
 
