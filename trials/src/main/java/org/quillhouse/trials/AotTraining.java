@@ -19,12 +19,12 @@ import org.quillhouse.trials.cluster.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/// Makes the JVM's ahead-of-time cache for nodes, as the last step of a build.
+/// Makes the JVM's ahead-of-time (AOT) cache for nodes, as the last step of a build.
 ///
 /// A node that restarts has five seconds to match the others, and would spend most of them loading
-/// classes. So one node comes back to a cluster on loopback that has gone on without it, while its
-/// JVM takes notes. Then a crowd types, so that later JVMs know what to compile without first
-/// running it slowly. The cache holds classes and profiles, and nothing of that cluster.
+/// classes. So this starts one node late, in a cluster on loopback that already has edits, while
+/// its JVM records which classes it loads. Then [TrainingLoad] types, so that later JVMs know which
+/// methods to compile at once. The cache holds classes and profiles, and no data of that cluster.
 @Command(name = "rehearse", hidden = true)
 final class AotTraining implements Callable<Integer> {
   private static final List<String> STORIES =
@@ -35,16 +35,18 @@ final class AotTraining implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    // A build must end, with or without this.
+    // A training run that hangs must not hang the build.
     CompletableFuture.delayedExecutor(5, TimeUnit.MINUTES).execute(() -> System.exit(1));
-    // Not beside the cache: options are cut at spaces, which the repository's path may have.
-    Path notes = Path.of(System.getProperty("java.io.tmpdir"), UUID.randomUUID() + ".aot");
-    List<String> takingNotes = List.of("env", "QUILLHOUSE_JAVA_OPTS=-XX:AOTCacheOutput=" + notes);
+    // In the temporary folder, because JVM options are split at spaces, and the repository's path
+    // may have some.
+    Path recording = Path.of(System.getProperty("java.io.tmpdir"), UUID.randomUUID() + ".aot");
+    List<String> recordingWrapper =
+        List.of("env", "QUILLHOUSE_JAVA_OPTS=-XX:AOTCacheOutput=" + recording);
     var options =
         LocalCluster.of(4)
             .tls()
             .jvmOptions(Launcher.QUICK_START)
-            .wrapper(node -> node.name().equals("n1") ? takingNotes : List.of());
+            .wrapper(node -> node.name().equals("n1") ? recordingWrapper : List.of());
     try (var cluster = options.init()) {
       Node returning = cluster.node("n1");
       List<Node> others = cluster.nodes().subList(1, 4);
@@ -78,7 +80,7 @@ final class AotTraining implements Callable<Integer> {
       cluster.stop(returning);
     }
     Path draft = cache.resolveSibling(cache.getFileName() + ".draft");
-    Files.move(notes, draft, StandardCopyOption.REPLACE_EXISTING);
+    Files.move(recording, draft, StandardCopyOption.REPLACE_EXISTING);
     Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
     return 0;
   }

@@ -13,8 +13,8 @@ import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LaptopsDriver;
 
-/// The crowd in a [AotTraining]: a small desk that types as fast as its keys are saved, so that in
-/// a few seconds a node has run the paths of a keystroke often enough to compile them.
+/// The load during [AotTraining]: 40 laptops that type as fast as their keys are saved. In a few
+/// seconds a node has run the path of a keystroke often enough to compile it.
 final class TrainingLoad {
   private static final int TYPISTS = 40;
   private static final int BUSY_STORIES = 4;
@@ -29,7 +29,7 @@ final class TrainingLoad {
     this.laptops = laptops;
   }
 
-  /// Half of them sit at the first of `nodes`.
+  /// Types for `time`. Half of the laptops connect to the first of `nodes`, and the rest to all.
   void work(List<Node> nodes, Duration time) throws InterruptedException, ExecutionException {
     long untilNanos = System.nanoTime() + time.toNanos();
     var typists = new ArrayList<Callable<Boolean>>();
@@ -55,10 +55,10 @@ final class TrainingLoad {
       String story =
           busy ? "busy-" + random.nextInt(BUSY_STORIES) : "quiet-" + random.nextInt(QUIET_STORIES);
       int length = laptops.call(user, "open", "story", story).get("length").asInt();
-      // Others may delete, but nobody takes back more than they have just typed.
-      int room = length / 2 + 1;
+      // A safe bound on positions: others may delete meanwhile, but only what they have just typed.
+      int positionBound = length / 2 + 1;
       for (int bursts = busy ? 12 : 3; bursts > 0; bursts--) {
-        typeBurst(user, story, random.nextInt(room), random);
+        typeBurst(user, story, random.nextInt(positionBound), random);
       }
       if (!busy) {
         laptops.call(user, "close", "story", story);

@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
-/// The part of the `quillhouse` command that puts the system on trial. The launcher sends these
+/// The subcommands of `quillhouse` that test and measure the system. The launcher sends these
 /// subcommands here, so that the product's own command does not depend on them.
 @Command(
     name = "quillhouse",

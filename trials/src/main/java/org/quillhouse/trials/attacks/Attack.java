@@ -1,6 +1,6 @@
 package org.quillhouse.trials.attacks;
 
-import static org.quillhouse.trials.attacks.Attacker.LINK;
+import static org.quillhouse.trials.attacks.Attacker.SUBSCRIPTION_ID;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -20,34 +20,46 @@ import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Side;
 import org.quillhouse.text.history.Version;
 
-/// The known ways to take more than one's share of a node. Each stays just within the rate at which
-/// a user may send, since an attacker who is cut off does no harm.
+/// The known denial-of-service attacks by which a signed-in user can try to exhaust a node's
+/// connections, memory or time. Each stays just within the rate at which a user may send, since an
+/// attacker who is cut off does no harm.
 public enum Attack {
-  EVERY_SEAT,
+  /// Opens connections until the node refuses more.
+  ALL_CONNECTIONS,
+  /// Starts frames of the largest size, and never finishes them.
   HALF_FRAMES,
-  CROWDED_ROOM,
+  /// Sends presence of the largest size on 3,000 subscriptions to one story.
+  PRESENCE_FLOOD,
+  /// Opens new stories until the node refuses.
   EMPTY_STORIES,
+  /// Keeps 300 HTTP reads of a story of two million characters under way.
   LONG_PROOFS,
+  /// Opens a story with a version of 80,000 authors, and never finishes the download.
   KEPT_VERSIONS,
+  /// Has large edits broadcast to 300 connections that do not read.
   UNREAD_EDITS,
+  /// Offers a chain of 9,000 authors' edits, each before the one that it depends on.
   CHAINED_AUTHORS,
+  /// Adds 9,000 authors to one story.
   MANY_AUTHORS,
+  /// Deletes the same 500,000 characters about 200 times.
   REPEATED_DELETES,
+  /// Equivocates with a few bytes against megabytes of saved edits.
   TINY_CONTRADICTIONS;
 
-  private static final int CROWD = 300;
+  private static final int CONNECTIONS = 300;
 
   /// Hellos and Opens are allowed at about 500 a second, after a first 4,000.
-  private static final int FREE_OPENS = 3_000;
+  private static final int BURST_OPENS = 3_000;
 
   private static final int OPEN_GAP_MILLIS = 2;
 
   /// Returns with `attacker` holding all that it could get.
   public void carryOut(Attacker attacker) {
     switch (this) {
-      case EVERY_SEAT -> takeEverySeat(attacker);
+      case ALL_CONNECTIONS -> takeAllConnections(attacker);
       case HALF_FRAMES -> sendHalfFrames(attacker);
-      case CROWDED_ROOM -> crowdARoom(attacker);
+      case PRESENCE_FLOOD -> floodPresence(attacker);
       case EMPTY_STORIES -> openEmptyStories(attacker);
       case LONG_PROOFS -> askForLongProofs(attacker);
       case KEPT_VERSIONS -> haveVersionsKept(attacker);
@@ -64,40 +76,43 @@ public enum Attack {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private static void takeEverySeat(Attacker attacker) {
+  private static void takeAllConnections(Attacker attacker) {
     var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     long most = system.getMaxFileDescriptorCount() / 2;
-    for (int seats = 0;
-        seats < most && attacker.hasTime() && attacker.timesRefused() < 20;
-        seats++) {
-      attacker.signInDeaf();
+    for (int connections = 0;
+        connections < most && attacker.hasTime() && attacker.timesRefused() < 20;
+        connections++) {
+      attacker.signInWithoutReading();
     }
   }
 
-  /// With a token and without, each just below the size at which a stranger is hung up on.
+  /// With a token and without. Each stops just below the size at which a node drops an
+  /// unauthenticated connection.
   private static void sendHalfFrames(Attacker attacker) {
     var half = new byte[95_000];
-    for (int i = 0; i < CROWD && attacker.hasTime(); i++) {
+    for (int i = 0; i < CONNECTIONS && attacker.hasTime(); i++) {
       attacker.connect().ifPresent(it -> it.sendFrame(Protocol.MAX_REQUEST_BYTES, half));
-      attacker.signInDeaf().ifPresent(it -> it.sendFrame(Protocol.MAX_REQUEST_BYTES, half));
+      attacker
+          .signInWithoutReading()
+          .ifPresent(it -> it.sendFrame(Protocol.MAX_REQUEST_BYTES, half));
     }
   }
 
-  private static void crowdARoom(Attacker attacker) {
-    List<AttackSocket> crowd = gather(attacker, () -> attacker.open(attacker.busyStory));
-    var whereabouts = new byte[Protocol.MAX_PRESENCE_BYTES];
-    for (AttackSocket socket : crowd) {
-      for (int subscriptionId = LINK + 1; subscriptionId <= 10; subscriptionId++) {
+  private static void floodPresence(Attacker attacker) {
+    List<AttackSocket> sockets = connectMany(attacker, () -> attacker.open(attacker.busyStory));
+    var presence = new byte[Protocol.MAX_PRESENCE_BYTES];
+    for (AttackSocket socket : sockets) {
+      for (int subscriptionId = SUBSCRIPTION_ID + 1; subscriptionId <= 10; subscriptionId++) {
         socket.send(new Request.Open(subscriptionId, attacker.busyStory, Version.EMPTY));
       }
     }
     for (byte move = 0; move < 10 && attacker.hasTime(); move++) {
-      Arrays.fill(whereabouts, move);
-      for (AttackSocket socket : crowd) {
-        for (int subscriptionId = LINK;
-            subscriptionId <= (move == 1 ? 10 : LINK);
+      Arrays.fill(presence, move);
+      for (AttackSocket socket : sockets) {
+        for (int subscriptionId = SUBSCRIPTION_ID;
+            subscriptionId <= (move == 1 ? 10 : SUBSCRIPTION_ID);
             subscriptionId++) {
-          socket.send(new Request.Here(subscriptionId, whereabouts));
+          socket.send(new Request.Here(subscriptionId, presence));
         }
       }
       attacker.pause(300);
@@ -111,14 +126,14 @@ public enum Attack {
           subscriptionId <= 500 && socket.isPresent() && attacker.hasTime();
           subscriptionId++) {
         socket.get().send(new Request.Open(subscriptionId, attacker.newStory(), Version.EMPTY));
-        attacker.pause(++opens > FREE_OPENS ? OPEN_GAP_MILLIS : 0);
+        attacker.pause(++opens > BURST_OPENS ? OPEN_GAP_MILLIS : 0);
       }
     }
   }
 
   private static void askForLongProofs(Attacker attacker) {
     String story = writeStory(attacker, 2_000_000);
-    for (int i = 0; i < CROWD; i++) {
+    for (int i = 0; i < CONNECTIONS; i++) {
       attacker.keepAsking("/api/stories/" + story + "/proof");
     }
     attacker.await(attacker::wasRefused);
@@ -131,7 +146,7 @@ public enum Attack {
     for (int nonce = 0; nonce < 80_000; nonce++) {
       counts.put(new Author("zz", nonce), 1);
     }
-    var open = new Request.Open(LINK, story, Version.of(counts));
+    var open = new Request.Open(SUBSCRIPTION_ID, story, Version.of(counts));
     for (int i = 0; i < 40 && attacker.hasTime(); i++) {
       attacker.signIn().ifPresent(socket -> socket.send(open));
       attacker.pause(50);
@@ -140,8 +155,8 @@ public enum Attack {
 
   private static void leaveEditsUnread(Attacker attacker) {
     String story = attacker.newStory();
-    gather(attacker, attacker::signInDeaf)
-        .forEach(socket -> socket.send(new Request.Open(LINK, story, Version.EMPTY)));
+    connectMany(attacker, attacker::signInWithoutReading)
+        .forEach(socket -> socket.send(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY)));
     attacker.pause(500);
     // Each of these is sent on whole, to every reader, in one turn of the node's core.
     Author author = attacker.newAuthor();
@@ -203,7 +218,8 @@ public enum Attack {
     attacker
         .open(story)
         .ifPresent(socket -> {
-          // More at once would be put off by a small node, and offering it again counts too.
+          // A small node would refuse more at once, and a second offer counts against the rate
+          // limit too.
           for (int from = 0; from < fields; from += 10) {
             var edits = new ArrayList<Edit>();
             while (edits.size() < 10) {
@@ -214,21 +230,21 @@ public enum Attack {
         });
     var target = new IdRange(attacker.newAuthor(), 0, fields);
     List<Edit> contradiction = List.of(new Edit.Delete(author, 0, null, target, false));
-    List<AttackSocket> crowd = gather(attacker, () -> attacker.open(story));
+    List<AttackSocket> sockets = connectMany(attacker, () -> attacker.open(story));
     int before = attacker.timesRefused();
     for (int round = 0; round < 5; round++) {
-      crowd.forEach(socket -> Attacker.offer(socket, contradiction));
+      sockets.forEach(socket -> Attacker.offer(socket, contradiction));
     }
-    attacker.await(() -> attacker.timesRefused() >= before + 5 * crowd.size());
+    attacker.await(() -> attacker.timesRefused() >= before + 5 * sockets.size());
   }
 
-  private static List<AttackSocket> gather(
+  private static List<AttackSocket> connectMany(
       Attacker attacker, Supplier<Optional<AttackSocket>> dial) {
-    var crowd = new ArrayList<AttackSocket>();
-    for (int i = 0; i < CROWD && attacker.hasTime(); i++) {
-      dial.get().ifPresent(crowd::add);
+    var sockets = new ArrayList<AttackSocket>();
+    for (int i = 0; i < CONNECTIONS && attacker.hasTime(); i++) {
+      dial.get().ifPresent(sockets::add);
     }
-    return crowd;
+    return sockets;
   }
 
   private static String writeStory(Attacker attacker, int characters) {

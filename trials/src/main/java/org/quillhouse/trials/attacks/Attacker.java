@@ -26,10 +26,10 @@ import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 
-/// One user's dealings with one node, for an [Attack] to use. It keeps all that it has got hold of
-/// until it is closed, and counts what it is told. One thread calls it, and any may close it.
+/// A hostile user's client for one node, which an [Attack] drives. It keeps every connection open
+/// until it is closed, and counts the node's refusals. One thread calls it, and any may close it.
 public final class Attacker implements AutoCloseable {
-  static final int LINK = 1;
+  static final int SUBSCRIPTION_ID = 1;
 
   final String user;
 
@@ -56,7 +56,7 @@ public final class Attacker implements AutoCloseable {
     endNanos = System.nanoTime() + time.toNanos();
   }
 
-  /// How often it was given each reason.
+  /// The number of refusals, by reason.
   public Map<String, Integer> refusals() {
     return new TreeMap<>(refusals);
   }
@@ -103,14 +103,14 @@ public final class Attacker implements AutoCloseable {
     }
   }
 
-  /// A welcomed connection, which reads nothing more.
-  Optional<AttackSocket> signInDeaf() {
+  /// A signed-in connection that reads nothing after the welcome.
+  Optional<AttackSocket> signInWithoutReading() {
     return connect()
         .filter(socket -> {
           try {
             socket.send(new Request.Hello(Protocol.PROTOCOL, token));
             Reply reply = socket.read();
-            hear(reply);
+            onReply(reply);
             if (reply instanceof Reply.Welcome) {
               return true;
             }
@@ -122,25 +122,25 @@ public final class Attacker implements AutoCloseable {
         });
   }
 
-  /// A welcomed connection. It reads all that comes, and never asks for more of a download.
+  /// A signed-in connection. It reads all that comes, and never asks for more of a download.
   Optional<AttackSocket> signIn() {
-    Optional<AttackSocket> socket = signInDeaf();
-    socket.ifPresent(it -> it.listen(this::hear));
+    Optional<AttackSocket> socket = signInWithoutReading();
+    socket.ifPresent(it -> it.listen(this::onReply));
     return socket;
   }
 
-  /// The same, with `story` open as [#LINK].
+  /// The same, with `story` open as [#SUBSCRIPTION_ID].
   Optional<AttackSocket> open(String story) {
     Optional<AttackSocket> socket = signIn();
-    socket.ifPresent(it -> it.send(new Request.Open(LINK, story, Version.EMPTY)));
+    socket.ifPresent(it -> it.send(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY)));
     return socket;
   }
 
   static void offer(AttackSocket socket, List<Edit> edits) {
-    socket.send(new Request.Offer(LINK, true, Batch.pack(edits)));
+    socket.send(new Request.Offer(SUBSCRIPTION_ID, true, Batch.pack(edits)));
   }
 
-  /// Offers until the last edit is saved, as patiently as an honest laptop.
+  /// Offers until the last edit is saved, and waits 500 ms after each refusal.
   void save(AttackSocket socket, List<Edit> edits) {
     Edit last = edits.getLast();
     BooleanSupplier saved = () -> savedByNonce.getOrDefault(last.author().nonce(), 0) >= last.end();
@@ -179,7 +179,7 @@ public final class Attacker implements AutoCloseable {
     sockets.forEach(AttackSocket::close);
   }
 
-  private void hear(Reply reply) {
+  private void onReply(Reply reply) {
     if (reply instanceof Reply.Refused refused) {
       count(refused.reason());
     } else if (reply instanceof Reply.Rejected rejected) {

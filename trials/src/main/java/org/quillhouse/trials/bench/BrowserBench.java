@@ -33,7 +33,7 @@ public final class BrowserBench extends ClusterBenchmark {
         var browser = new Chromium()) {
       String story = run.hotStory(0);
       String address = testbed.cluster().urls().getFirst() + "/stories/" + story;
-      String link = address + "#token=" + testbed.cluster().token(USER, "reporter");
+      String signInUrl = address + "#token=" + testbed.cluster().token(USER, "reporter");
       var reporter = new OfflineReporter(0);
       int offlineKeys = options.scaled(BigStory.OFFLINE_KEYS);
       reporter.typeOffline(testbed, run, offlineKeys);
@@ -42,7 +42,7 @@ public final class BrowserBench extends ClusterBenchmark {
       int seconds = OPENING_SECONDS + options.seconds + MERGING_SECONDS;
       run.begin(seconds + 2);
 
-      JsonNode first = browser.ask("open " + link);
+      JsonNode first = browser.ask("open " + signInUrl);
       run.sleepUntil(OPENING_SECONDS * 0.7);
       JsonNode again = browser.ask("open " + address);
       JsonNode steady = type(browser, options.seconds);
@@ -78,17 +78,18 @@ public final class BrowserBench extends ClusterBenchmark {
 
   private static void add(
       Measurements measurements, String label, JsonNode typed, @Nullable Double p99) {
-    LatencyHistogram waits = spread(typed.path("millis"));
-    measurements.add(label + "key to paint, median", "ms", waits.median());
-    measurements.atMost(label + "key to paint, p99", "ms", waits.p99(), p99);
-    measurements.atMost(label + "key to paint, worst", "ms", waits.worst(), 100.0);
-    measurements.add(label + "keys sent late, p99", "ms", spread(typed.path("lateMillis")).p99());
+    LatencyHistogram latencies = histogramOf(typed.path("millis"));
+    measurements.add(label + "key to paint, median", "ms", latencies.median());
+    measurements.atMost(label + "key to paint, p99", "ms", latencies.p99(), p99);
+    measurements.atMost(label + "key to paint, worst", "ms", latencies.worst(), 100.0);
+    measurements.add(
+        label + "keys sent late, p99", "ms", histogramOf(typed.path("lateMillis")).p99());
     measurements.atLeast(label + "people shown", "people", typed.path("people").asDouble(), null);
     measurements.atLeast(
         label + "the page's text grew by", "words", typed.path("words").asDouble(), null);
   }
 
-  private static LatencyHistogram spread(JsonNode millis) {
+  private static LatencyHistogram histogramOf(JsonNode millis) {
     var histogram = new LatencyHistogram();
     millis.forEach(wait -> histogram.add(Math.round(1000 * wait.asDouble())));
     return histogram;

@@ -14,9 +14,9 @@ import org.quillhouse.trials.bench.load.RunLatencies;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// `quillhouse bench capacity`. It doubles the laptops until a shift misses, and then halves the
-/// gap three times. Nodes that share a machine share its cores, so only separate machines can show
-/// what more nodes hold.
+/// `quillhouse bench capacity`. It doubles the laptops until a run misses the target, and then
+/// bisects three times. Nodes that share a machine share its cores, so only separate machines can
+/// show what more nodes hold.
 @Command(
     name = "capacity",
     description = "The most laptops that are held at a seen p99 of 100 ms, by the number of nodes.")
@@ -34,7 +34,7 @@ public final class CapacityBench extends ClusterBenchmark {
     YARDSTICK
   }
 
-  /// One shift of the search.
+  /// One run of the search. `held` says whether it met the target.
   record Attempt(int laptops, double seenP99, double lateP99, double serverCores, boolean held) {}
 
   @Option(

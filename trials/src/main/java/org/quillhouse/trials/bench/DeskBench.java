@@ -8,7 +8,7 @@ import org.quillhouse.trials.bench.load.LoadShape;
 import org.quillhouse.trials.bench.load.RunLatencies;
 import picocli.CommandLine.Command;
 
-/// `quillhouse bench desk`, the main job.
+/// `quillhouse bench desk`: save and delivery latency under the agency's usual full load.
 @Command(
     name = "desk",
     description = {
@@ -19,8 +19,8 @@ public final class DeskBench extends ClusterBenchmark {
   @Override
   public void run(Testbed testbed, Measurements measurements) {
     RunLatencies latencies = LoadRun.run(testbed, LoadShape.desk().scaled(options.scale));
-    latencies.addWaits(measurements, "hot story: ", true, 20.0);
-    latencies.addWaits(measurements, "other stories: ", false, 20.0);
+    latencies.addLatencies(measurements, "hot story: ", true, 20.0);
+    latencies.addLatencies(measurements, "other stories: ", false, 20.0);
     measurements.atMost("refusals", "", latencies.refusals(), 0.0);
     latencies.addCosts(measurements, "", 512.0);
   }

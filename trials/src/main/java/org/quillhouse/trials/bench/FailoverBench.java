@@ -12,7 +12,7 @@ import org.quillhouse.trials.bench.load.OutageRun.Fault;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// `quillhouse bench failover`.
+/// `quillhouse bench failover`: how long edits wait while a node or a rack fails. See [OutageRun].
 @Command(
     name = "failover",
     description = {

@@ -11,7 +11,7 @@ import org.quillhouse.trials.bench.load.RunLatencies;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// `quillhouse bench hot`.
+/// `quillhouse bench hot`: save and delivery latency with 150 typists in one story.
 @Command(name = "hot", description = "150 typists at 4.5 keys a second in the big story.")
 public final class HotStoryBench extends ClusterBenchmark {
   enum Where {
@@ -31,7 +31,7 @@ public final class HotStoryBench extends ClusterBenchmark {
       RunLatencies latencies =
           LoadRun.run(testbed, LoadShape.hot(where == Where.TALLY).scaled(options.scale));
       String label = where.name().toLowerCase(Locale.ROOT) + ": ";
-      latencies.addWaits(measurements, label, true, 20.0);
+      latencies.addLatencies(measurements, label, true, 20.0);
       measurements.add(label + "refusals", "", latencies.refusals());
       latencies.addCosts(measurements, label, null);
     }

@@ -20,7 +20,7 @@ import org.quillhouse.trials.bench.harness.LatencyHistogram;
 import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.ResourceUsage;
 import org.quillhouse.trials.bench.harness.Testbed;
-import org.quillhouse.trials.bench.load.HotStory;
+import org.quillhouse.trials.bench.load.HotStoryWriter;
 import org.quillhouse.trials.bench.text.BigStory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.history.Sha256;
@@ -28,7 +28,8 @@ import picocli.CommandLine.Command;
 import tools.jackson.databind.JsonNode;
 
 /// `quillhouse bench beside`. One laptop types steadily into the big story, on one of its homes.
-/// Each second that same node is given a chore, of one kind after another.
+/// Once a second that node is also given a job, such as a sign-off or a story list, and the
+/// benchmark measures what this does to save latency.
 @Command(name = "beside", description = "Keys in the big story while it is signed off and indexed.")
 public final class InterferenceBench extends ClusterBenchmark {
   private static final int KEY_NANOS = 10_000_000;
@@ -44,16 +45,16 @@ public final class InterferenceBench extends ClusterBenchmark {
     testbed.beginRun();
     String id = testbed.story("big");
     testbed.say("typing the story");
-    new HotStory(testbed, id, options.scaled(BigStory.CHARACTERS)).typeTheRest();
-    var desk = new Desk(testbed, id);
-    desk.typeBeside(() -> {}, options.warmUpSeconds, new Measurements(), "");
-    desk.typeBeside(() -> {}, options.seconds, measurements, "nothing else");
-    desk.typeBeside(desk::signOffAndFetch, options.seconds, measurements, "signing off");
-    desk.typeBeside(desk::list, options.seconds, measurements, "the desk open");
-    desk.finish();
+    new HotStoryWriter(testbed, id, options.scaled(BigStory.CHARACTERS)).typeTheRest();
+    var clients = new Clients(testbed, id);
+    clients.typeBeside(() -> {}, options.warmUpSeconds, new Measurements(), "");
+    clients.typeBeside(() -> {}, options.seconds, measurements, "nothing else");
+    clients.typeBeside(clients::signOffAndFetch, options.seconds, measurements, "signing off");
+    clients.typeBeside(clients::list, options.seconds, measurements, "the desk open");
+    clients.finish();
   }
 
-  private static final class Desk implements LaptopListener {
+  private static final class Clients implements LaptopListener {
     private final Testbed testbed;
     private final Node node;
     private final String token;
@@ -65,7 +66,7 @@ public final class InterferenceBench extends ClusterBenchmark {
     private final ConcurrentNavigableMap<Long, Long> typedAtNanos = new ConcurrentSkipListMap<>();
     private volatile LatencyHistogram saves = new LatencyHistogram();
 
-    Desk(Testbed testbed, String id) {
+    Clients(Testbed testbed, String id) {
       this.testbed = testbed;
       node = testbed.cluster().homes(id).getFirst();
       token = testbed.cluster().token("eve", "editor");
@@ -84,9 +85,9 @@ public final class InterferenceBench extends ClusterBenchmark {
       saved.clear();
     }
 
-    void typeBeside(Runnable chore, int seconds, Measurements measurements, String label) {
+    void typeBeside(Runnable job, int seconds, Measurements measurements, String label) {
       saves = new LatencyHistogram();
-      var chores = new LatencyHistogram();
+      var jobTimes = new LatencyHistogram();
       ResourceUsage before = ResourceUsage.read(testbed.cluster());
       long began = System.nanoTime();
       long end = began + seconds * 1_000_000_000L;
@@ -94,8 +95,8 @@ public final class InterferenceBench extends ClusterBenchmark {
       for (long due = began; due - end < 0 && keys.isAlive(); due += 1_000_000_000) {
         BoundedWaits.sleepUntil(due);
         long asked = System.nanoTime();
-        chore.run();
-        chores.add((System.nanoTime() - asked) / 1000);
+        job.run();
+        jobTimes.add((System.nanoTime() - asked) / 1000);
       }
       BoundedWaits.until(() -> !keys.isAlive() && typedAtNanos.isEmpty(), 60, "a key is not saved");
       ResourceUsage.Load load =
@@ -106,7 +107,7 @@ public final class InterferenceBench extends ClusterBenchmark {
       measurements.add(label + ": saved median", "ms", saves.median());
       measurements.atMost(label + ": saved p99", "ms", saves.p99(), 20.0);
       measurements.add(label + ": saved worst", "ms", saves.worst());
-      measurements.add(label + ": the chore, median", "ms", chores.median());
+      measurements.add(label + ": the chore, median", "ms", jobTimes.median());
       measurements.add(label + ": the node's CPU", "cores", load.cores());
       measurements.atMost(label + ": the node's memory", "MB", load.residentMegabytes(), 512.0);
     }
@@ -138,9 +139,9 @@ public final class InterferenceBench extends ClusterBenchmark {
               to,
               "sha256",
               Sha256.of(words));
-      var approval = Map.of("kind", "release", "signedAt", Instant.now(), "words", named);
+      var signOffRequest = Map.of("kind", "release", "signedAt", Instant.now(), "words", named);
       String path = "/api/stories/" + read.id() + "/sign-offs";
-      String signOff = testbed.post(node, path, approval, token).join().path("id").asString();
+      String signOff = testbed.post(node, path, signOffRequest, token).join().path("id").asString();
       JsonNode item = testbed.get(node, path + "/" + signOff + "/ninjs", token).join();
       if (!item.at("/bodies/0/value").asString().equals(words)) {
         throw new BenchFailure("the wire got other words than were signed off");

@@ -13,7 +13,7 @@ import org.quillhouse.trials.bench.harness.ClusterBenchmark;
 import org.quillhouse.trials.bench.harness.LatencyHistogram;
 import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.Testbed;
-import org.quillhouse.trials.bench.load.HotStory;
+import org.quillhouse.trials.bench.load.HotStoryWriter;
 import org.quillhouse.trials.bench.text.BigStory;
 import picocli.CommandLine.Command;
 
@@ -28,7 +28,7 @@ public final class OpenBench extends ClusterBenchmark {
   private static final int ALONE = 10;
   private static final int CROWD = 600;
 
-  record Waited(List<Double> millis) {}
+  record Latencies(List<Double> millis) {}
 
   private record Opened(Laptop laptop, Story story, double millis) {}
 
@@ -39,8 +39,8 @@ public final class OpenBench extends ClusterBenchmark {
     String big = testbed.story("big");
     if (testbed.barrier().isLeader()) {
       testbed.say("typing the stories");
-      new HotStory(testbed, ordinary, ORDINARY_CHARACTERS).typeTheRest();
-      new HotStory(testbed, big, options.scaled(BigStory.CHARACTERS)).typeTheRest();
+      new HotStoryWriter(testbed, ordinary, ORDINARY_CHARACTERS).typeTheRest();
+      new HotStoryWriter(testbed, big, options.scaled(BigStory.CHARACTERS)).typeTheRest();
     }
     add(measurements, "an ordinary story", open(testbed, ordinary, ALONE, 1), 100);
     add(measurements, "the big story", open(testbed, big, ALONE, 1), 500);
@@ -50,9 +50,9 @@ public final class OpenBench extends ClusterBenchmark {
   }
 
   private static void add(
-      Measurements measurements, String what, LatencyHistogram waits, double target) {
-    measurements.atMost(what + ", median of 10", "ms", waits.median(), target);
-    measurements.add(what + ", worst of them", "ms", waits.worst());
+      Measurements measurements, String what, LatencyHistogram latencies, double target) {
+    measurements.atMost(what + ", median of 10", "ms", latencies.median(), target);
+    measurements.add(what + ", worst of them", "ms", latencies.worst());
   }
 
   private static LatencyHistogram open(Testbed testbed, String story, int count, int atOnce) {
@@ -70,16 +70,16 @@ public final class OpenBench extends ClusterBenchmark {
             mine,
             atOnce,
             i -> open(testbed, story, i, atOnce == 1 ? System.nanoTime() : togetherNanos));
-    var waits = new LatencyHistogram();
+    var latencies = new LatencyHistogram();
     barrier
-        .gather(new Waited(opened.stream().map(Opened::millis).toList()), Waited.class)
-        .forEach(part -> part.millis().forEach(millis -> waits.add((long) (1000 * millis))));
+        .gather(new Latencies(opened.stream().map(Opened::millis).toList()), Latencies.class)
+        .forEach(part -> part.millis().forEach(millis -> latencies.add((long) (1000 * millis))));
     barrier.awaitOthers();
     var answerCheck = new AnswerCheck(testbed);
     opened.forEach(one -> answerCheck.expectEqual(one.story()));
     answerCheck.checkAll();
     BoundedWaits.forEach(opened, CROWD, one -> one.laptop().stop().thenApply(_ -> true));
-    return waits;
+    return latencies;
   }
 
   private static CompletableFuture<Opened> open(

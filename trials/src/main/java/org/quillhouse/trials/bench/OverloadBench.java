@@ -17,7 +17,8 @@ import org.quillhouse.trials.bench.load.RunLatencies;
 import org.quillhouse.trials.bench.text.ProseGenerator;
 import picocli.CommandLine.Command;
 
-/// `quillhouse bench overload`. The feed runs in the leading part.
+/// `quillhouse bench overload`: whether an overloaded story and a runaway robot slow the other
+/// stories. The robot runs in part 1.
 @Command(
     name = "overload",
     description = {
@@ -32,31 +33,31 @@ public final class OverloadBench extends ClusterBenchmark {
             new LoadShape.Hot(1, 20_000_000, 1_500, 0, false), LoadShape.desk().ordinary());
     try (var run = new LoadRun(testbed, shape.scaled(options.scale))) {
       run.arrive();
-      var feed = new Feed(testbed);
+      var robot = new RunawayRobot(testbed);
       run.begin(options.seconds);
       while (testbed.barrier().isLeader() && run.second() < options.seconds) {
-        feed.push();
+        robot.push();
       }
-      long fed = feed.savedCharacters();
+      long fed = robot.savedCharacters();
       RunLatencies latencies = run.end();
-      feed.finish(run.answerCheck());
+      robot.finish(run.answerCheck());
       run.answerCheck().checkAll();
-      RunLatencies.Waited others = latencies.of(key -> !key.hot());
+      RunLatencies.Latencies others = latencies.of(key -> !key.hot());
       measurements.atMost("other stories: saved p99", "ms", others.saved().p99(), 100.0);
       measurements.atMost("other stories: seen p99", "ms", others.seen().p99(), 100.0);
-      latencies.addWaits(measurements, "the overloaded story: ", true, null);
+      latencies.addLatencies(measurements, "the overloaded story: ", true, null);
       measurements.add("the feed: saved", "chars/s", (double) fed / options.seconds);
       measurements.add(
-          "retryable refusals", "", latencies.retryableRefusals() + feed.retryable.get());
+          "retryable refusals", "", latencies.retryableRefusals() + robot.retryable.get());
       measurements.atMost(
-          "other refusals", "", latencies.otherRefusals() + feed.permanent.get(), 0.0);
+          "other refusals", "", latencies.otherRefusals() + robot.permanent.get(), 0.0);
       latencies.addCosts(measurements, "", 512.0);
     }
   }
 
   /// A robot that pastes as fast as its laptop lets it. Only its own memory stops it: it keeps at
   /// most a few stories ahead of what is saved.
-  private static final class Feed implements LaptopListener {
+  private static final class RunawayRobot implements LaptopListener {
     private static final String USER = "feed";
     private static final int PASTE_CHARACTERS = 10_000;
     private static final int PASTES_A_STORY = 200;
@@ -70,7 +71,7 @@ public final class OverloadBench extends ClusterBenchmark {
     private final AtomicInteger retryable = new AtomicInteger();
     private final AtomicInteger permanent = new AtomicInteger();
 
-    Feed(Testbed testbed) {
+    RunawayRobot(Testbed testbed) {
       this.testbed = testbed;
       laptop = testbed.start(USER, 0, this).join();
       text = new ProseGenerator(testbed.random(USER)).next(PASTES_A_STORY * PASTE_CHARACTERS);

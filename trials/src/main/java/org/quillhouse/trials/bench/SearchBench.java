@@ -62,8 +62,8 @@ public final class SearchBench extends ClusterBenchmark {
     }
   }
 
-  /// @param fits whether a story of the archive may be in the answer
-  private record Query(String parameters, IntPredicate fits) {}
+  /// @param matches whether the old story with this number may be in the answer
+  private record Query(String parameters, IntPredicate matches) {}
 
   @Option(names = "--stories", description = "How many to write first (default: 1,000,000).")
   int stories = 1_000_000;
@@ -228,7 +228,7 @@ public final class SearchBench extends ClusterBenchmark {
     };
   }
 
-  /// An answer has only stories that fit, latest first. Unless it says that it is partial, it
+  /// An answer has only stories that match, latest first. Unless it says that it is partial, it
   /// leaves out none of the latest [#SCANNED], nor `source`, except to keep to its limit.
   private void check(Query query, int limit, int source, SearchResult result) {
     List<Integer> found =
@@ -240,10 +240,10 @@ public final class SearchBench extends ClusterBenchmark {
     boolean right =
         result.stories().size() <= limit
             && found.equals(found.stream().distinct().sorted(Comparator.reverseOrder()).toList())
-            && found.stream().allMatch(number -> number >= 0 && query.fits().test(number))
+            && found.stream().allMatch(number -> number >= 0 && query.matches().test(number))
             && (result.partial()
                 || Stream.concat(Stream.of(source), latest.keySet().stream())
-                    .filter(number -> number >= oldest && query.fits().test(number))
+                    .filter(number -> number >= oldest && query.matches().test(number))
                     .allMatch(found::contains));
     if (!right) {
       throw new BenchFailure("the answer to " + query.parameters() + " is wrong: " + result);

@@ -18,7 +18,7 @@ import org.quillhouse.trials.bench.harness.LatencyHistogram;
 import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.Testbed;
 import org.quillhouse.trials.bench.load.BenchLaptop;
-import org.quillhouse.trials.bench.load.HotStory;
+import org.quillhouse.trials.bench.load.HotStoryWriter;
 import org.quillhouse.trials.bench.load.LoadShape;
 import org.quillhouse.trials.bench.load.RunLatencies;
 import org.quillhouse.trials.bench.load.RunRecording;
@@ -28,8 +28,8 @@ import org.quillhouse.trials.bench.text.BigStory;
 import picocli.CommandLine.Command;
 
 /// `quillhouse bench train`: one reporter on a [SlowLinkProxy]. The payload of a keystroke is all
-/// that the laptop and its node said to each other, heartbeats and reconnecting included, over the
-/// keys typed.
+/// that the laptop and its node sent each other, heartbeats and reconnecting included, divided by
+/// the keys typed.
 @Command(
     name = "train",
     description = "300 ms round trip, 1 Mbit/s, 2%% loss, dropping every minute (types for 120 s).")
@@ -46,37 +46,38 @@ public final class SlowLinkBench extends ClusterBenchmark {
     }
     testbed.beginRun();
     var benchLaptop = new BenchLaptop(0, false);
-    try (var line =
+    try (var proxy =
         new SlowLinkProxy(testbed.cluster().urls().getFirst(), testbed.random("line"))) {
       String token = testbed.optionsFor(benchLaptop.user(), 0).token();
-      var onTheTrain = LaptopOptions.of(token, List.of(line.url())).onlyThose();
-      download(testbed, line, onTheTrain, measurements);
-      type(testbed, line, onTheTrain, benchLaptop, measurements);
+      var viaProxy = LaptopOptions.of(token, List.of(proxy.url())).onlyThose();
+      download(testbed, proxy, viaProxy, measurements);
+      type(testbed, proxy, viaProxy, benchLaptop, measurements);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private void download(
-      Testbed testbed, SlowLinkProxy line, LaptopOptions onTheTrain, Measurements measurements) {
+      Testbed testbed, SlowLinkProxy proxy, LaptopOptions viaProxy, Measurements measurements) {
     testbed.say("typing the big story");
-    new HotStory(testbed, testbed.story("big"), options.scaled(BigStory.CHARACTERS)).typeTheRest();
+    new HotStoryWriter(testbed, testbed.story("big"), options.scaled(BigStory.CHARACTERS))
+        .typeTheRest();
     long whole = 0;
     for (boolean broken : List.of(false, true)) {
       testbed.say(broken ? "downloading it with a break half way" : "downloading it");
-      long before = line.payloadDown();
+      long before = proxy.payloadDown();
       long beganNanos = System.nanoTime();
-      Laptop laptop =
-          testbed.start(testbed.newFolder(), onTheTrain, new LaptopListener() {}).join();
+      Laptop laptop = testbed.start(testbed.newFolder(), viaProxy, new LaptopListener() {}).join();
       var opening = laptop.open(testbed.story("big")).orTimeout(5, TimeUnit.MINUTES);
       if (broken) {
         long half = before + whole / 2;
-        BoundedWaits.until(() -> line.payloadDown() >= half, 300, "half of the story has not come");
-        line.drop();
+        BoundedWaits.until(
+            () -> proxy.payloadDown() >= half, 300, "half of the story has not come");
+        proxy.drop();
       }
       Story story = opening.join();
       double seconds = (System.nanoTime() - beganNanos) / 1e9;
-      long bytes = line.payloadDown() - before;
+      long bytes = proxy.payloadDown() - before;
       var answerCheck = new AnswerCheck(testbed);
       answerCheck.expectEqual(story);
       answerCheck.checkAll();
@@ -98,32 +99,32 @@ public final class SlowLinkBench extends ClusterBenchmark {
 
   private static void type(
       Testbed testbed,
-      SlowLinkProxy line,
-      LaptopOptions onTheTrain,
+      SlowLinkProxy proxy,
+      LaptopOptions viaProxy,
       BenchLaptop benchLaptop,
       Measurements measurements) {
     testbed.say("typing for " + MINUTES + " minutes");
-    benchLaptop.take(
-        testbed.start(testbed.newFolder(), onTheTrain, benchLaptop).join(), new SeenTimes());
+    benchLaptop.attach(
+        testbed.start(testbed.newFolder(), viaProxy, benchLaptop).join(), new SeenTimes());
     benchLaptop.ask(() -> benchLaptop.moveTo(testbed.story("dispatch"))).join().join();
     var typist =
         new Typist(benchLaptop, testbed.random("typist"), LoadShape.HOT_KEYS_A_SECOND, false, null);
-    long up = line.payloadUp();
-    long down = line.payloadDown();
+    long up = proxy.payloadUp();
+    long down = proxy.payloadDown();
     long fromNanos = System.nanoTime();
     long toNanos = fromNanos + TimeUnit.MINUTES.toNanos(MINUTES);
     benchLaptop.laptop().thread().execute(() -> typist.work(fromNanos, toNanos));
     for (int minute = 0; minute < MINUTES; minute++) {
       BoundedWaits.sleepUntil(fromNanos + TimeUnit.SECONDS.toNanos(60L * minute + 30));
-      line.drop();
+      proxy.drop();
     }
     BoundedWaits.sleepUntil(toNanos);
     BoundedWaits.until(
         () -> benchLaptop.ask(() -> typist.isDone() && benchLaptop.isAllSaved()).join(),
         60,
         "keys are unsaved");
-    up = line.payloadUp() - up;
-    down = line.payloadDown() - down;
+    up = proxy.payloadUp() - up;
+    down = proxy.payloadDown() - down;
     RunRecording recording =
         benchLaptop.ask(() -> benchLaptop.export(nanos -> (nanos - fromNanos) / 1000)).join();
     var latencies =

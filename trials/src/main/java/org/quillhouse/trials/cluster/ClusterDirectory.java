@@ -28,8 +28,8 @@ import org.quillhouse.sync.UserRole;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// A cluster as seen by whoever has the folder that `init` wrote: its nodes, tokens for it, and its
-/// HTTP API. The nodes may run anywhere. Any thread may call it.
+/// An operator's client for the cluster that `init` described in a folder: its nodes, tokens for
+/// it, and its HTTP API. The nodes may run anywhere. Any thread may call it.
 public class ClusterDirectory implements AutoCloseable {
   private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);

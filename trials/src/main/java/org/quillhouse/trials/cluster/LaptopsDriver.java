@@ -35,7 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class LaptopsDriver implements AutoCloseable {
   private static final long TIMEOUT_SECONDS = 120;
 
-  private record Copy(String laptop, String story) {}
+  private record LaptopStory(String laptop, String story) {}
 
   private record Pending(CompletableFuture<JsonNode> reply, Consumer<JsonNode> inOrder) {}
 
@@ -45,7 +45,7 @@ public final class LaptopsDriver implements AutoCloseable {
   private final Thread reader;
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
-  private final Map<Copy, Long> saved = new HashMap<>();
+  private final Map<LaptopStory, Long> saved = new HashMap<>();
   private volatile @Nullable RuntimeException ended;
 
   /// Starts the process for a cluster, with the laptops' state in `dir`, and ignores events.
@@ -119,7 +119,7 @@ public final class LaptopsDriver implements AutoCloseable {
   /// The highest edit that this process has reported saved, or 0.
   public long savedEdit(String laptop, String story) {
     synchronized (saved) {
-      return saved.getOrDefault(new Copy(laptop, story), 0L);
+      return saved.getOrDefault(new LaptopStory(laptop, story), 0L);
     }
   }
 
@@ -189,9 +189,9 @@ public final class LaptopsDriver implements AutoCloseable {
     }
     events.accept(line);
     if (line.path("event").asString().equals("saved")) {
-      var copy = new Copy(line.path("laptop").asString(), line.path("story").asString());
+      var key = new LaptopStory(line.path("laptop").asString(), line.path("story").asString());
       synchronized (saved) {
-        saved.merge(copy, line.path("edit").asLong(), Math::max);
+        saved.merge(key, line.path("edit").asLong(), Math::max);
         saved.notifyAll();
       }
     }

@@ -12,8 +12,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /// Ten free TCP ports, below the range from which the kernel picks, kept until closed.
 ///
-/// The claim is a UDP socket on the first port: other trials on this machine see it even while the
-/// node is down, and it goes with its process.
+/// The claim is a UDP socket on the first port: other test processes on this machine see it even
+/// while the node is down, and it goes with its process.
 public final class PortBlock implements AutoCloseable {
   private static final int SIZE = 10;
   private static final int LOWEST = 26_000;

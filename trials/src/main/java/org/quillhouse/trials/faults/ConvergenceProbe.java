@@ -28,15 +28,15 @@ import org.quillhouse.trials.faults.workload.Journalist;
 import org.quillhouse.trials.faults.workload.Workload;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Once faults are healed and the desk is quiet, waits five seconds and then looks at every copy of
-/// each story, again and again until they match.
+/// Records whether all replicas of each story match five seconds after the faults are healed and
+/// the load is paused. It asks again, for up to a minute, about any story that does not match.
 ///
-/// It asks each home for its own copy and each laptop for its digest, neither of which starts any
-/// repair. Each says when it last changed, so it does not matter how long the looking takes. Only
-/// after all that does it read the saved texts, as one more copy each, and then the feed.
+/// It asks each home for its local text and each laptop for its digest, neither of which starts a
+/// repair. Each also reports when it last changed, so a slow probe does not change the verdict.
+/// Only then does it make quorum reads, which could start a repair, and read the feed.
 final class ConvergenceProbe {
   /// @param changedMicros null if the holder has no copy, or gave none
-  private record Copy(String digest, @Nullable Long changedMicros) {}
+  private record ReplicaDigest(String digest, @Nullable Long changedMicros) {}
 
   private static final double FIRST_SECONDS = 5;
 
@@ -123,13 +123,14 @@ final class ConvergenceProbe {
     }
   }
 
-  /// Whether the story is saved and its copies match. Such a look goes on record in [#confirm].
+  /// Whether the story is saved and its copies match. A matching look is recorded later, by
+  /// [#confirm].
   private boolean look(TrackedStory story) {
     long sentMicros = recorder.nowMicros();
     boolean saved = story.isSaved();
-    Map<String, CompletableFuture<Copy>> asked = new TreeMap<>();
+    Map<String, CompletableFuture<ReplicaDigest>> asked = new TreeMap<>();
     for (Journalist journalist : openOn.getOrDefault(story, List.of())) {
-      asked.put(journalist.seat().laptop(), copyOn(journalist, story));
+      asked.put(journalist.assignment().laptop(), digestOn(journalist, story));
     }
     Node node = nextNode();
     String path = "/api/stories/" + story.id();
@@ -140,20 +141,21 @@ final class ConvergenceProbe {
             home.asString(),
             cluster
                 .get(cluster.node(home.asString()), path + "/text?copy=local")
-                .thenApply(this::copyIn));
+                .thenApply(this::digestIn));
       }
     } else {
       asked.put(
           node.name(),
-          CompletableFuture.completedFuture(new Copy("no homes: " + homes.status(), null)));
+          CompletableFuture.completedFuture(
+              new ReplicaDigest("no homes: " + homes.status(), null)));
     }
     Map<String, String> copies = new TreeMap<>();
     Map<String, Long> changedMicros = new TreeMap<>();
     asked.forEach((holder, answer) -> {
-      Copy copy = answer.join();
-      copies.put(holder, copy.digest());
-      if (copy.changedMicros() != null) {
-        changedMicros.put(holder, copy.changedMicros());
+      ReplicaDigest replica = answer.join();
+      copies.put(holder, replica.digest());
+      if (replica.changedMicros() != null) {
+        changedMicros.put(holder, replica.changedMicros());
       }
     });
     var look =
@@ -166,8 +168,8 @@ final class ConvergenceProbe {
     return false;
   }
 
-  /// Copies that match each other could all be behind, so they are held against the saved text. A
-  /// 503 here is on record and fails the run. The read is repeated only so that the run can go on.
+  /// Replicas that match each other could all be behind, so they are compared with a quorum read. A
+  /// 503 here is recorded and fails the run. The read is retried only so that the run can go on.
   private void confirm(TrackedStory story) {
     for (HistoryEntry.Look look = matched.remove(story);
         look != null;
@@ -196,32 +198,32 @@ final class ConvergenceProbe {
     return copies.values().stream().distinct().count() == 1;
   }
 
-  private CompletableFuture<Copy> copyOn(Journalist journalist, TrackedStory story) {
+  private CompletableFuture<ReplicaDigest> digestOn(Journalist journalist, TrackedStory story) {
     return journalist
         .send("digest", "story", story.id(), "since", true)
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .handle((reply, _) ->
             reply == null || reply.has("error")
-                ? new Copy(reply == null ? "no reply" : "error", null)
-                : new Copy(
+                ? new ReplicaDigest(reply == null ? "no reply" : "error", null)
+                : new ReplicaDigest(
                     reply.path("sha256").asString(),
                     micros(reply.path("unchangedSince").asString())));
   }
 
-  private Copy copyIn(Answer answer) {
-    return new Copy(
+  private ReplicaDigest digestIn(Answer answer) {
+    return new ReplicaDigest(
         digest(answer.status(), answer.body()),
         answer.status() == 200
             ? micros(answer.headers().firstValue("Unchanged-Since").orElseThrow())
             : null);
   }
 
-  /// Holders count whole milliseconds, so this is the end of that one.
+  /// Nodes and laptops report whole milliseconds, so this takes the end of that millisecond.
   private long micros(String time) {
     return recorder.microsAt(Instant.parse(time).plusMillis(1));
   }
 
-  /// A story that has no edit yet is no story to a node, and an empty one to a laptop.
+  /// A story with no edits is a 404 on a node and an empty text on a laptop. The two must match.
   private static String digest(int status, String body) {
     return status == 200 ? Sha256.of(body) : status == 404 ? Sha256.of("") : "status " + status;
   }

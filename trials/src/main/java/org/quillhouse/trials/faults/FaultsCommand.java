@@ -38,8 +38,9 @@ import picocli.CommandLine.Spec;
 
 /// `quillhouse faults`: a whole fault run on this machine.
 ///
-/// Each round is one kind of fault under load, then healing, then a quiet in which all copies must
-/// come to match. A seed repeats the order of the faults and each person's choices, not the timing.
+/// Each round is one kind of fault under load, then healing, then a quiet period in which all
+/// copies must come to match. A seed repeats the order of the faults and each person's choices, not
+/// the timing.
 @Command(
     name = "faults",
     description = "Runs real nodes under a desk's load, does them harm, and checks every promise.",
@@ -150,7 +151,7 @@ public final class FaultsCommand implements Callable<Integer> {
         new Nemesis(
             new FaultContext(workload, recorder, new Random(shape.seed), seconds), machines);
     workload.open();
-    workload.hush();
+    workload.pause();
     new ConvergenceProbe(machines.cluster(), workload, recorder, 0).run();
     for (int round = 0; round < rounds.size(); round++) {
       Fault fault = rounds.get(round);
@@ -163,7 +164,7 @@ public final class FaultsCommand implements Callable<Integer> {
       recorder.note("== " + fault);
       workload.resume();
       nemesis.inflict(fault);
-      workload.hush();
+      workload.pause();
       if (workload.stories().hot().isUsedUp()) {
         System.out.println("NOT TESTED, for want of code points: the hot story in " + fault);
       }

@@ -25,13 +25,14 @@ import picocli.CommandLine.Spec;
 /// `quillhouse faults load`: the load and the record, for a cluster whose faults come from outside.
 ///
 /// To test fsync, cut the power of every node shortly before the load ends, and start them only
-/// after it has. No laptop is then left to make good a loss.
+/// after it has. No laptop is then left to hide a loss by sending its edits again.
 ///
-/// It ends by killing its laptops in mid-word, with nothing flushed. So a power cut of its own
-/// machine in the next seconds is one in mid-word, and `--resume` then shows what they kept.
+/// It ends by killing its laptops while they type, with nothing flushed. So cutting the power of
+/// its own machine in the next seconds tests the laptops' fsync, and `--resume` then shows what
+/// they kept.
 ///
-/// Whoever has healed a fault creates the file `DIR/healed`. The desk falls quiet as soon as every
-/// node listens, and deletes the file when it has seen how long the copies took to match.
+/// Whoever has healed a fault creates the file `DIR/healed`. The load pauses as soon as every node
+/// listens, and deletes the file when it has seen how long the copies took to match.
 @Command(
     name = "load",
     description =
@@ -94,7 +95,7 @@ final class LoadCommand implements Callable<Integer> {
       }
       play(new FaultContext(workload, recorder, new Random(shape.seed), ROUND_SECONDS));
       if (settle) {
-        rollCall(workload, recorder, 0);
+        probeConvergence(workload, recorder, 0);
       }
       recorder.note("the load has ended");
     }
@@ -102,7 +103,7 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   private void play(FaultContext context) throws IOException {
-    Workload workload = context.desk();
+    Workload workload = context.workload();
     Recorder recorder = context.recorder();
     long endMicros = recorder.after(seconds);
     long lastQuietMicros = recorder.nowMicros();
@@ -123,7 +124,7 @@ final class LoadCommand implements Callable<Integer> {
         recorder.sleep(0.02);
       }
       if (Files.exists(dir.resolve(HEALED))) {
-        rollCall(workload, recorder, lastQuietMicros);
+        probeConvergence(workload, recorder, lastQuietMicros);
         lastQuietMicros = recorder.nowMicros();
         Files.delete(dir.resolve(HEALED));
         workload.resume();
@@ -131,12 +132,13 @@ final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private static void rollCall(Workload workload, Recorder recorder, long editedSinceMicros) {
+  private static void probeConvergence(
+      Workload workload, Recorder recorder, long editedSinceMicros) {
     ClusterDirectory cluster = workload.cluster();
     cluster.reload();
     cluster.nodes().forEach(cluster::awaitListening);
-    workload.awaitSeated();
-    workload.hush();
+    workload.awaitReady();
+    workload.pause();
     new ConvergenceProbe(cluster, workload, recorder, editedSinceMicros).run();
   }
 }

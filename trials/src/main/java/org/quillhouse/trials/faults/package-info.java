@@ -1,5 +1,7 @@
-/// `quillhouse faults`: real nodes and laptops under a desk's load, while things go wrong.
+/// `quillhouse faults`: tests in the style of Jepsen, on real nodes and laptops.
 ///
-/// This package sees the product only as a customer does: through its commands, HTTP and the
-/// laptops' JSON lines. It makes the record, and `check` judges it.
+/// Start at [FaultsCommand]. `workload` makes the load, `nemesis` injects faults, and `rig` records
+/// all that clients send and get back. `check` then judges that *record* against
+/// `docs/promises.md`. Each round ends in a *quiet period*, with the faults healed and the load
+/// paused, in which all replicas must match within five seconds. `FaultRunTest` makes a small run.
 package org.quillhouse.trials.faults;

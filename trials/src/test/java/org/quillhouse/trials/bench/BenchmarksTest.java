@@ -57,7 +57,7 @@ final class BenchmarksTest {
   }
 
   @Test
-  void theAuditCatchesASavedKeyThatIsMissing(@TempDir Path scratch) throws IOException {
+  void theAnswerCheckCatchesASavedKeyThatIsMissing(@TempDir Path scratch) throws IOException {
     var options = new BenchOptions();
     options.dir = cluster.dir();
     options.scratch = scratch;
@@ -86,11 +86,12 @@ final class BenchmarksTest {
         new RunRecording(
             List.of(), List.of(new RunRecording.Seen(ana, at(1_900))), List.of(), 0, 0, 0, 0);
 
-    var waited =
+    var latencies =
         new RunLatencies(List.of(near, far), 0, 1, HardwareBaseline.of(List.of()), List.of())
             .of(_ -> true);
 
-    assertThat(List.of(waited.late().worst(), waited.saved().worst(), waited.seen().worst()))
+    assertThat(
+            List.of(latencies.late().worst(), latencies.saved().worst(), latencies.seen().worst()))
         .containsExactly(0.4, 0.5, 0.9);
   }
 

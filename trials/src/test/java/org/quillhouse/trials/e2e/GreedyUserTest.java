@@ -82,7 +82,7 @@ final class GreedyUserTest {
 
   @Test
   void idleConnectionsLeaveSeatsForOthers() {
-    assertThat(attack(Attack.EVERY_SEAT, target).refusals())
+    assertThat(attack(Attack.ALL_CONNECTIONS, target).refusals())
         .containsOnlyKeys("this user has too many connections to this node");
   }
 
@@ -95,7 +95,7 @@ final class GreedyUserTest {
 
   @Test
   void othersAreShownOnlyAFewOfAUsersWindows() throws IOException {
-    attack(Attack.CROWDED_ROOM, target);
+    attack(Attack.PRESENCE_FLOOD, target);
 
     try (var watcher =
         RawSocket.reading(cluster.node("n2"), cluster.token("ben", "reader"), BUSY)) {

@@ -22,12 +22,12 @@ public final class AnswerCheck {
   private static final long TIMEOUT_SECONDS = 60;
 
   /// A story as it ought to be everywhere.
-  private record Truth(String id, Version version, String text, List<Node> homes) {}
+  private record Expected(String id, Version version, String text, List<Node> homes) {}
 
   private final Testbed testbed;
   private final Map<String, Map<String, Integer>> savedSteps = new TreeMap<>();
   private final List<Story> copies = new ArrayList<>();
-  private final Map<String, Truth> truths = new HashMap<>();
+  private final Map<String, Expected> expectedByStory = new HashMap<>();
 
   public AnswerCheck(Testbed testbed) {
     this.testbed = testbed;
@@ -51,7 +51,7 @@ public final class AnswerCheck {
     testbed.say("checking %,d copies of %,d stories".formatted(copies.size(), savedSteps.size()));
     Laptop auditor = testbed.start(USER, 0, new LaptopListener() {}).join();
     BoundedWaits.inParallel(savedSteps.keySet(), AT_ONCE, id -> fetch(auditor, id))
-        .forEach(truth -> truths.put(truth.id(), truth));
+        .forEach(expected -> expectedByStory.put(expected.id(), expected));
     auditor.stop().join();
     BoundedWaits.inParallel(copies, AT_ONCE, this::check);
   }
@@ -59,19 +59,22 @@ public final class AnswerCheck {
   /// Returns once these nodes have the text of every story that they are home to.
   public void checkHomes(List<Node> nodes) {
     BoundedWaits.inParallel(
-        truths.values(),
+        expectedByStory.values(),
         AT_ONCE,
-        truth -> {
-          truth.homes().stream().filter(nodes::contains).forEach(home -> check(home, truth));
+        expected -> {
+          expected.homes().stream().filter(nodes::contains).forEach(home -> check(home, expected));
           return true;
         });
   }
 
-  private Truth fetch(Laptop auditor, String id) {
+  private Expected fetch(Laptop auditor, String id) {
     try (Story story = auditor.open(id).join()) {
-      var truth = new Truth(id, story.version(), story.text(), testbed.cluster().homes(id));
+      var expected = new Expected(id, story.version(), story.text(), testbed.cluster().homes(id));
       var steps = new HashMap<String, Integer>();
-      truth.version().counts().forEach((by, count) -> steps.merge(by.user(), count, Integer::sum));
+      expected
+          .version()
+          .counts()
+          .forEach((by, count) -> steps.merge(by.user(), count, Integer::sum));
       stepsIn(id)
           .forEach((user, saved) -> {
             int found = steps.getOrDefault(user, 0);
@@ -80,32 +83,32 @@ public final class AnswerCheck {
                   "%s saved %d steps of %s, which has %d".formatted(user, saved, id, found));
             }
           });
-      return truth;
+      return expected;
     }
   }
 
   private boolean check(Story copy) {
-    Truth truth = truths.get(copy.id());
+    Expected expected = expectedByStory.get(copy.id());
     BoundedWaits.until(
-        () -> truth != null && copy.version().equals(truth.version()),
+        () -> expected != null && copy.version().equals(expected.version()),
         TIMEOUT_SECONDS,
         "a laptop has other edits of " + copy.id() + " than the cluster");
-    if (truth == null || !copy.text().equals(truth.text())) {
+    if (expected == null || !copy.text().equals(expected.text())) {
       throw new BenchFailure("two copies of " + copy.id() + " have the same edits, and differ");
     }
     return true;
   }
 
-  private void check(Node home, Truth truth) {
+  private void check(Node home, Expected expected) {
     BoundedWaits.until(
         () -> {
-          Answer answer = testbed.cluster().localText(home, truth.id());
+          Answer answer = testbed.cluster().localText(home, expected.id());
           return answer.status() == 404
-              ? truth.version().isEmpty()
-              : answer.status() == 200 && answer.body().equals(truth.text());
+              ? expected.version().isEmpty()
+              : answer.status() == 200 && answer.body().equals(expected.text());
         },
         TIMEOUT_SECONDS,
-        home.name() + "'s copy of " + truth.id() + " differs");
+        home.name() + "'s copy of " + expected.id() + " differs");
   }
 
   private Map<String, Integer> stepsIn(String story) {

@@ -17,7 +17,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Keeps the parts of one benchmark in step, when its laptops run on several machines.
+/// A distributed barrier for a benchmark whose laptops run in several processes, called *parts*. It
+/// also collects their measurements and compares their clocks.
 ///
 /// Every part runs the same program, and so makes the same calls here in the same order. Part 1
 /// leads, and the others each have a connection to it. Only numbers and measurements travel. For
@@ -61,7 +62,7 @@ public final class Barrier implements AutoCloseable {
 
   record Counts(Map<String, Long> byName) {}
 
-  private interface Talk<T> {
+  private interface Exchange<T> {
     T run() throws IOException;
   }
 
@@ -82,7 +83,7 @@ public final class Barrier implements AutoCloseable {
     if (parts > 1) {
       var uri = URI.create("tcp://" + address);
       var at = new InetSocketAddress(uri.getHost(), uri.getPort());
-      talk(() -> isLeader() ? listen(at) : join(at));
+      exchange(() -> isLeader() ? listen(at) : join(at));
     }
   }
 
@@ -105,7 +106,7 @@ public final class Barrier implements AutoCloseable {
 
   /// Waits for every part, and returns the leader's `number`.
   public long agree(long number) {
-    return talk(() -> {
+    return exchange(() -> {
       if (!isLeader()) {
         peers.getFirst().send(0);
         return peers.getFirst().in().readLong();
@@ -126,7 +127,7 @@ public final class Barrier implements AutoCloseable {
 
   /// Gives the leader every part's `measurement`, and the others only their own.
   public <T> List<T> gather(T measurement, Class<T> type) {
-    return talk(() -> {
+    return exchange(() -> {
       var all = new ArrayList<>(List.of(measurement));
       for (Peer peer : peers) {
         if (isLeader()) {
@@ -144,7 +145,7 @@ public final class Barrier implements AutoCloseable {
     var sum = new HashMap<String, Long>();
     gather(new Counts(counts), Counts.class)
         .forEach(part -> part.byName().forEach((name, count) -> sum.merge(name, count, Long::sum)));
-    return talk(() -> {
+    return exchange(() -> {
       if (!isLeader()) {
         return peers.getFirst().readValue(Counts.class).byName();
       }
@@ -158,7 +159,7 @@ public final class Barrier implements AutoCloseable {
   /// Reads the leader's clock many times, and trusts the reading with the shortest round trip.
   public Offset compareClocks() {
     awaitOthers();
-    return talk(() -> {
+    return exchange(() -> {
       var best = new Offset(System.nanoTime(), 0, isLeader() ? 0 : Long.MAX_VALUE);
       for (Peer peer : peers) {
         for (int i = 0; i < CLOCK_SAMPLES; i++) {
@@ -226,9 +227,9 @@ public final class Barrier implements AutoCloseable {
     return true;
   }
 
-  private static <T> T talk(Talk<T> talk) {
+  private static <T> T exchange(Exchange<T> exchange) {
     try {
-      return talk.run();
+      return exchange.run();
     } catch (IOException e) {
       throw new UncheckedIOException("lost touch with the other parts", e);
     }

@@ -46,11 +46,11 @@ public record HardwareBaseline(LatencyHistogram save, LatencyHistogram slowestTr
 
   public static CompletableFuture<Samples> measure(Testbed testbed, long fromNanos, int seconds) {
     Path folder = testbed.newFolder();
-    int moments = (int) (seconds * 1_000_000_000L / EVERY_NANOS);
+    int sampleCount = (int) (seconds * 1_000_000_000L / EVERY_NANOS);
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return sample(testbed, Files.createDirectories(folder), fromNanos, moments);
+            return sample(testbed, Files.createDirectories(folder), fromNanos, sampleCount);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -58,20 +58,21 @@ public record HardwareBaseline(LatencyHistogram save, LatencyHistogram slowestTr
         task -> Thread.ofPlatform().daemon().name("floor").start(task));
   }
 
-  private static Samples sample(Testbed testbed, Path folder, long fromNanos, int moments)
+  private static Samples sample(Testbed testbed, Path folder, long fromNanos, int sampleCount)
       throws IOException {
-    var samples = new Samples(new long[moments], new long[moments]);
+    var samples = new Samples(new long[sampleCount], new long[sampleCount]);
     List<String> urls = testbed.cluster().urls();
     int parts = testbed.barrier().parts();
     int share = parts == 1 ? 1 : Math.ceilDiv(urls.size(), parts);
     try (var file = FileChannel.open(folder.resolve("floor"), CREATE_NEW, WRITE)) {
       file.write(ByteBuffer.allocate(4096));
       file.force(true);
-      for (int i = 0; i < moments; i++) {
+      for (int i = 0; i < sampleCount; i++) {
         long due = fromNanos + i * EVERY_NANOS;
         BoundedWaits.sleepUntil(due);
         long trip = 0;
-        // A node that is cut off takes two moments to give up on, and those are left out.
+        // A node that is cut off takes two sampling intervals to time out, and those samples are
+        // left out.
         for (int k = 0; k < share && System.nanoTime() - due < EVERY_NANOS; k++) {
           trip =
               roundTripMicros(urls.get((i + testbed.barrier().index() + k * parts) % urls.size()));

@@ -2,13 +2,14 @@ package org.quillhouse.trials.bench.harness;
 
 import org.HdrHistogram.Histogram;
 
-/// Many waits, to three digits. They go in as microseconds and come out as milliseconds.
+/// An HdrHistogram of latencies, to three significant digits. They go in as microseconds and come
+/// out as milliseconds. For one thread at a time.
 public final class LatencyHistogram {
   private final Histogram micros = new Histogram(3);
 
-  /// Two machines' clocks can put a very short wait below zero.
-  public void add(long waitMicros) {
-    micros.recordValue(Math.max(0, waitMicros));
+  /// A negative latency counts as zero. The error between two machines' clocks can cause one.
+  public void add(long latencyMicros) {
+    micros.recordValue(Math.max(0, latencyMicros));
   }
 
   public long count() {

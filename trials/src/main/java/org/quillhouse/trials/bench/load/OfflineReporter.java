@@ -13,7 +13,7 @@ import org.quillhouse.trials.bench.text.BigStory;
 import org.quillhouse.trials.bench.text.ProseGenerator;
 import org.quillhouse.trials.bench.text.TypedSplice;
 
-/// A reporter who types into a shift's hot story offline, and notes when the merge is over.
+/// A reporter who types into a [LoadRun]'s hot story offline, and notes when the merge is over.
 public final class OfflineReporter implements LaptopListener, StoryWatcher {
   private final int number;
   private final CompletableFuture<Double> saved = new CompletableFuture<>();
@@ -31,12 +31,12 @@ public final class OfflineReporter implements LaptopListener, StoryWatcher {
     return "reporter-" + number;
   }
 
-  /// The second of the shift at which the last key was saved.
+  /// The second of the run at which the last key was saved.
   public CompletableFuture<Double> saved() {
     return saved;
   }
 
-  /// The second of the shift at which the laptop had caught up.
+  /// The second of the run at which the laptop had caught up.
   public CompletableFuture<Double> live() {
     return live;
   }

@@ -13,8 +13,8 @@ import org.quillhouse.trials.cluster.LocalCluster;
 /// One run of the desk while nodes fail, as `failover` and `aged` make it.
 ///
 /// On its own cluster the busiest node fails and returns, then a rack does, and then a second rack
-/// fails and returns only once the typing has stopped, so that its catching up can be timed. On
-/// somebody else's cluster the faults are theirs to cause, and all nodes must be back by the end.
+/// fails and returns only once the typing has stopped, so that its catching up can be timed. With
+/// `--dir` the operator causes the faults, and all nodes must be back by the end.
 public final class OutageRun {
   /// A kind of failure, with the longest that it may keep any edit from being saved.
   public enum Fault {
@@ -38,7 +38,7 @@ public final class OutageRun {
 
   private static final int SECONDS = 60;
 
-  /// The moments are in seconds of the shift.
+  /// The moments are in seconds of the measured time.
   record Outage(String what, List<String> nodes, double from, double to) {}
 
   private final Testbed testbed;
@@ -76,8 +76,8 @@ public final class OutageRun {
           latencies.of(_ -> true).seen().worst(),
           2_000.0);
       outages.forEach(outage -> add(measurements, outage, latencies));
-      latencies.addWaits(measurements, label + "hot story, ", true, null);
-      latencies.addWaits(measurements, label + "other stories, ", false, null);
+      latencies.addLatencies(measurements, label + "hot story, ", true, null);
+      latencies.addLatencies(measurements, label + "other stories, ", false, null);
       measurements.add(label + "refusals", "", latencies.refusals());
       latencies.addCosts(measurements, label, null);
       measurements.attach(label + "outages", outages);

@@ -7,8 +7,8 @@ import java.util.function.LongUnaryOperator;
 
 /// When each key was last seen by a watcher on one event loop.
 ///
-/// A million sightings a second are too many to share between threads or to keep, so each loop has
-/// its own and a later sighting overwrites an earlier. A key is one step, so its step is its index.
+/// A million deliveries a second are too many to share between threads or to keep, so each loop has
+/// its own and a later time overwrites an earlier. A key is one step, so its step is its index.
 public final class SeenTimes {
   private final Map<String, Map<String, KeyTimes>> byStoryAndUser = new HashMap<>();
 

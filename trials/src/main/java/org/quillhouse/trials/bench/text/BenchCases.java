@@ -13,8 +13,8 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.Version;
 
-/// Makes the [BenchCase]s of `bench text`. Every update is a batch that stands alone, as the peers'
-/// are.
+/// Makes the [BenchCase]s of `bench text`. Every update is a batch that stands alone, as the rival
+/// libraries' are.
 final class BenchCases {
   private static final int TALLY_ROUNDS = 20;
   private static final int TALLY_KEYS = 20;

@@ -14,7 +14,7 @@ record ResultRow(
     @Nullable Double cold,
     double median,
     double worst,
-    RivalResults.@Nullable Peer peer,
+    RivalResults.@Nullable Rival peer,
     @Nullable Double limit,
     @Nullable Boolean met) {
   private static final String LAYOUT = "%-56s %4s %8s %8s %8s %8s  %-6s %s";
@@ -22,17 +22,17 @@ record ResultRow(
   static final String HEADING =
       LAYOUT.formatted("case", "unit", "cold", "median", "worst", "target", "", "best peer");
 
-  static ResultRow time(String name, CaseTimer caseTimer) {
-    double worst = caseTimer.warmMillis().getLast();
+  static ResultRow time(String name, CaseTiming timing) {
+    double worst = timing.warmMillis().getLast();
     return new ResultRow(
-        name, "ms", caseTimer.coldMillis(), caseTimer.medianMillis(), worst, null, null, null);
+        name, "ms", timing.coldMillis(), timing.medianMillis(), worst, null, null, null);
   }
 
   static ResultRow size(String name, String unit, double size) {
     return new ResultRow(name, unit, null, size, size, null, null, null);
   }
 
-  static ResultRow ratio(String name, CaseTimer large, CaseTimer small) {
+  static ResultRow ratio(String name, CaseTiming large, CaseTiming small) {
     return new ResultRow(
         name,
         "x",
@@ -48,11 +48,11 @@ record ResultRow(
     return new ResultRow(name, unit, cold, median, worst, peer, most, median <= most);
   }
 
-  ResultRow beside(RivalResults.@Nullable Peer other) {
+  ResultRow beside(RivalResults.@Nullable Rival other) {
     return new ResultRow(name, unit, cold, median, worst, other, limit, met);
   }
 
-  /// Sets a target that is relative to the peer, if there is one.
+  /// Sets a target that is relative to the best rival, if there is one.
   ResultRow timesFaster(double times) {
     return peer == null ? this : atMost(peer.median() / times);
   }

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 /// `peer` and `median`; and `reconnect.json`, the big story that it used: `base`, and the splices
 /// `a` of the desk and `b` of the reporter.
 record RivalResults(JsonNode table, BigStory story) {
-  record Peer(String name, double median) {}
+  record Rival(String name, double median) {}
 
   static RivalResults run(Path folder, Path traces) throws IOException, InterruptedException {
     var command =
@@ -35,13 +35,14 @@ record RivalResults(JsonNode table, BigStory story) {
             splices(story.required("b"))));
   }
 
-  /// The peer with the lowest figure in the case of this name.
-  Peer best(String name) {
+  /// The rival with the lowest figure in the case of this name.
+  Rival best(String name) {
     return table
         .valueStream()
         .filter(row -> row.required("case").stringValue().equals(name))
-        .map(row -> new Peer(row.required("peer").stringValue(), row.required("median").asDouble()))
-        .min(Comparator.comparingDouble(Peer::median))
+        .map(
+            row -> new Rival(row.required("peer").stringValue(), row.required("median").asDouble()))
+        .min(Comparator.comparingDouble(Rival::median))
         .orElseThrow(() -> new SetupException("the yardstick has no case called " + name));
   }
 

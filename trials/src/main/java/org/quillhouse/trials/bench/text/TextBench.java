@@ -90,7 +90,7 @@ public final class TextBench implements Callable<Integer> {
     EditingTrace trace = EditingTrace.read(file);
     add(
         time("replay automerge-paper", new BenchCase.Replay(file.toString(), trace.endContent()))
-            .beside(peer("replay automerge-paper"))
+            .beside(bestRival("replay automerge-paper"))
             .timesFaster(4));
     return trace.transactions().stream()
         .flatMap(transaction -> transaction.patches().stream())
@@ -103,30 +103,30 @@ public final class TextBench implements Callable<Integer> {
     BenchCases.Reconnect reconnect = BenchCases.reconnect(story);
     add(
         time("40,000 offline edits into the big story, as one batch", reconnect.asBatch())
-            .beside(peer("40,000 offline edits into the story, one update"))
+            .beside(bestRival("40,000 offline edits into the story, one update"))
             .timesFaster(5));
     add(
         time("the same, one by one", reconnect.oneByOne())
-            .beside(peer("40,000 offline edits, separate updates"))
+            .beside(bestRival("40,000 offline edits, separate updates"))
             .timesFaster(10));
     add(
         time("the big story into the reporter's replica", reconnect.intoReporter())
-            .beside(peer("2M story into the laptop"))
+            .beside(bestRival("2M story into the laptop"))
             .timesFaster(3));
-    CaseTimer live = CaseTimer.measure(reconnect.live(), runs);
+    CaseTiming live = CaseTiming.measure(reconnect.live(), runs);
     add(ResultRow.time("the same, a run at a time", live));
-    CaseTimer load = CaseTimer.measure(reconnect.load(), runs);
+    CaseTiming load = CaseTiming.measure(reconnect.load(), runs);
     add(
         ResultRow.time("load the big story", load)
-            .beside(peer("load the merged story"))
+            .beside(bestRival("load the merged story"))
             .timesFaster(2));
     add(
         ResultRow.size("its size on the wire", "kB", reconnect.load().snapshot().length / 1e3)
-            .beside(peer("saved merged story, gzipped"))
+            .beside(bestRival("saved merged story, gzipped"))
             .atMost(1500));
     add(
         ResultRow.size("its size in memory, loaded", "MB", load.retainedBytes() / 1e6)
-            .beside(peer("memory after loading the merged story"))
+            .beside(bestRival("memory after loading the merged story"))
             .atMost(16));
     add(
         ResultRow.size("its size in memory, received live", "MB", live.retainedBytes() / 1e6)
@@ -137,19 +137,19 @@ public final class TextBench implements Callable<Integer> {
     BenchCase.OneByOne tally = BenchCases.tally(seed);
     add(
         time("tally: 150 authors, 20 rounds of 20 keys in one gap", tally)
-            .beside(peer("forward tally, 60,000 updates"))
+            .beside(bestRival("forward tally, 60,000 updates"))
             .timesFaster(10));
     add(
         time("the same on one stream, each name sent once", tally.onOneStream())
-            .beside(peer("forward tally, 60,000 updates"))
+            .beside(bestRival("forward tally, 60,000 updates"))
             .timesFaster(10));
     add(
         time("10,000 authors in one gap", BenchCases.oneGap(10_000, seed))
-            .beside(peer("10,000 at one gap")));
+            .beside(bestRival("10,000 at one gap")));
     add(time("100,000 authors in one gap", BenchCases.oneGap(MANY, seed)).atMost(200));
     add(
         time("100,000 edits in reverse order, one by one", BenchCases.reversed(keys))
-            .beside(peer("100,000 reversed, one batch"))
+            .beside(bestRival("100,000 reversed, one batch"))
             .atMost(200));
   }
 
@@ -162,8 +162,8 @@ public final class TextBench implements Callable<Integer> {
 
   private void growth(String name, BenchCase small, BenchCase large)
       throws IOException, InterruptedException {
-    CaseTimer atSmall = CaseTimer.measure(small, runs);
-    CaseTimer atLarge = CaseTimer.measure(large, runs);
+    CaseTiming atSmall = CaseTiming.measure(small, runs);
+    CaseTiming atLarge = CaseTiming.measure(large, runs);
     add(ResultRow.time(name + ", at 200,000 characters", atSmall));
     add(ResultRow.time("the same at 20M", atLarge));
     add(ResultRow.ratio("cost of an edit at 20M against 200,000", atLarge, atSmall).atMost(3));
@@ -171,10 +171,10 @@ public final class TextBench implements Callable<Integer> {
 
   private ResultRow time(String name, BenchCase benchCase)
       throws IOException, InterruptedException {
-    return ResultRow.time(name, CaseTimer.measure(benchCase, runs));
+    return ResultRow.time(name, CaseTiming.measure(benchCase, runs));
   }
 
-  private RivalResults.@Nullable Peer peer(String name) {
+  private RivalResults.@Nullable Rival bestRival(String name) {
     return rivalResults == null ? null : rivalResults.best(name);
   }
 

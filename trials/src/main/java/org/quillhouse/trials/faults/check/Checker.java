@@ -15,24 +15,24 @@ import org.quillhouse.trials.faults.history.StoryHistory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
-/// Holds a record against the promises. Give it every entry in order, on one thread, and then ask
-/// for the verdict once. It keeps every edit and text of the run in memory.
+/// Checks the record of a fault run against every [Guarantee]. Give it every entry in order, on one
+/// thread, and then ask for the verdict once. It keeps every edit and text of the run in memory.
 ///
 /// It only reports what the record proves: where a request and a save overlap in time, or a laptop
 /// died with an edit on its way, either outcome passes.
 public final class Checker {
   private final Findings findings = new Findings();
-  private final RoundLatencies costs = new RoundLatencies();
+  private final RoundLatencies latencies = new RoundLatencies();
   private final Map<String, StoryHistory> stories = new TreeMap<>();
   private final Map<String, LaptopHistory> laptops = new HashMap<>();
-  private final FeedCheck wire = new FeedCheck(findings);
+  private final FeedCheck feed = new FeedCheck(findings);
   private final PutCheck puts = new PutCheck(findings);
   private final RevocationCheck revocations = new RevocationCheck(findings);
-  private @Nullable ConvergenceCheck quiet;
+  private @Nullable ConvergenceCheck convergence;
 
   public void take(HistoryEntry entry) {
     switch (entry) {
-      case HistoryEntry.Start start -> wire.take(start);
+      case HistoryEntry.Start start -> feed.take(start);
       case HistoryEntry.Exchange exchange -> laptop(exchange.request()).take(exchange);
       case HistoryEntry.Unanswered unanswered -> laptop(unanswered.request()).take(unanswered);
       case HistoryEntry.Event event -> laptop(event.event()).take(event);
@@ -44,17 +44,17 @@ public final class Checker {
       case HistoryEntry.Call call -> call(call);
       case HistoryEntry.Revoked revoked -> revocations.take(revoked);
       case HistoryEntry.Forged forged -> forged(forged);
-      case HistoryEntry.ForgerySaved saved -> forgerySaved(saved);
+      case HistoryEntry.ForgerySaved saved -> equivocationSaved(saved);
       case HistoryEntry.Disks disks -> story(disks.story()).disks.add(disks);
-      case HistoryEntry.Round round -> costs.begin(round);
+      case HistoryEntry.Round round -> latencies.begin(round);
       case HistoryEntry.Note _ -> {}
       case HistoryEntry.Quiet start ->
-          quiet = new ConvergenceCheck(costs.currentFault(), start.atMicros());
+          convergence = new ConvergenceCheck(latencies.currentFault(), start.atMicros());
       case HistoryEntry.Look look -> convergenceCheck().add(look);
       case HistoryEntry.Settled _ -> {
-        costs.settled(convergenceCheck().check(this::story, findings));
+        latencies.settled(convergenceCheck().check(this::story, findings));
         laptops.values().forEach(LaptopHistory::settled);
-        quiet = null;
+        convergence = null;
       }
       case HistoryEntry.LastText last ->
           story(last.story()).lastText = last.text() == null ? "" : last.text();
@@ -74,20 +74,20 @@ public final class Checker {
   }
 
   public List<String> storiesSignedOff() {
-    return List.copyOf(wire.stories());
+    return List.copyOf(feed.stories());
   }
 
   public List<String> storiesPut() {
     return List.copyOf(puts.stories());
   }
 
-  /// Where each wire system has got to.
+  /// Each feed client's last cursor, by its name.
   public Map<String, String> cursors() {
-    return wire.cursors();
+    return feed.cursors();
   }
 
   public Findings verdict() {
-    wire.run();
+    feed.run();
     revocations.run();
     stories.values().parallelStream().forEach(story -> new StoryCheck(story, findings).run());
     if (stories.values().stream()
@@ -99,18 +99,18 @@ public final class Checker {
   }
 
   /// A table of what each round cost in time.
-  public String costs() {
-    return costs.toString();
+  public String latencies() {
+    return latencies.toString();
   }
 
   private void call(HistoryEntry.Call call) {
     switch (call.purpose()) {
       case PROOF -> proofRead(call);
-      case SIGN, SIGN_OFFS, WORDS -> wire.take(call);
+      case SIGN, SIGN_OFFS, WORDS -> feed.take(call);
       case FEED -> {
-        wire.take(call);
-        if (quiet != null) {
-          quiet.onFeedPage(call, findings);
+        feed.take(call);
+        if (convergence != null) {
+          convergence.onFeedPage(call, findings);
         }
       }
       case PUT -> puts.put(call);
@@ -123,9 +123,9 @@ public final class Checker {
   private void proofRead(HistoryEntry.Call call) {
     JsonNode proof = call.status() == 200 ? call.json() : MissingNode.getInstance();
     if (call.status() == 200) {
-      wire.proofRead(call.subject(), proof);
+      feed.proofRead(call.subject(), proof);
     }
-    if (!call.wasPutOff()) {
+    if (!call.wasUnavailable()) {
       story(call.subject())
           .fieldsRead
           .add(
@@ -146,14 +146,15 @@ public final class Checker {
   private void forged(HistoryEntry.Forged forged) {
     StoryHistory story = story(forged.story());
     story.equivocations.add(forged);
-    var forger = new LaptopLife("forger", 0, false);
+    var equivocator = new LaptopLife("forger", 0, false);
     forged
         .contents()
-        .forEach(text -> story.edits.add(new RecordedEdit(forger, true, text, forged.atMicros())));
+        .forEach(
+            text -> story.edits.add(new RecordedEdit(equivocator, true, text, forged.atMicros())));
   }
 
-  /// From then on it is owed what any saved edit is.
-  private void forgerySaved(HistoryEntry.ForgerySaved saved) {
+  /// An acknowledged content counts as a saved edit from then on, and so may not be lost.
+  private void equivocationSaved(HistoryEntry.ForgerySaved saved) {
     story(saved.story()).edits.stream()
         .filter(edit -> edit.inserts && edit.text.equals(saved.content()))
         .forEach(edit -> edit.savedMicros = Math.min(edit.savedMicros, saved.atMicros()));
@@ -161,8 +162,8 @@ public final class Checker {
 
   private void read(HistoryEntry.Read read) {
     boolean answered = read.status() == 200 || read.status() == 404;
-    costs.read(read.sentMicros(), answered);
-    if (costs.isUnderAttack(read.sentMicros())) {
+    latencies.read(read.sentMicros(), answered);
+    if (latencies.isUnderAttack(read.sentMicros())) {
       findings.checked(Guarantee.OWN_SHARE, 1);
       if (!answered) {
         findings.broken(Guarantee.OWN_SHARE, "an honest read was not answered: " + read);
@@ -181,16 +182,16 @@ public final class Checker {
                   read.status() == 200 ? read.body() : ""));
     } else if (read.status() != 503 && read.status() != 0) {
       findings.broken(Guarantee.FRESH_READS, "neither the text nor \"not now\": " + read);
-    } else if (quiet != null) {
-      quiet.onUnanswered(read, findings);
+    } else if (convergence != null) {
+      convergence.onUnanswered(read, findings);
     }
   }
 
   private ConvergenceCheck convergenceCheck() {
-    if (quiet == null) {
+    if (convergence == null) {
       throw new IllegalArgumentException("the record has a look or an end outside any quiet");
     }
-    return quiet;
+    return convergence;
   }
 
   private StoryHistory story(String id) {
@@ -203,6 +204,6 @@ public final class Checker {
 
   private LaptopHistory laptop(String name) {
     return laptops.computeIfAbsent(
-        name, _ -> new LaptopHistory(name, this::story, findings, costs));
+        name, _ -> new LaptopHistory(name, this::story, findings, latencies));
   }
 }

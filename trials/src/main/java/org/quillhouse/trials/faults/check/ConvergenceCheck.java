@@ -13,11 +13,12 @@ import org.quillhouse.trials.faults.history.RecordedEdit;
 import org.quillhouse.trials.faults.history.Sha256;
 import org.quillhouse.trials.faults.history.StoryHistory;
 
-/// The looks at every copy after one healing, and whether the copies matched in time.
+/// Checks that all replicas matched within five seconds of the start of one quiet period.
 ///
-/// A story's last look shows the text on which it settled. The promise is broken if any copy came
-/// to that text later than five seconds into the quiet, or a look that began then shows another. A
-/// holder's word for when its copy changed is not taken if the story was edited after that.
+/// A story's last [HistoryEntry.Look] shows its final text. The promise is broken if any replica
+/// reached that text more than five seconds into the period, or if a look that began after five
+/// seconds shows another. Replicas report their own times of change, so a reported time that is
+/// earlier than a saved edit breaks the promise too.
 final class ConvergenceCheck {
   private static final long LIMIT_MICROS = 5_000_000;
   private static final long CLOCKS_DIFFER_MICROS = 250_000;
@@ -39,7 +40,7 @@ final class ConvergenceCheck {
     looks.computeIfAbsent(look.story(), _ -> new ArrayList<>()).add(look);
   }
 
-  /// Once the five seconds are over, "not now" is no longer an answer.
+  /// Once the five seconds are over, a 503 or a timeout breaks the promise.
   void onUnanswered(HistoryEntry.Read read, Findings findings) {
     if (read.sentMicros() - startMicros >= LIMIT_MICROS) {
       findings.broken(
@@ -54,14 +55,14 @@ final class ConvergenceCheck {
     }
   }
 
-  /// Nor may the feed put off a page then, or any item.
+  /// After the five seconds the feed must answer too, and may not report any item as delayed.
   void onFeedPage(HistoryEntry.Call call, Findings findings) {
     if (call.sentMicros() - startMicros < LIMIT_MICROS) {
       return;
     }
     findings.checked(Guarantee.FIVE_SECONDS, 1);
     int delayed = call.status() == 200 ? call.json().path("delayed").asInt(0) : 0;
-    if (call.wasPutOff() || delayed > 0) {
+    if (call.wasUnavailable() || delayed > 0) {
       findings.broken(
           Guarantee.FIVE_SECONDS,
           "%s gave the feed with status %d and %d items delayed, %s into the quiet after %s"
@@ -91,7 +92,7 @@ final class ConvergenceCheck {
       var changes = new ArrayList<>(last.changedMicros().entrySet());
       changes.sort(Map.Entry.<String, Long>comparingByValue().reversed());
       if (!changes.isEmpty()) {
-        checkWord(changes.getLast(), stories.apply(last.story()), findings);
+        checkReportedChangeTime(changes.getLast(), stories.apply(last.story()), findings);
         latest = changes.getFirst().getValue() > latest.getValue() ? changes.getFirst() : latest;
       }
       changes.removeIf(change -> change.getValue() - startMicros <= LIMIT_MICROS);
@@ -118,7 +119,7 @@ final class ConvergenceCheck {
     return look.copies().values().stream().allMatch(digest::equals);
   }
 
-  private static void checkWord(
+  private static void checkReportedChangeTime(
       Map.Entry<String, Long> change, StoryHistory story, Findings findings) {
     story.edits.stream()
         .filter(edit -> edit.savedMicros != RecordedEdit.NEVER)

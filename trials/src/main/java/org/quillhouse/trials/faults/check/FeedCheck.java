@@ -23,8 +23,9 @@ import org.quillhouse.trials.faults.history.Sha256;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/// Holds every sight of a sign-off against the request that made it, and the feed against every
-/// sign-off. A request is known by its `reason`, which the load never uses twice.
+/// Checks that each sign-off always matches the request that made it, and that the feed delivers
+/// all of them, none before its embargo. A request is known by its `reason`, which the load never
+/// uses twice.
 ///
 /// Other loads may share the feed, so stories that this record never signed off are passed over.
 final class FeedCheck {
@@ -40,7 +41,7 @@ final class FeedCheck {
     long knownMicros = RecordedEdit.NEVER;
 
     /// When it was first acknowledged, or shown by its story.
-    long owedMicros = RecordedEdit.NEVER;
+    long requiredMicros = RecordedEdit.NEVER;
 
     SignOff(JsonNode statement) {
       this.statement = statement;
@@ -52,7 +53,7 @@ final class FeedCheck {
   /// @param delayed how many items its last page said were still to come
   private record Poll(long beganMicros, long endedMicros, int delayed) {}
 
-  private static final class WireSystem {
+  private static final class FeedConsumer {
     final Map<String, Long> receivedMicros = new HashMap<>();
 
     /// By when they began.
@@ -67,7 +68,7 @@ final class FeedCheck {
   private final Map<String, JsonNode> requests = new HashMap<>();
   private final Set<String> stories = new HashSet<>();
   private final Map<List<String>, JsonNode> fieldsAtVersion = new HashMap<>();
-  private final Map<String, WireSystem> systems = new TreeMap<>();
+  private final Map<String, FeedConsumer> consumers = new TreeMap<>();
   private final Map<String, SignOff> signOffs = new HashMap<>();
   private final Map<String, String> idOfReason = new HashMap<>();
   private long startEpochMicros;
@@ -92,9 +93,9 @@ final class FeedCheck {
     if (call.status() == 200) {
       answers.add(call);
       if (call.purpose() == CallKind.FEED) {
-        system(call).cursor = call.json().path("cursor").asString();
+        consumer(call).cursor = call.json().path("cursor").asString();
       }
-    } else if (!call.wasPutOff()) {
+    } else if (!call.wasUnavailable()) {
       findings.broken(
           call.purpose() == CallKind.FEED ? Guarantee.WHOLE_FEED : Guarantee.TRUE_SIGN_OFFS,
           "an honest request was turned down: " + call);
@@ -105,17 +106,17 @@ final class FeedCheck {
     return stories;
   }
 
-  /// Where each wire system has got to.
+  /// Each feed client's last cursor, by its name.
   Map<String, String> cursors() {
     var cursors = new TreeMap<String, String>();
-    systems.forEach((name, system) -> cursors.put(name, system.cursor));
+    consumers.forEach((name, consumer) -> cursors.put(name, consumer.cursor));
     return cursors;
   }
 
   void run() {
     answersTo(CallKind.SIGN).forEach(this::acknowledged);
     for (Call call : answersTo(CallKind.SIGN_OFFS)) {
-      call.json().path("signOffs").forEach(item -> owe(saw(item, call), call));
+      call.json().path("signOffs").forEach(item -> requireInFeed(saw(item, call), call));
     }
     answersTo(CallKind.FEED).forEach(this::fed);
     answersTo(CallKind.WORDS).forEach(this::checkWords);
@@ -124,20 +125,20 @@ final class FeedCheck {
     for (Call call : answersTo(CallKind.SIGN_OFFS)) {
       checkListing(call, byStory.getOrDefault(call.subject(), List.of()));
     }
-    systems.forEach(this::checkNoneMissed);
+    consumers.forEach(this::checkNoneMissed);
     findings.checked(Guarantee.TRUE_SIGN_OFFS, signOffs.size());
   }
 
   private void acknowledged(Call call) {
     SignOff signOff = saw(call.json(), call);
-    owe(signOff, call);
+    requireInFeed(signOff, call);
     if (!text(signOff, "reason").equals(call.request().path("reason").asString())) {
       findings.broken(Guarantee.TRUE_SIGN_OFFS, "the answer is to another request: " + call);
     }
   }
 
-  private static void owe(SignOff signOff, Call call) {
-    signOff.owedMicros = Math.min(signOff.owedMicros, call.answeredMicros());
+  private static void requireInFeed(SignOff signOff, Call call) {
+    signOff.requiredMicros = Math.min(signOff.requiredMicros, call.answeredMicros());
   }
 
   private SignOff saw(JsonNode item, Call call) {
@@ -178,23 +179,24 @@ final class FeedCheck {
   }
 
   private void fed(Call call) {
-    WireSystem system = system(call);
+    FeedConsumer consumer = consumer(call);
     JsonNode page = call.json();
     for (JsonNode item : page.path("items")) {
       if (stories.contains(item.path("story").asString())) {
         SignOff signOff = saw(item, call);
-        system.receivedMicros.putIfAbsent(text(signOff, "id"), call.answeredMicros());
+        consumer.receivedMicros.putIfAbsent(text(signOff, "id"), call.answeredMicros());
         if (call.answeredMicros() < embargoMicros(signOff) - CLOCKS_DIFFER_MICROS) {
           findings.broken(Guarantee.WHOLE_FEED, call.node() + " broke the embargo of " + item);
         }
       }
     }
-    system.pollBeganMicros = Math.min(system.pollBeganMicros, call.sentMicros());
+    consumer.pollBeganMicros = Math.min(consumer.pollBeganMicros, call.sentMicros());
     if (!page.path("more").asBoolean()) {
       int delayed = page.path("delayed").asInt(0);
-      system.polls.put(
-          system.pollBeganMicros, new Poll(system.pollBeganMicros, call.answeredMicros(), delayed));
-      system.pollBeganMicros = RecordedEdit.NEVER;
+      consumer.polls.put(
+          consumer.pollBeganMicros,
+          new Poll(consumer.pollBeganMicros, call.answeredMicros(), delayed));
+      consumer.pollBeganMicros = RecordedEdit.NEVER;
     }
   }
 
@@ -222,12 +224,13 @@ final class FeedCheck {
   }
 
   /// A poll may lack only as many of the items that were due as it says are delayed.
-  private void checkNoneMissed(String name, WireSystem system) {
+  private void checkNoneMissed(String name, FeedConsumer consumer) {
     Map<Poll, List<JsonNode>> missed = new LinkedHashMap<>();
     signOffs.forEach((id, signOff) -> {
-      long dueMicros = Math.max(signOff.owedMicros, embargoMicros(signOff) + CLOCKS_DIFFER_MICROS);
-      long receivedMicros = system.receivedMicros.getOrDefault(id, RecordedEdit.NEVER);
-      Collection<Poll> polls = system.polls.tailMap(dueMicros, false).values();
+      long dueMicros =
+          Math.max(signOff.requiredMicros, embargoMicros(signOff) + CLOCKS_DIFFER_MICROS);
+      long receivedMicros = consumer.receivedMicros.getOrDefault(id, RecordedEdit.NEVER);
+      Collection<Poll> polls = consumer.polls.tailMap(dueMicros, false).values();
       findings.checked(Guarantee.WHOLE_FEED, polls.isEmpty() ? 0 : 1);
       polls.stream()
           .takeWhile(poll -> poll.endedMicros() < receivedMicros)
@@ -261,8 +264,8 @@ final class FeedCheck {
     return answers.stream().filter(call -> call.purpose() == purpose).toList();
   }
 
-  private WireSystem system(Call call) {
-    return systems.computeIfAbsent(call.subject(), _ -> new WireSystem());
+  private FeedConsumer consumer(Call call) {
+    return consumers.computeIfAbsent(call.subject(), _ -> new FeedConsumer());
   }
 
   private static String text(SignOff signOff, String part) {

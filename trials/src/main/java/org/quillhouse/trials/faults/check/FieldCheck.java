@@ -19,7 +19,7 @@ import org.quillhouse.trials.faults.history.StoryHistory.FieldsRead;
 ///
 /// The load never gives a field the same value twice. A value comes after the one that its author
 /// saw; and what a read gives comes after every value that was saved, or read, before it. Such an
-/// order exists exactly if those claims form no circle. The cost is reads times changes.
+/// order exists exactly if those constraints form no cycle. The cost is reads times changes.
 final class FieldCheck {
   private static final String UNSET = "";
 

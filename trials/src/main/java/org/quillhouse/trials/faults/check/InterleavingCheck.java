@@ -10,9 +10,10 @@ import org.quillhouse.trials.faults.history.TrackedCharacter;
 /// Checks that two characters typed one after the other are not separated, in the last text, by
 /// anyone who had not yet received the second.
 ///
-/// The record proves that an intruder had not received it in either of two ways: the intruder typed
-/// before it existed; or nobody ever deleted it, and yet the intruder's right neighbour lies beyond
-/// it. The cost is the sum of the gaps.
+/// The record proves that the author of a character between them had not received the second in
+/// either of two ways: that character was typed before the second existed; or nobody ever deleted
+/// the second, and yet that character's right neighbour lies beyond it. The cost is the sum of the
+/// gaps.
 final class InterleavingCheck {
   private final String story;
   private final Map<Integer, TrackedCharacter> characters;

@@ -23,7 +23,7 @@ final class LaptopHistory {
   private final String name;
   private final Function<String, StoryHistory> stories;
   private final Findings findings;
-  private final RoundLatencies costs;
+  private final RoundLatencies latencies;
   private final Map<String, EditNumbering> numberings = new HashMap<>();
   private final Set<String> everOpened = new HashSet<>();
   private final Set<String> watched = new HashSet<>();
@@ -40,11 +40,11 @@ final class LaptopHistory {
       String name,
       Function<String, StoryHistory> stories,
       Findings findings,
-      RoundLatencies costs) {
+      RoundLatencies latencies) {
     this.name = name;
     this.stories = stories;
     this.findings = findings;
-    this.costs = costs;
+    this.latencies = latencies;
     life = new LaptopLife(name, disk, false);
   }
 
@@ -80,11 +80,11 @@ final class LaptopHistory {
       case "delete", "backspace" -> deleted(story, exchange);
       case "field" -> {
         RecordedEdit edit = edit(false, "", exchange);
-        ledger(story).add(edit);
+        numbering(story).add(edit);
         fieldSet(story, edit, request, reply.path("was").asString(""));
       }
       case "text" -> showed(story, exchange);
-      case "digest" -> compareMirror(story, reply.path("sha256").asString());
+      case "digest" -> compareWatcherText(story, reply.path("sha256").asString());
       default -> {}
     }
   }
@@ -110,11 +110,11 @@ final class LaptopHistory {
     JsonNode event = entry.event();
     String story = event.path("story").asString("");
     switch (event.path("event").asString()) {
-      case "saved" -> ledger(story).saved(event.path("edit").asLong(), entry.atMicros());
+      case "saved" -> numbering(story).saved(event.path("edit").asLong(), entry.atMicros());
       case "changed" -> changed(story, event, entry.atMicros());
       case "refused" -> {
-        costs.refused(entry.atMicros());
-        if (costs.isUnderAttack(entry.atMicros())) {
+        latencies.refused(entry.atMicros());
+        if (latencies.isUnderAttack(entry.atMicros())) {
           findings.broken(Guarantee.OWN_SHARE, "an honest laptop was refused: " + event);
         }
         if (!event.path("retryable").asBoolean(false)) {
@@ -157,11 +157,11 @@ final class LaptopHistory {
     add(story, edit);
     int at = exchange.reply().path("at").asInt();
     WatcherText watcherText = watcherTexts.get(story);
-    if (watcherText != null && fits(story, watcherText, at, 0, edit)) {
+    if (watcherText != null && isInRange(story, watcherText, at, 0, edit)) {
       boolean between = watcherText.at(at - 1) == edit.left && watcherText.at(at) == edit.right;
       watcherText.insert(at, edit.text);
       if (!between) {
-        mirrorBroke(Guarantee.TRUE_EVENTS, story, edit + " names other neighbours");
+        watcherTextBroke(Guarantee.TRUE_EVENTS, story, edit + " names other neighbours");
       }
     }
   }
@@ -176,9 +176,10 @@ final class LaptopHistory {
     int at = exchange.reply().path("at").asInt();
     WatcherText watcherText = watcherTexts.get(story);
     if (watcherText != null
-        && fits(story, watcherText, at, count, edit)
+        && isInRange(story, watcherText, at, count, edit)
         && !watcherText.delete(at, count).equals(edit.text)) {
-      mirrorBroke(Guarantee.EXACT_DELETES, story, edit + " took characters that were not at " + at);
+      watcherTextBroke(
+          Guarantee.EXACT_DELETES, story, edit + " took characters that were not at " + at);
     }
   }
 
@@ -197,9 +198,9 @@ final class LaptopHistory {
 
   private void add(String story, RecordedEdit edit) {
     stories.apply(story).edits.add(edit);
-    ledger(story).add(edit);
+    numbering(story).add(edit);
     if (!offline && !life.pinned) {
-      costs.add(edit);
+      latencies.add(edit);
     }
   }
 
@@ -219,7 +220,7 @@ final class LaptopHistory {
                 exchange.repliedMicros(),
                 text));
     if (watched.contains(story)) {
-      compareMirror(story, Sha256.of(text));
+      compareWatcherText(story, Sha256.of(text));
       watcherTexts.computeIfAbsent(story, _ -> new WatcherText(text));
     }
   }
@@ -232,34 +233,35 @@ final class LaptopHistory {
     int at = event.path("at").asInt();
     int deleted = event.path("deleted").asInt();
     WatcherText watcherText = watcherTexts.get(story);
-    if (watcherText != null && fits(story, watcherText, at, deleted, event)) {
+    if (watcherText != null && isInRange(story, watcherText, at, deleted, event)) {
       findings.checked(Guarantee.TRUE_EVENTS, 1);
       watcherText.delete(at, deleted);
       watcherText.insert(at, inserted);
     }
   }
 
-  private boolean fits(String story, WatcherText watcherText, int at, int count, Object change) {
-    boolean fits = at >= 0 && count >= 0 && at + count <= watcherText.length();
-    if (!fits) {
-      mirrorBroke(Guarantee.TRUE_EVENTS, story, change + " is outside the text");
+  private boolean isInRange(
+      String story, WatcherText watcherText, int at, int count, Object change) {
+    boolean isInRange = at >= 0 && count >= 0 && at + count <= watcherText.length();
+    if (!isInRange) {
+      watcherTextBroke(Guarantee.TRUE_EVENTS, story, change + " is outside the text");
     }
-    return fits;
+    return isInRange;
   }
 
-  private void compareMirror(String story, String sha256) {
+  private void compareWatcherText(String story, String sha256) {
     WatcherText watcherText = watcherTexts.get(story);
     if (watcherText != null && !Sha256.of(watcherText.text()).equals(sha256)) {
-      mirrorBroke(Guarantee.TRUE_EVENTS, story, "its text is another");
+      watcherTextBroke(Guarantee.TRUE_EVENTS, story, "its text is another");
     }
   }
 
-  private void mirrorBroke(Guarantee guarantee, String story, String how) {
+  private void watcherTextBroke(Guarantee guarantee, String story, String how) {
     watcherTexts.remove(story);
     findings.broken(guarantee, "%s: going by %s's events, %s".formatted(story, name, how));
   }
 
-  private EditNumbering ledger(String story) {
+  private EditNumbering numbering(String story) {
     return numberings.computeIfAbsent(story, _ -> new EditNumbering(story, findings));
   }
 

@@ -11,10 +11,11 @@ import org.quillhouse.trials.faults.history.Findings;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.TrackedCharacter;
 
-/// Checks that one order of all a story's letters, deleted ones too, explains all that anybody saw.
+/// Checks that one order of all a story's characters, deleted ones too, explains all that anybody
+/// saw.
 ///
-/// Each text, and each insert with its two neighbours, says that some letters come before others.
-/// Such an order exists exactly if those claims form no circle. This is the strong list
+/// Each text, and each insert with its two neighbours, says that some characters come before
+/// others. Such an order exists exactly if those constraints form no cycle. This is the strong list
 /// specification of Attiya and others (PODC 2016), and takes linear time.
 final class OrderCheck {
   private final String story;
@@ -52,14 +53,15 @@ final class OrderCheck {
     }
     if (!waitingFor.isEmpty()) {
       TrackedCharacter character =
-          onCircle(characters.stream().filter(waitingFor::containsKey).toList());
+          onCycle(characters.stream().filter(waitingFor::containsKey).toList());
       findings.broken(
           Guarantee.RIGHT_PLACE, story + ": copies disagree on the place of " + character);
     }
   }
 
-  /// Every letter that could not be placed follows another such, so going back comes round.
-  private static TrackedCharacter onCircle(List<TrackedCharacter> unplaced) {
+  /// Finds a character on a cycle. Each one that could not be sorted follows another such, so a
+  /// walk backwards must repeat itself.
+  private static TrackedCharacter onCycle(List<TrackedCharacter> unplaced) {
     Map<TrackedCharacter, TrackedCharacter> before = new HashMap<>();
     unplaced.forEach(
         character -> character.followers.forEach(follower -> before.put(follower, character)));

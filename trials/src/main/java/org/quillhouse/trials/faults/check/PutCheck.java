@@ -7,31 +7,31 @@ import org.quillhouse.trials.faults.history.Findings;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.HistoryEntry.Call;
 
-/// Checks that from the good end of a `put` until the next try, its story is exactly its input.
+/// Checks that from a successful `put` until the next attempt, its story is exactly its input.
 /// Nobody else writes such a story, and its calls are on record in the order in which they were
 /// made.
 final class PutCheck {
   private static final Set<Integer> FAILED_OR_KILLED = Set.of(1, 128 + 9);
 
   private final Findings findings;
-  private final Map<String, String> owed = new HashMap<>();
+  private final Map<String, String> expectedTexts = new HashMap<>();
 
   PutCheck(Findings findings) {
     this.findings = findings;
   }
 
   void put(Call call) {
-    owed.remove(call.subject());
+    expectedTexts.remove(call.subject());
     if (call.status() == 0) {
-      owed.put(call.subject(), call.request().path("text").asString());
+      expectedTexts.put(call.subject(), call.request().path("text").asString());
     } else if (!FAILED_OR_KILLED.contains(call.status())) {
       findings.broken(Guarantee.EXACT_PUTS, "put ended with status " + call.status());
     }
   }
 
   void read(Call call) {
-    String text = owed.get(call.subject());
-    if (text != null && !call.wasPutOff()) {
+    String text = expectedTexts.get(call.subject());
+    if (text != null && !call.wasUnavailable()) {
       findings.checked(Guarantee.EXACT_PUTS, 1);
       if (call.status() != 200 || !call.body().equals(text)) {
         findings.broken(Guarantee.EXACT_PUTS, "\"" + text + "\" was put, but " + call);
@@ -40,6 +40,6 @@ final class PutCheck {
   }
 
   Set<String> stories() {
-    return owed.keySet();
+    return expectedTexts.keySet();
   }
 }

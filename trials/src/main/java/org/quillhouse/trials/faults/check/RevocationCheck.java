@@ -34,7 +34,7 @@ final class RevocationCheck {
     if (call.status() == 0) {
       inDoubt.merge(call.subject(), 1, Integer::sum);
     }
-    if (call.status() != 200 && !call.wasPutOff()) {
+    if (call.status() != 200 && !call.wasUnavailable()) {
       findings.broken(Guarantee.SHUT_OUT, "a revocation was turned down: " + call);
     }
   }
@@ -48,7 +48,7 @@ final class RevocationCheck {
       if (call.status() == 401 && inDoubt.merge(call.subject(), -1, Integer::sum) < 0) {
         findings.broken(Guarantee.SHUT_OUT, "a token issued afterwards was turned down: " + call);
       }
-    } else if (!call.wasPutOff()) {
+    } else if (!call.wasUnavailable()) {
       tries.add(call);
     }
   }

@@ -11,7 +11,8 @@ import org.quillhouse.trials.faults.history.RecordedEdit;
 
 /// What each round cost in time: how long its edits waited to be saved, and its copies to match.
 ///
-/// It counts the edits of laptops that were online and free to fail over, and lived to hear.
+/// It counts the edits of laptops that were online and free to fail over, and were not killed
+/// before the acknowledgement.
 final class RoundLatencies {
   private static final String CALM = "none";
   private static final String ATTACK = "attack";
@@ -22,13 +23,13 @@ final class RoundLatencies {
     long refusals;
     long reads;
     long readsAnswered;
-    ConvergenceCheck.@Nullable Outcome quiet;
+    ConvergenceCheck.@Nullable Outcome convergence;
 
     Round(String fault) {
       this.fault = fault;
     }
 
-    long[] sortedWaits() {
+    long[] sortedLatencies() {
       return edits.stream()
           .filter(edit -> !edit.wentOffline && edit.savedMicros < edit.life.killedMicros)
           .mapToLong(edit -> edit.savedMicros - edit.sentMicros)
@@ -66,7 +67,7 @@ final class RoundLatencies {
   }
 
   void settled(ConvergenceCheck.Outcome outcome) {
-    at(RecordedEdit.NEVER).quiet = outcome;
+    at(RecordedEdit.NEVER).convergence = outcome;
   }
 
   private Round at(long micros) {
@@ -89,7 +90,7 @@ final class RoundLatencies {
                 "reads answered",
                 "copies matched, and the last"));
     for (Round round : rounds.values()) {
-      long[] waits = round.sortedWaits();
+      long[] waits = round.sortedLatencies();
       table.append(
           layout.formatted(
               round.fault,
@@ -99,32 +100,35 @@ final class RoundLatencies {
               millis(waits, 1),
               round.refusals,
               round.readsAnswered + "/" + round.reads,
-              round.quiet == null ? "-" : matched(round.quiet)));
+              round.convergence == null ? "-" : matched(round.convergence)));
     }
-    waitsIn(ATTACK)
+    latenciesIn(ATTACK)
         .ifPresent(attacked ->
             table.append(
                 "Honest saves under attack: %s. In the calm round: %s.%n"
-                    .formatted(attacked, waitsIn(CALM).orElse("there was none"))));
+                    .formatted(attacked, latenciesIn(CALM).orElse("there was none"))));
     return table.toString();
   }
 
-  private Optional<String> waitsIn(String fault) {
+  private Optional<String> latenciesIn(String fault) {
     return rounds.values().stream()
         .filter(round -> round.fault.equals(fault))
         .findFirst()
-        .map(Round::sortedWaits)
+        .map(Round::sortedLatencies)
         .map(waits -> "p50 %s ms, p99 %s ms".formatted(millis(waits, 0.5), millis(waits, 0.99)));
   }
 
-  private static String matched(ConvergenceCheck.Outcome quiet) {
-    if (quiet.matchedMicros() == RecordedEdit.NEVER) {
+  private static String matched(ConvergenceCheck.Outcome convergence) {
+    if (convergence.matchedMicros() == RecordedEdit.NEVER) {
       return "never";
     }
-    String time = "%.1f s %s".formatted(quiet.matchedMicros() / 1e6, quiet.lastHolder());
-    return quiet.lateStories() == 0
+    String time =
+        "%.1f s %s".formatted(convergence.matchedMicros() / 1e6, convergence.lastHolder());
+    return convergence.lateStories() == 0
         ? time
-        : time + " (%,d of %,d stories late)".formatted(quiet.lateStories(), quiet.stories());
+        : time
+            + " (%,d of %,d stories late)"
+                .formatted(convergence.lateStories(), convergence.stories());
   }
 
   private static String millis(long[] sortedMicros, double share) {

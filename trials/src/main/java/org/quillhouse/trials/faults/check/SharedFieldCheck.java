@@ -57,7 +57,8 @@ final class SharedFieldCheck {
   private void noteReplaced(FieldChange change) {
     RecordedEdit edit = change.edit();
     if (edit.repliedMicros == RecordedEdit.NEVER) {
-      // Its laptop did not live to say what it had, which was nothing made after the laptop died.
+      // The laptop was killed before it replied, so it may have replaced any value sent before the
+      // kill.
       given.values().stream()
           .filter(other -> other.edit() != edit && other.edit().sentMicros < edit.life.killedMicros)
           .forEach(other -> replacementSentMicros.merge(other.value(), edit.sentMicros, Math::min));

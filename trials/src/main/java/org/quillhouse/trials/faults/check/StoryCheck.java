@@ -17,7 +17,8 @@ import org.quillhouse.trials.faults.history.RecordedEdit;
 import org.quillhouse.trials.faults.history.StoryHistory;
 import org.quillhouse.trials.faults.history.TrackedCharacter;
 
-/// Holds every text of one story against its edits: what must be there, and what must not.
+/// Checks every observed text of one story against its edits: what must be there, and what must
+/// not.
 ///
 /// It costs the story's length for each view. A text that breaks a promise is reported once, with
 /// its first wrong character.
@@ -32,19 +33,19 @@ final class StoryCheck {
   }
 
   void run() {
-    story.edits.stream().filter(edit -> edit.inserts).forEach(this::addLetters);
+    story.edits.stream().filter(edit -> edit.inserts).forEach(this::addCharacters);
     story.edits.forEach(this::noteNeighbours);
     for (StoryHistory.Arrival arrival : story.arrivals) {
-      spell(arrival.text(), "an event")
+      charactersOf(arrival.text(), "an event")
           .forEach(character -> noteShown(character, arrival.laptop(), arrival.atMicros()));
     }
     for (ObservedText view : story.views) {
-      List<TrackedCharacter> text = spell(view.text(), view);
+      List<TrackedCharacter> text = charactersOf(view.text(), view);
       OrderCheck.sawInOrder(text);
       text.forEach(character -> noteShown(character, view.laptop(), view.answeredMicros()));
     }
     if (story.lastText != null) {
-      checkLastText(spell(story.lastText, "the last text"));
+      checkLastText(charactersOf(story.lastText, "the last text"));
     } else if (!story.edits.isEmpty()) {
       broken(Guarantee.NOTHING_LOST, "its last text could not be read");
     }
@@ -55,7 +56,7 @@ final class StoryCheck {
     new OrderCheck(story.id, findings).run(characters.values());
   }
 
-  private void addLetters(RecordedEdit insert) {
+  private void addCharacters(RecordedEdit insert) {
     for (int codePoint : insert.text.codePoints().toArray()) {
       if (characters.put(codePoint, new TrackedCharacter(codePoint, insert)) != null) {
         throw new IllegalArgumentException("the load typed a code point twice in " + story.id);
@@ -72,7 +73,7 @@ final class StoryCheck {
     if (edit.right >= 0) {
       seen.appendCodePoint(edit.right);
     }
-    List<TrackedCharacter> text = spell(seen.toString(), edit);
+    List<TrackedCharacter> text = charactersOf(seen.toString(), edit);
     OrderCheck.sawInOrder(text);
     for (TrackedCharacter character : text) {
       noteShown(character, edit.life, edit.repliedMicros);
@@ -89,15 +90,15 @@ final class StoryCheck {
     }
   }
 
-  /// The letters of a text, less any that nobody typed or that come twice.
-  private List<TrackedCharacter> spell(String text, Object source) {
-    var spelt = new ArrayList<TrackedCharacter>();
+  /// The characters of a text, less any that nobody typed or that come twice.
+  private List<TrackedCharacter> charactersOf(String text, Object source) {
+    var known = new ArrayList<TrackedCharacter>();
     var seen = new HashSet<TrackedCharacter>();
     String wrong = null;
     for (int codePoint : text.codePoints().toArray()) {
       TrackedCharacter character = characters.get(codePoint);
       if (character != null && seen.add(character)) {
-        spelt.add(character);
+        known.add(character);
       } else if (wrong == null) {
         wrong =
             character == null ? "U+%04X, never typed".formatted(codePoint) : character + " twice";
@@ -106,7 +107,7 @@ final class StoryCheck {
     if (wrong != null) {
       broken(Guarantee.EXACTLY_ONCE, source + " has " + wrong);
     }
-    return spelt;
+    return known;
   }
 
   private void checkLastText(List<TrackedCharacter> text) {
@@ -117,14 +118,14 @@ final class StoryCheck {
     for (TrackedCharacter character : characters.values()) {
       if (character.lastPosition != TrackedCharacter.ABSENT) {
         character.deletes.stream()
-            .filter(delete -> delete.savedMicros != RecordedEdit.NEVER || delete.hadItsChance)
+            .filter(delete -> delete.savedMicros != RecordedEdit.NEVER || delete.shouldBeSaved)
             .findAny()
             .ifPresent(
                 delete -> broken(Guarantee.EXACT_DELETES, character + " outlived " + delete));
       } else if (character.deletes.isEmpty()) {
         if (Math.min(character.insert.savedMicros, character.shownMicros) != RecordedEdit.NEVER) {
           broken(Guarantee.NOTHING_LOST, character + " is gone, and nobody deleted it");
-        } else if (character.insert.hadItsChance) {
+        } else if (character.insert.shouldBeSaved) {
           broken(Guarantee.NO_SILENT_LOSS, character + " never reached the servers");
         }
       }
@@ -152,7 +153,7 @@ final class StoryCheck {
     for (TrackedCharacter character : characters.values()) {
       if (present.contains(character.codePoint)) {
         for (RecordedEdit delete : character.deletes) {
-          if (isOwed(delete, view, guarantee)) {
+          if (mustBeIn(delete, view, guarantee)) {
             broken(guarantee, view + " still has " + character + " after " + delete);
             return;
           }
@@ -160,7 +161,7 @@ final class StoryCheck {
       } else if (!character.wasTargetedBy(view.answeredMicros())) {
         boolean shown =
             guarantee == Guarantee.FRESH_READS && character.shownMicros < view.askedMicros();
-        if (shown || isOwed(character.insert, view, guarantee)) {
+        if (shown || mustBeIn(character.insert, view, guarantee)) {
           broken(
               guarantee,
               view + " lacks " + character + ", shown " + RecordedEdit.time(character.shownMicros));
@@ -170,7 +171,7 @@ final class StoryCheck {
     }
   }
 
-  private static boolean isOwed(RecordedEdit edit, ObservedText view, Guarantee guarantee) {
+  private static boolean mustBeIn(RecordedEdit edit, ObservedText view, Guarantee guarantee) {
     return guarantee == Guarantee.OWN_EDITS
         ? view.owns(edit)
         : edit.savedMicros < view.askedMicros();
@@ -179,7 +180,7 @@ final class StoryCheck {
   private void checkEquivocation(HistoryEntry.Forged forged) {
     findings.checked(Guarantee.EXACTLY_ONCE, 1);
     List<TrackedCharacter> shown =
-        spell(String.join("", forged.contents()), forged).stream()
+        charactersOf(String.join("", forged.contents()), forged).stream()
             .filter(one ->
                 one.shownMicros != RecordedEdit.NEVER
                     || one.lastPosition != TrackedCharacter.ABSENT)

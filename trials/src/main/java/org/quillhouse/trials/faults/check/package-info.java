@@ -1,5 +1,6 @@
-/// The record of a fault run, and the checker that holds it against each promise.
+/// Checks the record of a fault run against each promise in `docs/promises.md`.
 ///
-/// The checker knows nothing of the CRDT. It can follow every character because the load never
-/// types the same code point twice into one story.
+/// Start at [Checker]. It knows nothing of the CRDT, and can follow every character because the
+/// load never types the same code point twice into one story. `CheckerTest` and
+/// `BackgroundJobsCheckerTest` give it hand-written records that break promises.
 package org.quillhouse.trials.faults.check;

@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import tools.jackson.databind.JsonNode;
 
-/// What an [HistoryEntry.Call] was for. Its subject is a story, unless said otherwise here.
+/// What a [HistoryEntry.Call] was for. Its subject is a story, unless said otherwise here.
 public enum CallKind {
   PROOF,
   SIGN,
   SIGN_OFFS,
 
-  /// A page of the feed, from the request's `cursor`. The subject is the wire system.
+  /// A page of the feed, from the request's `cursor`. The subject is the feed client's name.
   FEED,
 
   /// The words of the sign-off with the request's `id`.

@@ -4,11 +4,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/// One laptop's edits to one story, by the numbers that it gave them, and so what its `saved`
-/// events speak of.
+/// One laptop's edits to one story, by the numbers that it gave them, which its `saved` events
+/// refer to.
 ///
 /// A killed laptop may lose its last edits and give their numbers to new ones. Those edits may or
-/// may not have reached a node, so they leave the ledger and nothing more is asked of them.
+/// may not have reached a node, so they are forgotten here, and may be saved or lost.
 public final class EditNumbering {
   private static final long ON_DISK_AFTER_MICROS = 250_000;
 
@@ -69,15 +69,15 @@ public final class EditNumbering {
     unsaved.values().forEach(edit -> edit.wentOffline = true);
   }
 
-  /// The cluster has been whole and quiet for as long as the run would wait.
+  /// Called at the end of a quiet period, by when every edit of a running laptop must be saved.
   public void settled() {
     RecordedEdit overdue = null;
     for (RecordedEdit edit : unsaved.values()) {
       // An edit from before a restart may have been acknowledged just as its laptop was killed.
-      if (overdue == null && edit.life.killedMicros == RecordedEdit.NEVER && !edit.hadItsChance) {
+      if (overdue == null && edit.life.killedMicros == RecordedEdit.NEVER && !edit.shouldBeSaved) {
         overdue = edit;
       }
-      edit.hadItsChance = reachedTheDisk(edit);
+      edit.shouldBeSaved = reachedTheDisk(edit);
     }
     if (overdue != null) {
       findings.broken(Guarantee.NO_SILENT_LOSS, name + ": " + overdue + " is still unsaved");

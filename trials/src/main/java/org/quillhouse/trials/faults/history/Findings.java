@@ -12,28 +12,28 @@ import java.util.Set;
 public final class Findings {
   private static final int EXAMPLES = 8;
 
-  private static final class Tally {
+  private static final class Counts {
     long checked;
     long broken;
     final List<String> examples = new ArrayList<>();
   }
 
-  private final Map<Guarantee, Tally> tallies = new EnumMap<>(Guarantee.class);
+  private final Map<Guarantee, Counts> countsByGuarantee = new EnumMap<>(Guarantee.class);
 
   public synchronized void checked(Guarantee guarantee, long cases) {
-    tally(guarantee).checked += cases;
+    counts(guarantee).checked += cases;
   }
 
   public synchronized void broken(Guarantee guarantee, String how) {
-    Tally tally = tally(guarantee);
-    if (tally.broken++ < EXAMPLES) {
-      tally.examples.add(how);
+    Counts counts = counts(guarantee);
+    if (counts.broken++ < EXAMPLES) {
+      counts.examples.add(how);
     }
   }
 
   public synchronized Set<Guarantee> brokenPromises() {
     var guarantees = EnumSet.allOf(Guarantee.class);
-    guarantees.removeIf(guarantee -> tally(guarantee).broken == 0);
+    guarantees.removeIf(guarantee -> counts(guarantee).broken == 0);
     return guarantees;
   }
 
@@ -41,16 +41,16 @@ public final class Findings {
   public synchronized String toString() {
     var table = new StringBuilder("%-64s %12s %8s%n".formatted("Promise", "cases", "broken"));
     for (Guarantee guarantee : Guarantee.values()) {
-      Tally tally = tally(guarantee);
-      String cases = tally.checked == 0 ? "-" : "%,d".formatted(tally.checked);
+      Counts counts = counts(guarantee);
+      String cases = counts.checked == 0 ? "-" : "%,d".formatted(counts.checked);
       table.append(
-          "%-15s %-48s %12s %,8d%n".formatted(guarantee, guarantee.words(), cases, tally.broken));
-      tally.examples.forEach(example -> table.append("    ! ").append(example).append('\n'));
+          "%-15s %-48s %12s %,8d%n".formatted(guarantee, guarantee.words(), cases, counts.broken));
+      counts.examples.forEach(example -> table.append("    ! ").append(example).append('\n'));
     }
     return table.toString();
   }
 
-  private Tally tally(Guarantee guarantee) {
-    return tallies.computeIfAbsent(guarantee, _ -> new Tally());
+  private Counts counts(Guarantee guarantee) {
+    return countsByGuarantee.computeIfAbsent(guarantee, _ -> new Counts());
   }
 }

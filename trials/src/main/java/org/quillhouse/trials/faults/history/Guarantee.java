@@ -1,6 +1,6 @@
 package org.quillhouse.trials.faults.history;
 
-/// What a record is held against. `docs/promises.md` gives the exact meaning of each.
+/// The promises that a fault run checks. `docs/promises.md` gives the exact meaning of each.
 public enum Guarantee {
   TWO_DISKS("A saved edit is on two nodes' disks"),
   NOTHING_LOST("No saved edit is ever lost"),

@@ -47,7 +47,8 @@ public sealed interface HistoryEntry {
       int status,
       String body)
       implements HistoryEntry {
-    public boolean wasPutOff() {
+    /// Whether no answer came, or a 503.
+    public boolean wasUnavailable() {
       return status == 0 || status == 503;
     }
 
@@ -60,10 +61,11 @@ public sealed interface HistoryEntry {
   record Revoked(String user, long atMicros, Map<String, String> unconfirmed)
       implements HistoryEntry {}
 
-  /// One id is about to be offered by hand, with each of these contents.
+  /// A hand-made edit is about to be offered, with each of these contents under one id. More than
+  /// one content is an equivocation.
   record Forged(String story, long atMicros, List<String> contents) implements HistoryEntry {}
 
-  /// By this time a node had acknowledged this one of a forger's contents.
+  /// By this time a node had acknowledged this one of the contents of a [Forged] entry.
   record ForgerySaved(String story, long atMicros, String content) implements HistoryEntry {}
 
   /// What `inspect` found on each home that has a copy, with every node and laptop stopped.
@@ -80,7 +82,7 @@ public sealed interface HistoryEntry {
 
   /// The SHA-256 of every copy of a story, by holder, or else what kept the holder from giving it.
   ///
-  /// @param changedMicros when each copy last changed, by its holder's word
+  /// @param changedMicros when each copy last changed, as its holder reports it
   record Look(
       String story,
       long sentMicros,

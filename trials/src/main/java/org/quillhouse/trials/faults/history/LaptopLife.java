@@ -1,6 +1,6 @@
 package org.quillhouse.trials.faults.history;
 
-/// A laptop from one start to its end. In each story it is one author.
+/// A laptop from one start until it stops or is killed. In each story it is one author.
 public final class LaptopLife {
   public final String laptop;
 

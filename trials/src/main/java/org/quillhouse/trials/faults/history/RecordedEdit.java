@@ -9,7 +9,7 @@ public final class RecordedEdit {
   /// In place of a neighbour: the start or end of the story.
   public static final int EDGE = -1;
 
-  /// In place of a neighbour: the laptop did not live to say.
+  /// In place of a neighbour: the laptop was killed before it replied.
   public static final int UNKNOWN = -2;
 
   public final LaptopLife life;
@@ -24,13 +24,13 @@ public final class RecordedEdit {
   public int left = UNKNOWN;
   public int right = UNKNOWN;
 
-  /// The insert before it in the same sitting, if it went right after that one's end.
+  /// The previous insert of the same [LaptopLife], if this one was typed directly after it.
   public @Nullable RecordedEdit continues;
 
   public long savedMicros = NEVER;
 
   /// Whether it was on a laptop that then had the time and the network to save it.
-  public boolean hadItsChance;
+  public boolean shouldBeSaved;
 
   /// Whether its laptop was told to go offline before it was saved.
   public boolean wentOffline;

@@ -12,7 +12,7 @@ public final class StoryHistory {
 
   /// A field was set.
   ///
-  /// @param was the value that its laptop had, or "" if it had none or did not live to say
+  /// @param was the value that its laptop had, or "" if it had none or was killed before it replied
   public record FieldChange(RecordedEdit edit, String name, String value, String was) {}
 
   /// A story's saved fields, as a node gave them.

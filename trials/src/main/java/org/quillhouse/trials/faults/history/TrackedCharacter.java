@@ -11,10 +11,11 @@ public final class TrackedCharacter {
   public final RecordedEdit insert;
   public final List<RecordedEdit> deletes = new ArrayList<>(0);
 
-  /// The letters that somebody saw directly after this one.
+  /// The characters that somebody saw directly after this one.
   public final List<TrackedCharacter> followers = new ArrayList<>(1);
 
-  /// When a node first showed it to anyone but its typist, which only saved text may be.
+  /// When a node first showed it to anyone but its typist. Nodes show only saved text, so it counts
+  /// as saved from then on.
   public long shownMicros = RecordedEdit.NEVER;
 
   /// Its position in the story's last text.

@@ -26,12 +26,12 @@ final class AttackRound {
   }
 
   void run(List<Node> targets) {
-    // This process has not the files to fill three nodes with connections.
+    // This process has too few file descriptors to fill three nodes with connections.
     List<Node> first = List.of(targets.getFirst());
     boolean refused = false;
     for (Attack attack : Attack.values()) {
       Map<String, Integer> refusals =
-          carryOut(attack, attack == Attack.EVERY_SEAT ? first : targets);
+          carryOut(attack, attack == Attack.ALL_CONNECTIONS ? first : targets);
       context.recorder().note(attack + " drew these refusals: " + refusals);
       refused |= !refusals.isEmpty();
       machines.checkRunning(machines.all());
@@ -44,7 +44,7 @@ final class AttackRound {
   }
 
   private Map<String, Integer> carryOut(Attack attack, List<Node> targets) {
-    String hot = context.desk().stories().hot().id();
+    String hot = context.workload().stories().hot().id();
     var time = Duration.ofMillis(Math.round(3000 * context.seconds()));
     long endMicros = context.recorder().after(context.seconds() / 2);
     List<Attacker> attackers =

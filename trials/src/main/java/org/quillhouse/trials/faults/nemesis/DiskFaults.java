@@ -14,11 +14,11 @@ import org.quillhouse.trials.faults.workload.FaultContext;
 import org.quillhouse.trials.faults.workload.HttpReaders;
 import org.quillhouse.trials.faults.workload.Workload;
 
-/// What befalls nodes' disks: they fail, are lost, or go back in time.
+/// Faults of a node's disk: writes fail or hang, or the disk is wiped or rolled back.
 final class DiskFaults {
   private static final int QUIET_SECONDS = 5;
 
-  /// A node gives a write a minute, and its leaving three seconds.
+  /// A node waits a minute for a write, and then takes up to three seconds to leave the cluster.
   private static final int STUCK_SECONDS = 75;
 
   private static final String LEFT = "Left the cluster";
@@ -31,7 +31,7 @@ final class DiskFaults {
   DiskFaults(FaultContext context, Machines machines) {
     this.context = context;
     this.machines = machines;
-    workload = context.desk();
+    workload = context.workload();
     recorder = context.recorder();
   }
 
@@ -93,48 +93,48 @@ final class DiskFaults {
     context.letRun(1);
   }
 
-  void wipeAWitness(Node victim, List<List<Node>> racks) {
-    leaveOneWitness(victim, racks, machines::wipe);
+  void wipeWithTheOtherVoterPaused(Node victim, List<List<Node>> racks) {
+    pauseTheOnlyCurrentHome(victim, racks, machines::wipe);
   }
 
-  /// The victim's rack-mates run throughout and remember how far it had got, so its old disk must
-  /// be noticed. Unnoticed, this would be outside the promises.
-  void rollBackAWitness(Node victim, List<List<Node>> racks) {
+  /// The other nodes of the victim's rack run throughout and remember its progress, so they must
+  /// detect the rollback. One that no peer could detect would be outside the promises.
+  void rollBackWithTheOtherVoterPaused(Node victim, List<List<Node>> racks) {
     backUp(victim);
-    leaveOneWitness(victim, racks, this::restore);
+    pauseTheOnlyCurrentHome(victim, racks, this::restore);
   }
 
-  /// One rack misses some edits. Of the two homes that have them, one freezes and one forgets. The
-  /// two that then run agree with each other on old text, and must not serve it.
-  private void leaveOneWitness(Node victim, List<List<Node>> racks, Consumer<Node> forget) {
+  /// One rack misses some edits. Of the two homes that have them, one is paused and the other loses
+  /// them. The two homes that then run agree on stale text, and must not serve it.
+  private void pauseTheOnlyCurrentHome(Node victim, List<List<Node>> racks, Consumer<Node> forget) {
     List<Node> behind = racks.get(1);
-    List<Node> witnesses = racks.get(2);
+    List<Node> current = racks.get(2);
     machines.kill(behind);
     context.letRun(0.5);
-    machines.pause(witnesses);
+    machines.pause(current);
     machines.kill(List.of(victim));
     forget.accept(victim);
     List<Node> returning = Stream.concat(Stream.of(victim), behind.stream()).toList();
-    workload.robots().suspect(returning);
+    workload.httpReaders().preferNodes(returning);
     machines.startAndAwait(returning);
     context.letRun(1);
-    machines.resume(witnesses);
+    machines.resume(current);
     context.letRun(1);
   }
 
-  /// Two of the hot story's homes lose their disks, after a quiet in which the third got
-  /// everything. Nobody can know that, so the story must say "not now" until an operator has it
-  /// rebuilt.
+  /// Two of the hot story's homes lose their disks, after a quiet period in which the third got
+  /// everything. No node can know that, so reads must get 503 until an operator runs `cluster
+  /// recover`.
   void loseTwo(List<Node> homes) {
     var lost = new ArrayList<>(homes);
     lost.remove(context.any(homes));
-    workload.hush();
-    workload.awaitErrands();
+    workload.pause();
+    workload.awaitBackgroundJobs();
     recorder.sleep(QUIET_SECONDS);
     machines.kill(lost);
     lost.forEach(machines::wipe);
     workload.resume();
-    workload.robots().suspect(lost);
+    workload.httpReaders().preferNodes(lost);
     machines.startAndAwait(lost);
     machines.awaitReady(lost);
     context.letRun(1);

@@ -50,11 +50,11 @@ public final class DurabilityAudit {
       try (var recorder = new Recorder(record, checker::take)) {
         var audit = new DurabilityAudit(cluster, cluster.nodes(), recorder);
         audit.lastTexts(checker).forEach(recorder::add);
-        audit.askTheRest(checker);
+        audit.readFieldsPutsAndFeed(checker);
       }
     }
     Findings findings = checker.verdict();
-    System.out.println(checker.costs());
+    System.out.println(checker.latencies());
     System.out.println(findings);
     boolean held = findings.brokenPromises().isEmpty();
     System.out.println(held ? "Every promise held." : "Broken: " + findings.brokenPromises());
@@ -100,21 +100,21 @@ public final class DurabilityAudit {
   }
 
   /// A sign-off that got no answer may take effect when the feed is read, so the feed is read both
-  /// before and after the stories: by each wire system from where it was, and by a new one.
-  private void askTheRest(Checker checker) {
+  /// before and after the stories: by each feed client from where it was, and by a new one.
+  private void readFieldsPutsAndFeed(Checker checker) {
     var client =
         new RecordingClient(cluster, recorder, cluster.adminToken(), this::next, Supplier::get);
     askEach(client, CallKind.PROOF, checker.storiesWithFields());
     askEach(client, CallKind.PUT_TEXT, checker.storiesPut());
-    var systems = new ArrayList<FeedClient>();
+    var feedClients = new ArrayList<FeedClient>();
     RecordingClient customer = client.as(cluster.token("wire", "wire"));
     checker
         .cursors()
-        .forEach((name, cursor) -> systems.add(new FeedClient(customer, name, cursor)));
-    systems.forEach(this::poll);
+        .forEach((name, cursor) -> feedClients.add(new FeedClient(customer, name, cursor)));
+    feedClients.forEach(this::poll);
     askEach(client, CallKind.SIGN_OFFS, checker.storiesSignedOff());
-    systems.add(new FeedClient(customer, "newcomer-" + recorder.nowMicros(), ""));
-    systems.forEach(this::poll);
+    feedClients.add(new FeedClient(customer, "newcomer-" + recorder.nowMicros(), ""));
+    feedClients.forEach(this::poll);
   }
 
   private void askEach(RecordingClient client, CallKind purpose, List<String> stories) {
@@ -122,14 +122,15 @@ public final class DurabilityAudit {
         stories,
         READS_AT_ONCE,
         story -> {
-          if (!gaveUp && client.insist(purpose, story, RecordingClient.object()).wasPutOff()) {
+          if (!gaveUp
+              && client.askWithRetries(purpose, story, RecordingClient.object()).wasUnavailable()) {
             giveUp(purpose + " of " + story);
           }
         });
   }
 
-  private void poll(FeedClient system) {
-    if (!gaveUp && !system.catchUp()) {
+  private void poll(FeedClient feedClient) {
+    if (!gaveUp && !feedClient.catchUp()) {
       giveUp("the feed");
     }
   }

@@ -11,9 +11,10 @@ import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.rig.TrackedStory;
 import org.quillhouse.trials.faults.workload.FaultContext;
 
-/// Watches a retiring node's copies. The moment that one is gone, its rack must have another.
+/// Checks that a retiring node deletes its replica of a story only once its rack has another.
 ///
-/// A copy deleted too early is missing from the new home for milliseconds, so it asks without rest.
+/// A replica that is deleted too early is missing for only milliseconds, so this polls in a tight
+/// loop.
 final class HandoverWatch {
   private static final int STORIES = 8;
 
@@ -28,7 +29,7 @@ final class HandoverWatch {
     recorder = context.recorder();
     this.leaving = leaving;
     stories =
-        context.desk().stories().editedSince(0).reversed().stream()
+        context.workload().stories().editedSince(0).reversed().stream()
             .map(TrackedStory::id)
             .filter(story -> cluster.homes(story).contains(leaving))
             .filter(story -> cluster.localText(leaving, story).status() == 200)

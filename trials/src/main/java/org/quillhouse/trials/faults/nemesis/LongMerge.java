@@ -43,15 +43,15 @@ final class LongMerge {
     this.context = context;
     this.machines = machines;
     recorder = context.recorder();
-    story = context.desk().stories().newId("trial");
-    editor = context.desk().stories().newId("editor");
-    reporter = context.desk().stories().newId("reporter");
+    story = context.workload().stories().newId("trial");
+    editor = context.workload().stories().newId("editor");
+    reporter = context.workload().stories().newId("reporter");
   }
 
   void run() {
     List<Node> homes = machines.cluster().homes(story);
     List<Node> victim = homes.subList(0, 1);
-    try (BulkLaptops bulkLaptops = context.desk().bulkLaptops()) {
+    try (BulkLaptops bulkLaptops = context.workload().bulkLaptops()) {
       bulkLaptops.start(editor, homes.reversed());
       bulkLaptops.open(editor, story);
       bulkLaptops.type(editor, story, 0, join(MARKS, LongMerge::mark) + tail);
@@ -82,7 +82,7 @@ final class LongMerge {
       long listeningMicros = recorder.nowMicros();
       // A read before then would prompt the repair that must happen unasked.
       recorder.sleep(LIMIT_SECONDS);
-      bulkLaptops.check(Map.of(story, this::flawIn));
+      bulkLaptops.check(Map.of(story, this::errorIn));
       for (Node home : homes) {
         checkTime(home.name() + " matched", listeningMicros, lastChangeMicros(home));
       }
@@ -134,7 +134,7 @@ final class LongMerge {
     return bulkLaptops.saved(reporter, story) >= edits;
   }
 
-  private Optional<String> flawIn(String text) {
+  private Optional<String> errorIn(String text) {
     int at = 0;
     for (int i = 0; i < MARKS; i++) {
       int gap = i;

@@ -13,10 +13,11 @@ import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.workload.FaultContext;
 import org.quillhouse.trials.faults.workload.Workload;
 
-/// Does each kind of fault to a working desk, and undoes it. One thread calls it.
+/// Injects each kind of [Fault] into a cluster under load, and heals it, as a nemesis does in
+/// Jepsen. One thread calls it.
 ///
 /// It stays within what is promised: it takes away two disks at once only when the third has
-/// everything, and gives a node an old disk only while some peer can notice.
+/// everything, and rolls a disk back only while some peer can detect it.
 public final class Nemesis {
   private static final int LONG_CUT_SECONDS = 65;
 
@@ -29,7 +30,7 @@ public final class Nemesis {
   public Nemesis(FaultContext context, Machines machines) {
     this.context = context;
     this.machines = machines;
-    workload = context.desk();
+    workload = context.workload();
     recorder = context.recorder();
     random = context.random();
   }
@@ -40,7 +41,7 @@ public final class Nemesis {
     Node victim = random.nextInt(4) == 0 ? context.any(machines.all()) : context.any(homes);
     List<Node> one = List.of(victim);
     List<List<Node>> racks = machines.racksFrom(victim);
-    workload.robots().suspect(one);
+    workload.httpReaders().preferNodes(one);
     switch (fault) {
       case NONE -> context.letRun(1);
       case KILL -> killForAWhile(one);
@@ -51,14 +52,14 @@ public final class Nemesis {
       }
       case ROLLING_RESTART -> homes.forEach(this::restartGently);
       case RACK_LOSS -> {
-        workload.robots().suspect(racks.getFirst());
+        workload.httpReaders().preferNodes(racks.getFirst());
         killForAWhile(racks.getFirst());
       }
       case BLACKOUT -> new TwoRackOutage(context, machines).after(machines::pause, racks);
       case FAILED_DISKS -> new TwoRackOutage(context, machines).after(machines::failDisks, racks);
       case POWER_CUT -> new TwoRackOutage(context, machines).byPowerCut(racks);
       case RACK_POWER_CUT -> {
-        workload.robots().suspect(racks.getFirst());
+        workload.httpReaders().preferNodes(racks.getFirst());
         context.letRun(0.25);
         machines.kill(racks.getFirst());
         machines.cutPower(racks.getFirst());
@@ -72,8 +73,10 @@ public final class Nemesis {
       case STUCK_DISK -> new DiskFaults(context, machines).stick(victim);
       case WIPED_DISK -> new DiskFaults(context, machines).wipe(victim);
       case OLD_DISK -> new DiskFaults(context, machines).rollBack(victim);
-      case LONE_WITNESS -> new DiskFaults(context, machines).wipeAWitness(victim, racks);
-      case OLD_WITNESS -> new DiskFaults(context, machines).rollBackAWitness(victim, racks);
+      case LONE_WITNESS ->
+          new DiskFaults(context, machines).wipeWithTheOtherVoterPaused(victim, racks);
+      case OLD_WITNESS ->
+          new DiskFaults(context, machines).rollBackWithTheOtherVoterPaused(victim, racks);
       case TWO_DISKS_LOST -> new DiskFaults(context, machines).loseTwo(homes);
       case DEAD_NODE -> new ShardMoveFaults(context, machines).letItBeReplaced(victim);
       case NODE_SWAPPED -> new ShardMoveFaults(context, machines).swap(victim);
@@ -81,8 +84,8 @@ public final class Nemesis {
           cutForAWhile(() -> machines.cut(one, machines.allBut(one)), context.seconds());
       case BALANCER_CUT -> new PartitionBehindBalancer(context, machines).run(racks);
       case ONE_WAY_CUT -> {
-        cutForAWhile(() -> machines.mute(one, machines.allBut(one)), context.seconds() / 2);
-        cutForAWhile(() -> machines.mute(machines.allBut(one), one), context.seconds() / 2);
+        cutForAWhile(() -> machines.cutOneWay(one, machines.allBut(one)), context.seconds() / 2);
+        cutForAWhile(() -> machines.cutOneWay(machines.allBut(one), one), context.seconds() / 2);
       }
       case PARTIAL_CUT ->
           cutForAWhile(() -> machines.cut(racks.get(0), racks.get(1)), context.seconds());
@@ -119,7 +122,7 @@ public final class Nemesis {
   }
 
   private void restartGently(Node node) {
-    workload.robots().suspect(List.of(node));
+    workload.httpReaders().preferNodes(List.of(node));
     machines.stop(node);
     machines.startAndAwait(List.of(node));
     machines.awaitReady(List.of(node));
@@ -143,7 +146,7 @@ public final class Nemesis {
       shuffled.removeAll(paused);
       Collections.shuffle(shuffled, random);
       List<Node> some = shuffled.stream().limit(1 + machines.all().size() / 10).toList();
-      workload.robots().suspect(some);
+      workload.httpReaders().preferNodes(some);
       switch (some.isEmpty() ? 5 : random.nextInt(8)) {
         case 0 -> {
           machines.kill(some);
@@ -154,7 +157,7 @@ public final class Nemesis {
           paused.addAll(some);
         }
         case 2 -> machines.cut(some, machines.allBut(some));
-        case 3 -> machines.mute(some, machines.allBut(some));
+        case 3 -> machines.cutOneWay(some, machines.allBut(some));
         case 4 -> machines.cutFromDesk(some);
         case 5, 6 -> revive(killed, paused);
         default -> machines.heal();

@@ -15,8 +15,8 @@ import org.quillhouse.trials.faults.workload.FaultContext;
 
 /// Overloads a node until it refuses, and kills it while it does.
 ///
-/// A laptop has only a little unsaved on each story's link, so it takes hundreds of stories, and
-/// two frozen racks so that nothing is saved. The desk's own laptops on that node may be refused
+/// A laptop has few unsaved bytes in flight on each subscription, so this takes 320 stories, and
+/// pauses two racks so that nothing is saved. The desk's own laptops on that node may be refused
 /// too.
 final class OverloadFault {
   private static final int FEEDS = 10;
@@ -36,7 +36,7 @@ final class OverloadFault {
 
   /// @param racks the victim's first
   void run(Node victim, List<List<Node>> racks) {
-    try (BulkLaptops bulkLaptops = context.desk().bulkLaptops()) {
+    try (BulkLaptops bulkLaptops = context.workload().bulkLaptops()) {
       openStories(bulkLaptops, List.of(victim, context.any(racks.get(1))));
       List<Node> frozen = machines.allBut(racks.getFirst());
       machines.pause(frozen);
@@ -64,16 +64,16 @@ final class OverloadFault {
           .recorder()
           .note("the flood is saved, after these refusals: " + bulkLaptops.refusals());
       bulkLaptops.check(
-          feedOf.keySet().stream().collect(Collectors.toMap(it -> it, OverloadFault::flawIn)));
+          feedOf.keySet().stream().collect(Collectors.toMap(it -> it, OverloadFault::errorIn)));
     }
   }
 
   private void openStories(BulkLaptops bulkLaptops, List<Node> nodes) {
     for (int i = 0; i < FEEDS; i++) {
-      String feed = context.desk().stories().newId("feed");
+      String feed = context.workload().stories().newId("feed");
       bulkLaptops.start(feed, nodes);
       for (int j = 0; j < STORIES_A_FEED; j++) {
-        String story = context.desk().stories().newId("results");
+        String story = context.workload().stories().newId("results");
         bulkLaptops.open(feed, story);
         feedOf.put(story, feed);
       }
@@ -85,7 +85,7 @@ final class OverloadFault {
     return line.repeat(PASTE_CHARACTERS / line.length());
   }
 
-  private static Function<String, Optional<String>> flawIn(String story) {
+  private static Function<String, Optional<String>> errorIn(String story) {
     return text -> {
       String typed =
           IntStream.range(0, PASTES).mapToObj(i -> paste(story, i)).collect(Collectors.joining());

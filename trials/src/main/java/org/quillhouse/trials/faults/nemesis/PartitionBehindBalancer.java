@@ -39,17 +39,17 @@ final class PartitionBehindBalancer {
     this.machines = machines;
     cluster = machines.cluster();
     recorder = context.recorder();
-    balancer = context.desk().balancer().orElseThrow();
+    balancer = context.workload().balancer().orElseThrow();
   }
 
   void run(List<List<Node>> racks) {
-    StoryPool stories = context.desk().stories();
+    StoryPool stories = context.workload().stories();
     String story = stories.newId("balanced");
     List<String> typists =
         IntStream.range(0, LAPTOPS_A_NODE * machines.all().size())
             .mapToObj(_ -> stories.newId("typist"))
             .toList();
-    try (BulkLaptops bulkLaptops = context.desk().bulkLaptops()) {
+    try (BulkLaptops bulkLaptops = context.workload().bulkLaptops()) {
       for (String typist : typists) {
         bulkLaptops.start(typist, List.of(balancer));
         bulkLaptops.open(typist, story);
@@ -86,7 +86,7 @@ final class PartitionBehindBalancer {
   }
 
   private void cutAllRacksApart(List<List<Node>> racks) {
-    racks.forEach(rack -> machines.mute(rack, machines.allBut(rack)));
+    racks.forEach(rack -> machines.cutOneWay(rack, machines.allBut(rack)));
     expectBy(
         recorder.after(SECONDS),
         "no node is ready",

@@ -27,7 +27,7 @@ final class TwoRackOutage {
   TwoRackOutage(FaultContext context, Machines machines) {
     this.context = context;
     this.machines = machines;
-    workload = context.desk();
+    workload = context.workload();
     recorder = context.recorder();
   }
 

@@ -9,11 +9,11 @@ import org.quillhouse.trials.faults.rig.Machines;
 import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.workload.FaultContext;
 
-/// Silent cuts between the members of ZooKeeper. Each is done to all three in turn, so that it hits
-/// the leader and the controller too. Whoever can reach two members that can reach each other must
-/// be in Helix, and stay there.
+/// Partitions that silently drop packets between the members of ZooKeeper. Each is done to all
+/// three in turn, so that it hits the leader and the controller too. Whoever can reach two members
+/// that can reach each other must be in Helix, and stay there.
 final class ZooKeeperPartitions {
-  /// Longer than a session, so that whatever a cut will break has broken.
+  /// Longer than a ZooKeeper session's timeout, so that any session that a cut will end has ended.
   private static final int STEADY_SECONDS = 12;
 
   private static final int REJOIN_SECONDS = 60;
@@ -32,7 +32,7 @@ final class ZooKeeperPartitions {
     awaitJoined(machines.all());
     List<String> emptiedBefore = lastEmptyings();
     toEachInTurn(one -> machines.cut(one, machines.allBut(one)));
-    toEachInTurn(one -> machines.mute(machines.allBut(one), one));
+    toEachInTurn(one -> machines.cutOneWay(machines.allBut(one), one));
     // Its clients still reach it, and must find out that it is of no use.
     toEachInTurn(one -> machines.cut(one, othersOf(one.getFirst())));
     during(() -> zooKeeperHosts.forEach(it -> machines.cut(List.of(it), othersOf(it))), List.of());
@@ -48,13 +48,13 @@ final class ZooKeeperPartitions {
   }
 
   private void toEachInTurn(Consumer<List<Node>> cut) {
-    for (Node keeper : zooKeeperHosts) {
-      during(() -> cut.accept(List.of(keeper)), machines.allBut(List.of(keeper)));
+    for (Node host : zooKeeperHosts) {
+      during(() -> cut.accept(List.of(host)), machines.allBut(List.of(host)));
     }
   }
 
-  private List<Node> othersOf(Node keeper) {
-    return zooKeeperHosts.stream().filter(other -> !other.equals(keeper)).toList();
+  private List<Node> othersOf(Node host) {
+    return zooKeeperHosts.stream().filter(other -> !other.equals(host)).toList();
   }
 
   private void during(Runnable cut, List<Node> majority) {

@@ -22,18 +22,18 @@ import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 
-/// A connection on which the protocol is spoken by hand, to do what no laptop would. It has one
-/// link at most. One thread calls it.
+/// A WebSocket on which the caller sends protocol messages itself, to do what no real laptop would.
+/// It has one subscription at most. One thread calls it.
 public final class BareSocket implements AutoCloseable {
-  public static final int LINK = 1;
+  public static final int SUBSCRIPTION_ID = 1;
 
   private static final int TIMEOUT_SECONDS = 3;
   private static final int SAVE_SECONDS = 30;
 
   private final WebSocket socket;
-  private final Ear ear;
+  private final ReplyListener replies;
 
-  private static final class Ear implements WebSocket.Listener {
+  private static final class ReplyListener implements WebSocket.Listener {
     final CompletableFuture<Boolean> welcomed = new CompletableFuture<>();
     final CompletableFuture<Boolean> served = new CompletableFuture<>();
     final Map<Long, Integer> savedByNonce = new ConcurrentHashMap<>();
@@ -53,7 +53,8 @@ public final class BareSocket implements AutoCloseable {
         } else if (reply instanceof Reply.Live) {
           served.complete(true);
         } else if (reply instanceof Reply.Chunk) {
-          from.sendBinary(ByteBuffer.wrap(RequestCodec.encode(new Request.More(LINK))), true);
+          from.sendBinary(
+              ByteBuffer.wrap(RequestCodec.encode(new Request.More(SUBSCRIPTION_ID))), true);
         } else if (reply instanceof Reply.Rejected) {
           welcomed.complete(false);
           served.complete(false);
@@ -68,40 +69,41 @@ public final class BareSocket implements AutoCloseable {
     }
   }
 
-  private BareSocket(WebSocket socket, Ear ear) {
+  private BareSocket(WebSocket socket, ReplyListener replies) {
     this.socket = socket;
-    this.ear = ear;
+    this.replies = replies;
   }
 
   /// A connection that the node has welcomed, if it does so soon.
   public static Optional<BareSocket> signIn(ClusterDirectory cluster, Node node, String token) {
-    var ear = new Ear();
+    var replies = new ReplyListener();
     URI address = URI.create(node.url().replaceFirst("http", "ws") + "/sync");
-    WebSocket socket = soon(cluster.http().newWebSocketBuilder().buildAsync(address, ear));
+    WebSocket socket =
+        orNullOnTimeout(cluster.http().newWebSocketBuilder().buildAsync(address, replies));
     if (socket == null) {
       return Optional.empty();
     }
-    var bare = new BareSocket(socket, ear);
+    var bare = new BareSocket(socket, replies);
     bare.send(new Request.Hello(Protocol.PROTOCOL, token));
-    if (Boolean.TRUE.equals(soon(ear.welcomed))) {
+    if (Boolean.TRUE.equals(orNullOnTimeout(replies.welcomed))) {
       return Optional.of(bare);
     }
     bare.close();
     return Optional.empty();
   }
 
-  /// Opens a story as [#LINK], and says whether the node soon brought it up to date.
+  /// Opens a story as [#SUBSCRIPTION_ID], and says whether the node soon brought it up to date.
   public boolean open(String story) {
-    send(new Request.Open(LINK, story, Version.EMPTY));
-    return Boolean.TRUE.equals(soon(ear.served));
+    send(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY));
+    return Boolean.TRUE.equals(orNullOnTimeout(replies.served));
   }
 
   /// Whether the node says in time that this many steps are saved, or gives cause to send them
   /// again.
-  public boolean hearsOf(Author author, int steps) {
+  public boolean awaitVerdict(Author author, int steps) {
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(SAVE_SECONDS);
-    while (ear.savedByNonce.getOrDefault(author.nonce(), 0) < steps
-        && !ear.toldToResend
+    while (replies.savedByNonce.getOrDefault(author.nonce(), 0) < steps
+        && !replies.toldToResend
         && !socket.isInputClosed()) {
       if (System.nanoTime() - endNanos > 0) {
         return false;
@@ -112,11 +114,11 @@ public final class BareSocket implements AutoCloseable {
   }
 
   public boolean wasToldSaved(Author author) {
-    return ear.savedByNonce.containsKey(author.nonce());
+    return replies.savedByNonce.containsKey(author.nonce());
   }
 
   public void send(Request request) {
-    soon(socket.sendBinary(ByteBuffer.wrap(RequestCodec.encode(request)), true));
+    orNullOnTimeout(socket.sendBinary(ByteBuffer.wrap(RequestCodec.encode(request)), true));
   }
 
   @Override
@@ -124,7 +126,7 @@ public final class BareSocket implements AutoCloseable {
     socket.abort();
   }
 
-  private static <T> @Nullable T soon(CompletableFuture<T> result) {
+  private static <T> @Nullable T orNullOnTimeout(CompletableFuture<T> result) {
     return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(_ -> null).join();
   }
 }

@@ -2,7 +2,8 @@ package org.quillhouse.trials.faults.rig;
 
 import java.util.Locale;
 
-/// The kinds of round in a fault run. `Nemesis` says what each does.
+/// The kinds of round in a fault run. `Nemesis` injects them. Their names, in lower case with
+/// hyphens, are the values of `--faults`, and `docs/promises.md` has the promises that they test.
 public enum Fault {
   NONE(Kind.PROCESSES),
   KILL(Kind.PROCESSES),

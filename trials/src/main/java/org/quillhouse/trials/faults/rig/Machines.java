@@ -19,8 +19,8 @@ import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 import org.quillhouse.trials.faults.history.Guarantee;
 
-/// The nodes and the network between them, with each thing done to them put on record. One thread
-/// calls it.
+/// Kills, pauses, partitions and restarts the nodes of a fault run, and records each action. One
+/// thread calls it.
 public final class Machines {
   private static final int EXIT_TIMEOUT_SECONDS = 10;
 
@@ -206,11 +206,11 @@ public final class Machines {
 
   /// Silently drops what goes between the two sides. Laptops and readers still reach both.
   public void cut(List<Node> some, List<Node> others) {
-    mute(some, others);
-    mute(others, some);
+    cutOneWay(some, others);
+    cutOneWay(others, some);
   }
 
-  public void mute(List<Node> from, List<Node> to) {
+  public void cutOneWay(List<Node> from, List<Node> to) {
     recorder.note("drop packets from " + names(from) + " to " + names(to));
     network().drop(addresses(from), addresses(to));
   }

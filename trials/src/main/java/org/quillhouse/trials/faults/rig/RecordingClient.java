@@ -21,7 +21,7 @@ public record RecordingClient(
     ClusterDirectory cluster, Recorder recorder, String token, Supplier<Node> nodes, Turns turns) {
   static final int TIMEOUT_SECONDS = 120;
 
-  /// What lets a request start.
+  /// Runs a request when the load allows it, which is never in a quiet period.
   public interface Turns {
     Call take(Supplier<Call> request);
   }
@@ -47,11 +47,12 @@ public record RecordingClient(
     });
   }
 
-  /// Asks one node after another until one says more than "not now", or two minutes have passed.
-  public Call insist(CallKind purpose, String subject, JsonNode request) {
+  /// Asks one node after another until one gives an answer other than 503, or two minutes have
+  /// passed.
+  public Call askWithRetries(CallKind purpose, String subject, JsonNode request) {
     long deadlineMicros = recorder.after(TIMEOUT_SECONDS);
     Call call = ask(purpose, subject, request);
-    while (call.wasPutOff() && recorder.nowMicros() < deadlineMicros) {
+    while (call.wasUnavailable() && recorder.nowMicros() < deadlineMicros) {
       recorder.sleep(0.2);
       call = ask(purpose, subject, request);
     }

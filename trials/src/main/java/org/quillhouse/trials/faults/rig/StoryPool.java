@@ -56,14 +56,14 @@ public final class StoryPool {
     } else if (entry instanceof HistoryEntry.Unanswered unanswered) {
       recall(unanswered.request(), unanswered.sentMicros());
     } else if (entry instanceof HistoryEntry.Forged forged) {
-      forged.contents().forEach(named(forged.story())::dealtEarlier);
+      forged.contents().forEach(named(forged.story())::markUsed);
     }
   }
 
   private void recall(JsonNode request, long atMicros) {
     if (request.has("text")) {
       TrackedStory story = named(request.path("story").asString());
-      story.dealtEarlier(request.path("text").asString());
+      story.markUsed(request.path("text").asString());
       story.touched(atMicros);
     }
   }

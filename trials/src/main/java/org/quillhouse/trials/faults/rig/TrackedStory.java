@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/// A story as the load knows it. It deals out each code point once, so that the checker can follow
+/// A story as the load knows it. It hands out each code point once, so that the checker can follow
 /// every character, and knows who still waits for a save. Any thread may call it.
 public final class TrackedStory {
   private static final int SURROGATES = Character.MAX_SURROGATE - Character.MIN_SURROGATE + 1;
@@ -16,7 +16,7 @@ public final class TrackedStory {
 
   private final String id;
   private final int start;
-  private final AtomicInteger dealt = new AtomicInteger();
+  private final AtomicInteger usedCount = new AtomicInteger();
   private final Map<String, Long> lastUnsaved = new ConcurrentHashMap<>();
   private volatile long lastEditMicros;
 
@@ -30,8 +30,8 @@ public final class TrackedStory {
   }
 
   /// Characters that this story has never had; fewer, or none, once Unicode has run out.
-  public String deal(int count) {
-    int from = dealt.getAndUpdate(before -> Math.min(ALPHABET, before + count));
+  public String nextCharacters(int count) {
+    int from = usedCount.getAndUpdate(before -> Math.min(ALPHABET, before + count));
     var text = new StringBuilder();
     for (int i = from; i < Math.min(ALPHABET, from + count); i++) {
       int index = (start + i) % ALPHABET;
@@ -41,14 +41,14 @@ public final class TrackedStory {
   }
 
   public boolean isUsedUp() {
-    return dealt.get() == ALPHABET;
+    return usedCount.get() == ALPHABET;
   }
 
-  /// Never deals these characters again, nor any before them.
-  void dealtEarlier(String text) {
+  /// Never hands out these characters again, nor any before them.
+  void markUsed(String text) {
     int last = text.codePointBefore(text.length());
     int index = last < Character.MIN_SURROGATE ? last : last - SURROGATES;
-    dealt.accumulateAndGet(Math.floorMod(index - start, ALPHABET) + 1, Math::max);
+    usedCount.accumulateAndGet(Math.floorMod(index - start, ALPHABET) + 1, Math::max);
   }
 
   public void touched(long atMicros) {

@@ -11,15 +11,15 @@ import org.quillhouse.trials.faults.history.HistoryEntry;
 import org.quillhouse.trials.faults.rig.RecordingClient;
 import org.quillhouse.trials.faults.rig.StoryPool;
 
-/// All that goes on at a desk besides typing and reading: editors sign off, wire systems poll, a
+/// All that goes on at a desk besides typing and reading: editors sign off, feed clients poll, a
 /// script puts, and an admin revokes. Each has a virtual thread. One thread directs them.
 ///
-/// Their requests start only while the desk is at work. A quiet does not wait for the answers,
+/// Their requests start only while the load runs. A quiet period does not wait for the answers,
 /// since that would move the start of its five seconds.
 final class BackgroundJobs {
-  private static final int WIRE_SYSTEMS = 2;
+  private static final int FEED_CLIENTS = 2;
 
-  private final Journalist.Room room;
+  private final Journalist.Shared shared;
   private final Random random;
   private final RecordingClient admin;
   private final FeedClient pollsInQuiets;
@@ -30,30 +30,34 @@ final class BackgroundJobs {
   private volatile boolean stopped;
 
   BackgroundJobs(
-      ClusterDirectory cluster, Journalist.Room room, HttpReaders robots, Random random) {
-    this.room = room;
+      ClusterDirectory cluster, Journalist.Shared shared, HttpReaders httpReaders, Random random) {
+    this.shared = shared;
     this.random = random;
     admin =
         new RecordingClient(
             cluster,
-            room.recorder(),
+            shared.recorder(),
             cluster.adminToken(),
-            () -> robots.anyNode(random),
+            () -> httpReaders.anyNode(random),
             this::turn);
     var customer =
         new RecordingClient(
-            cluster, room.recorder(), cluster.token("wire", "wire"), admin.nodes(), Supplier::get);
-    pollsInQuiets = new FeedClient(customer, room.stories().newId("wire"), "");
+            cluster,
+            shared.recorder(),
+            cluster.token("wire", "wire"),
+            admin.nodes(),
+            Supplier::get);
+    pollsInQuiets = new FeedClient(customer, shared.stories().newId("wire"), "");
   }
 
   void start(int editors, Path dir) {
-    StoryPool stories = room.stories();
+    StoryPool stories = shared.stories();
     RecordingClient editor = admin.as(admin.cluster().token("editor", "editor"));
     for (int i = 0; i < editors; i++) {
       repeat(0.4, new SignOffClient(editor, stories, random)::signOff);
     }
     RecordingClient customer = admin.as(admin.cluster().token("wire", "wire"));
-    for (int i = 0; i < WIRE_SYSTEMS; i++) {
+    for (int i = 0; i < FEED_CLIENTS; i++) {
       // The second is often away for a whole fault.
       repeat(i == 0 ? 0.5 : 10, new FeedClient(customer, stories.newId("wire"), "")::poll);
     }
@@ -61,33 +65,33 @@ final class BackgroundJobs {
     var revoker = new Revoker(admin, stories, random);
     repeat(3, revoker::revokeSomebody);
     for (int i = 0; i < editors; i++) {
-      repeat(0.3, revoker::tryAVoidToken);
+      repeat(0.3, revoker::tryARevokedToken);
     }
   }
 
-  /// Has a wire system that is away during every fault read what it has missed.
+  /// Has a feed client that is away during every fault read what it has missed.
   void pollInQuiet() {
     pollsInQuiets.poll();
   }
 
-  /// In a quiet, waits until no request is under way.
+  /// In a quiet period, waits until no request is under way.
   void awaitAnswers() {
     busy.acquireUninterruptibly(Integer.MAX_VALUE);
     busy.release(Integer.MAX_VALUE);
   }
 
-  /// Returns once the last answer is on record. It must not be called in a quiet.
+  /// Returns once the last answer is on record. It must not be called in a quiet period.
   void stop() {
     stopped = true;
     awaitAnswers();
   }
 
   private HistoryEntry.Call turn(Supplier<HistoryEntry.Call> request) {
-    room.turn().lock();
+    shared.turn().lock();
     try {
       busy.acquireUninterruptibly();
     } finally {
-      room.turn().unlock();
+      shared.turn().unlock();
     }
     try {
       if (stopped) {
@@ -99,16 +103,16 @@ final class BackgroundJobs {
     }
   }
 
-  private void repeat(double meanGapSeconds, Runnable errand) {
+  private void repeat(double meanGapSeconds, Runnable job) {
     Thread.startVirtualThread(() -> {
       try {
         while (!stopped) {
-          room.recorder().sleep(2 * meanGapSeconds * random.nextDouble());
-          errand.run();
+          shared.recorder().sleep(2 * meanGapSeconds * random.nextDouble());
+          job.run();
         }
       } catch (RuntimeException e) {
         if (!stopped) {
-          room.recorder().incident(Guarantee.STAYS_UP, "an errand could not go on: " + e);
+          shared.recorder().incident(Guarantee.STAYS_UP, "a background job could not go on: " + e);
         }
       }
     });

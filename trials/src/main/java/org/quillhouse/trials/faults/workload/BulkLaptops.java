@@ -24,22 +24,23 @@ import org.quillhouse.trials.faults.rig.Parallel;
 import org.quillhouse.trials.faults.rig.Recorder;
 import tools.jackson.databind.JsonNode;
 
-/// Laptops beside the desk, for stories with more characters than the checker could follow.
+/// Extra laptops outside the [Workload], for stories with more characters than the checker could
+/// follow.
 ///
-/// Only their refusals go on record. Whoever types here does it so that the text can be worked out
-/// beforehand, and every copy is held against that. One thread calls it.
+/// Only their refusals are recorded. The caller types so that the final text is known beforehand,
+/// and every replica is compared with it. One thread calls it.
 public final class BulkLaptops implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 120;
   private static final int STORIES_AT_ONCE = 8;
 
-  private record Copy(String laptop, String story) {}
+  private record LaptopStory(String laptop, String story) {}
 
   private final ClusterDirectory cluster;
   private final Recorder recorder;
   private final LaptopsDriver laptops;
-  private final List<Copy> open = new ArrayList<>();
+  private final List<LaptopStory> open = new ArrayList<>();
   private final List<CompletableFuture<JsonNode>> unanswered = new ArrayList<>();
-  private final Map<Copy, Long> edits = new ConcurrentHashMap<>();
+  private final Map<LaptopStory, Long> edits = new ConcurrentHashMap<>();
   private final Map<String, String> nodes = new ConcurrentHashMap<>();
   private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
 
@@ -59,7 +60,7 @@ public final class BulkLaptops implements AutoCloseable {
 
   public void open(String laptop, String story) {
     call(laptop, "open", "story", story);
-    open.add(new Copy(laptop, story));
+    open.add(new LaptopStory(laptop, story));
   }
 
   public void call(String laptop, String action, Object... fields) {
@@ -108,7 +109,7 @@ public final class BulkLaptops implements AutoCloseable {
         .allMatch(it -> saved(it.getKey().laptop(), it.getKey().story()) == it.getValue());
   }
 
-  /// When the last laptop's copy took its present text, by its own word.
+  /// When the last laptop's copy took its present text, as the laptop itself reports it.
   public long lastChangeOnLaptopsMicros() {
     return open.stream()
         .map(copy -> laptops.call(copy.laptop(), "digest", "story", copy.story(), "since", true))
@@ -128,7 +129,7 @@ public final class BulkLaptops implements AutoCloseable {
     while (!happened.getAsBoolean()) {
       if (recorder.nowMicros() > deadlineMicros) {
         recorder.incident(guarantee, "waited " + TIMEOUT_SECONDS + " s for " + what);
-        throw new IllegalStateException("it is no use without " + what);
+        throw new IllegalStateException("gave up waiting for " + what);
       }
       recorder.sleep(0.005);
     }
@@ -136,24 +137,25 @@ public final class BulkLaptops implements AutoCloseable {
 
   /// Waits until all is saved, and stops the laptops before it reads the servers.
   ///
-  /// @param flaws for each story, what is wrong with a text
-  public void check(Map<String, Function<String, Optional<String>>> flaws) {
+  /// @param errorFinders for each story, what is wrong with a text
+  public void check(Map<String, Function<String, Optional<String>>> errorFinders) {
     awaitSaved();
     Map<String, String> shown = new TreeMap<>();
-    for (String story : flaws.keySet()) {
+    for (String story : errorFinders.keySet()) {
       awaitLaptopsMatch(story);
       shown.put(story, digests(story).getFirst());
     }
     laptops.kill();
     Parallel.forEach(
-        flaws.entrySet(),
+        errorFinders.entrySet(),
         STORIES_AT_ONCE,
         story ->
             checkServers(story.getKey(), story.getValue(), shown.getOrDefault(story.getKey(), "")));
     int count = edits.values().stream().mapToInt(Long::intValue).sum();
     recorder.add(new HistoryEntry.Checked(Guarantee.NO_SILENT_LOSS, count));
     recorder.add(new HistoryEntry.Checked(Guarantee.EXACTLY_ONCE, count));
-    recorder.add(new HistoryEntry.Checked(Guarantee.SAME_TEXT, open.size() + 3 * flaws.size()));
+    recorder.add(
+        new HistoryEntry.Checked(Guarantee.SAME_TEXT, open.size() + 3 * errorFinders.size()));
   }
 
   @Override
@@ -162,14 +164,17 @@ public final class BulkLaptops implements AutoCloseable {
   }
 
   private void edit(String laptop, String story, CompletableFuture<JsonNode> reply) {
-    edits.merge(new Copy(laptop, story), 1L, Long::sum);
+    edits.merge(new LaptopStory(laptop, story), 1L, Long::sum);
     unanswered.add(reply);
   }
 
-  private void checkServers(String story, Function<String, Optional<String>> flaw, String shown) {
+  private void checkServers(
+      String story, Function<String, Optional<String>> findError, String shown) {
     List<Node> homes = cluster.homes(story);
     String text = savedText(homes.getFirst(), story);
-    flaw.apply(text).ifPresent(it -> recorder.incident(Guarantee.EXACTLY_ONCE, story + ": " + it));
+    findError
+        .apply(text)
+        .ifPresent(it -> recorder.incident(Guarantee.EXACTLY_ONCE, story + ": " + it));
     if (!Sha256.of(text).equals(shown)) {
       recorder.incident(
           Guarantee.SAME_TEXT, story + ": the laptops show other than the saved text");

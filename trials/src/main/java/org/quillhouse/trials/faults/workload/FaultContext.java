@@ -7,7 +7,7 @@ import org.quillhouse.trials.faults.rig.Recorder;
 /// What every fault works on.
 ///
 /// @param seconds how long most faults last
-public record FaultContext(Workload desk, Recorder recorder, Random random, double seconds) {
+public record FaultContext(Workload workload, Recorder recorder, Random random, double seconds) {
   /// Lets the load run for this share of a fault's time.
   public void letRun(double share) {
     recorder.sleep(share * seconds);

@@ -31,7 +31,8 @@ public final class FeedClient {
   Poll poll() {
     while (true) {
       Call call =
-          client.insist(CallKind.FEED, name, RecordingClient.object().put("cursor", cursor));
+          client.askWithRetries(
+              CallKind.FEED, name, RecordingClient.object().put("cursor", cursor));
       if (call.status() != 200) {
         return Poll.FAILED;
       }

@@ -22,17 +22,20 @@ public final class HttpReaders implements Runnable {
   private static final int HOT_ONE_IN_SECONDS = 8;
 
   private final ClusterDirectory cluster;
-  private final Journalist.Room room;
+  private final Journalist.Shared shared;
   private final int readsPerSecond;
   private final SplittableRandom random;
   private final Map<Node, Semaphore> waiting = new ConcurrentHashMap<>();
-  private volatile List<Node> suspects = List.of();
+  private volatile List<Node> preferredNodes = List.of();
   private volatile boolean stopped;
 
   HttpReaders(
-      ClusterDirectory cluster, Journalist.Room room, int readsPerSecond, SplittableRandom random) {
+      ClusterDirectory cluster,
+      Journalist.Shared shared,
+      int readsPerSecond,
+      SplittableRandom random) {
     this.cluster = cluster;
-    this.room = room;
+    this.shared = shared;
     this.readsPerSecond = readsPerSecond;
     this.random = random;
   }
@@ -49,15 +52,15 @@ public final class HttpReaders implements Runnable {
     return read;
   }
 
-  public void suspect(List<Node> nodes) {
-    suspects = nodes;
+  public void preferNodes(List<Node> nodes) {
+    preferredNodes = nodes;
   }
 
   /// Any thread may call it.
-  Node anyNode(RandomGenerator dice) {
-    List<Node> likely = suspects;
-    List<Node> nodes = likely.isEmpty() || dice.nextBoolean() ? cluster.nodes() : likely;
-    return nodes.get(dice.nextInt(nodes.size()));
+  Node anyNode(RandomGenerator random) {
+    List<Node> likely = preferredNodes;
+    List<Node> nodes = likely.isEmpty() || random.nextBoolean() ? cluster.nodes() : likely;
+    return nodes.get(random.nextInt(nodes.size()));
   }
 
   void stop() {
@@ -71,16 +74,16 @@ public final class HttpReaders implements Runnable {
 
   @Override
   public void run() {
-    Recorder recorder = room.recorder();
+    Recorder recorder = shared.recorder();
     while (!stopped) {
       List<TrackedStory> recent =
-          room.stories().editedSince(recorder.nowMicros() - RECENT_MICROS).stream()
-              .filter(story -> story != room.stories().hot())
+          shared.stories().editedSince(recorder.nowMicros() - RECENT_MICROS).stream()
+              .filter(story -> story != shared.stories().hot())
               .toList();
       for (int i = 0; i < readsPerSecond && !stopped; i++) {
         recorder.sleep(1.0 / readsPerSecond);
         if (i == 0 && random.nextInt(HOT_ONE_IN_SECONDS) == 0) {
-          startRead(room.stories().hot());
+          startRead(shared.stories().hot());
         } else if (!recent.isEmpty()) {
           startRead(recent.get(random.nextInt(recent.size())));
         }
@@ -91,19 +94,19 @@ public final class HttpReaders implements Runnable {
   private void startRead(TrackedStory story) {
     Node node = anyNode(random);
     Semaphore permits = waiting.computeIfAbsent(node, _ -> new Semaphore(WAITING_A_NODE));
-    room.turn().lock();
+    shared.turn().lock();
     try {
       if (!stopped && permits.tryAcquire()) {
         Thread.startVirtualThread(() -> {
           try {
-            read(cluster, node, story.id(), room.recorder());
+            read(cluster, node, story.id(), shared.recorder());
           } finally {
             permits.release();
           }
         });
       }
     } finally {
-      room.turn().unlock();
+      shared.turn().unlock();
     }
   }
 }

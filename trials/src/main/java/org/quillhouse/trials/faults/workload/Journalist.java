@@ -16,7 +16,8 @@ import org.quillhouse.trials.faults.rig.StoryPool;
 import org.quillhouse.trials.faults.rig.TrackedStory;
 import tools.jackson.databind.JsonNode;
 
-/// One person at one laptop for one shift, on a virtual thread of their own.
+/// One simulated person at one real laptop, until its process is killed, on a virtual thread of
+/// their own.
 ///
 /// They type in bursts, and favour the places where people collide: the end of the story, where
 /// somebody else's run is still growing, and a tally at its start.
@@ -43,11 +44,8 @@ public final class Journalist implements Runnable {
     }
   }
 
-  /// Who sits at a laptop.
-  ///
-  /// @param pinned whether the laptop may use only `servers`
-  /// @param watches whether it reports changes, and shows its text now and then
-  public record Seat(
+  /// A journalist's laptop, job and servers, which stay the same when the laptop restarts.
+  public record Assignment(
       String laptop,
       String token,
       Job job,
@@ -57,30 +55,34 @@ public final class Journalist implements Runnable {
 
   /// What all journalists share.
   ///
-  /// @param turn held while doing anything, and so what a quiet takes away
-  record Room(StoryPool stories, Recorder recorder, Lock turn, double pace) {}
+  /// @param turn a read lock, held during each request. [Workload#pause] takes the write lock.
+  record Shared(StoryPool stories, Recorder recorder, Lock turn, double pace) {}
 
-  private final Seat seat;
-  private final Room room;
+  private final Assignment assignment;
+  private final Shared shared;
   private final LaptopsProcess laptopsProcess;
   private final SplittableRandom random;
-  private final CompletableFuture<Void> seated = new CompletableFuture<>();
+  private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private volatile @Nullable TrackedStory open;
 
-  Journalist(Seat seat, Room room, LaptopsProcess laptopsProcess, SplittableRandom random) {
-    this.seat = seat;
-    this.room = room;
+  Journalist(
+      Assignment assignment,
+      Shared shared,
+      LaptopsProcess laptopsProcess,
+      SplittableRandom random) {
+    this.assignment = assignment;
+    this.shared = shared;
     this.laptopsProcess = laptopsProcess;
     this.random = random;
   }
 
-  public Seat seat() {
-    return seat;
+  public Assignment assignment() {
+    return assignment;
   }
 
-  /// Completes when their first story is open, or their shift is over.
-  CompletableFuture<Void> seated() {
-    return seated;
+  /// Completes when their first story is open, or their laptop's process has ended.
+  CompletableFuture<Void> ready() {
+    return ready;
   }
 
   /// The story that the laptop has open, or has been asked to open.
@@ -90,26 +92,36 @@ public final class Journalist implements Runnable {
 
   /// Sends the laptop a request, whatever the journalist is doing.
   public CompletableFuture<JsonNode> send(String action, Object... fields) {
-    return laptopsProcess.send(seat.laptop(), action, fields);
+    return laptopsProcess.send(assignment.laptop(), action, fields);
   }
 
   @Override
   public void run() {
     try {
-      send("start", "token", seat.token(), "servers", seat.servers(), "only", seat.pinned()).join();
+      send(
+              "start",
+              "token",
+              assignment.token(),
+              "servers",
+              assignment.servers(),
+              "only",
+              assignment.pinned())
+          .join();
       TrackedStory story = openNext();
-      seated.complete(null);
-      while (seat.job().keysPerSecond > 0 && !laptopsProcess.isOver()) {
+      ready.complete(null);
+      while (assignment.job().keysPerSecond > 0 && !laptopsProcess.isOver()) {
         int keys = burst(story);
-        if (!seat.job().onHotStory && random.nextInt(MEAN_KEYS_A_STORY) < keys) {
+        if (!assignment.job().onHotStory && random.nextInt(MEAN_KEYS_A_STORY) < keys) {
           story = openNext();
         }
       }
-    } catch (CompletionException shiftIsOver) {
-      if (shiftIsOver.getCause() instanceof TimeoutException) {
-        room.recorder().incident(Guarantee.STAYS_UP, seat.laptop() + " has stopped replying");
+    } catch (CompletionException processEnded) {
+      if (processEnded.getCause() instanceof TimeoutException) {
+        shared
+            .recorder()
+            .incident(Guarantee.STAYS_UP, assignment.laptop() + " has stopped replying");
       }
-      seated.complete(null);
+      ready.complete(null);
     }
   }
 
@@ -124,7 +136,9 @@ public final class Journalist implements Runnable {
 
   private TrackedStory openNext() {
     TrackedStory next =
-        seat.job().onHotStory ? room.stories().hot() : room.stories().drawOrdinary(random);
+        assignment.job().onHotStory
+            ? shared.stories().hot()
+            : shared.stories().drawOrdinary(random);
     // An open may wait for as long as a fault lasts, so only the asking takes a turn.
     inTurn(
             () -> {
@@ -133,7 +147,7 @@ public final class Journalist implements Runnable {
                 send("close", "story", previous.id());
               }
               open = next;
-              var opened = send("open", "story", next.id(), "watch", seat.watches());
+              var opened = send("open", "story", next.id(), "watch", assignment.watches());
               return showsText() ? send("text", "story", next.id()) : opened;
             })
         .join();
@@ -141,7 +155,7 @@ public final class Journalist implements Runnable {
   }
 
   private boolean showsText() {
-    return seat.watches() || !seat.job().onHotStory;
+    return assignment.watches() || !assignment.job().onHotStory;
   }
 
   private int burst(TrackedStory story) {
@@ -154,7 +168,7 @@ public final class Journalist implements Runnable {
       int count = 1 + random.nextInt(12);
       ask(at < 0 ? "backspace" : "delete", "story", story.id(), "count", count, "at", at);
     }
-    type(story, !seat.job().onHotStory && random.nextInt(20) == 0 ? 40 : 1, at);
+    type(story, !assignment.job().onHotStory && random.nextInt(20) == 0 ? 40 : 1, at);
     for (int i = 1; i < keys; i++) {
       think();
       if (random.nextInt(12) == 0) {
@@ -166,7 +180,7 @@ public final class Journalist implements Runnable {
     if (random.nextInt(4) == 0) {
       setAField(story);
     }
-    if (showsText() && random.nextInt(seat.job().onHotStory ? 40 : 8) == 0) {
+    if (showsText() && random.nextInt(assignment.job().onHotStory ? 40 : 8) == 0) {
       ask("text", "story", story.id());
     }
     return keys;
@@ -179,7 +193,7 @@ public final class Journalist implements Runnable {
     String value =
         embargo
             ? Instant.now().plusSeconds(EMBARGO_SECONDS).plusNanos(random.nextInt(1000)).toString()
-            : room.stories().newId(name) + ";";
+            : shared.stories().newId(name) + ";";
     ask("field", "story", story.id(), "name", name, "value", value);
   }
 
@@ -188,7 +202,7 @@ public final class Journalist implements Runnable {
   }
 
   private void type(TrackedStory story, int characters, @Nullable Integer at) {
-    String text = story.deal(characters);
+    String text = story.nextCharacters(characters);
     if (text.isEmpty()) {
       return;
     }
@@ -200,7 +214,9 @@ public final class Journalist implements Runnable {
   }
 
   private void think() {
-    room.recorder().sleep(random.nextExponential() / (seat.job().keysPerSecond * room.pace()));
+    shared
+        .recorder()
+        .sleep(random.nextExponential() / (assignment.job().keysPerSecond * shared.pace()));
   }
 
   private JsonNode ask(String action, Object... fields) {
@@ -209,11 +225,11 @@ public final class Journalist implements Runnable {
   }
 
   private <T> T inTurn(Supplier<T> work) {
-    room.turn().lock();
+    shared.turn().lock();
     try {
       return work.get();
     } finally {
-      room.turn().unlock();
+      shared.turn().unlock();
     }
   }
 }

@@ -56,7 +56,8 @@ final class LaptopsProcess {
     var key = new Object();
     synchronized (sending) {
       if (over || (ending && isDelete(request))) {
-        return CompletableFuture.failedFuture(new IllegalStateException("the shift is over"));
+        return CompletableFuture.failedFuture(
+            new IllegalStateException("the laptops' process is being killed"));
       }
       long sentMicros = recorder.nowMicros();
       awaited.put(key, new HistoryEntry.Unanswered(sentMicros, recorded));
@@ -74,7 +75,7 @@ final class LaptopsProcess {
   void kill() {
     if (!over) {
       finishDeletes();
-      bury(recorder.nowMicros());
+      killAndRecord(recorder.nowMicros());
     }
   }
 
@@ -90,7 +91,7 @@ final class LaptopsProcess {
       // A process cannot end while it waits for the disk.
       volumes.release(dir);
     }
-    bury(stalledMicros);
+    killAndRecord(stalledMicros);
   }
 
   private void finishDeletes() {
@@ -107,7 +108,7 @@ final class LaptopsProcess {
     }
   }
 
-  private void bury(long killedMicros) {
+  private void killAndRecord(long killedMicros) {
     laptops.kill();
     synchronized (sending) {
       over = true;

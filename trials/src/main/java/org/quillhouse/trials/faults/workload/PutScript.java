@@ -15,8 +15,8 @@ import org.quillhouse.trials.faults.history.CallKind;
 import org.quillhouse.trials.faults.history.HistoryEntry.Call;
 import org.quillhouse.trials.faults.rig.RecordingClient;
 
-/// A script that keeps one story up to date with `quillhouse put`, and repeats each until it ends
-/// well. Besides what faults do to them, a third of its tries are killed. One thread calls it.
+/// A script that keeps one story up to date with `quillhouse put`, and repeats each until it
+/// succeeds. Besides what faults do to them, a third of its tries are killed. One thread calls it.
 final class PutScript {
   private static final int KILL_WITHIN_MILLIS = 1500;
   private static final int STUCK_MILLIS = 120_000;
@@ -26,7 +26,7 @@ final class PutScript {
   private final Path dir;
   private final Random random;
   private final List<String> words = new ArrayList<>();
-  private int coined;
+  private int wordCount;
 
   PutScript(RecordingClient client, String story, Path dir, Random random) {
     this.client = client;
@@ -39,14 +39,14 @@ final class PutScript {
     // The edits of a try that failed could still turn up, and the next put would cover that up.
     client.ask(CallKind.PUT_TEXT, story, RecordingClient.object());
     for (int i = 0; i < 3; i++) {
-      words.add(random.nextInt(words.size() + 1), "word" + coined++);
+      words.add(random.nextInt(words.size() + 1), "word" + wordCount++);
     }
     words.remove(random.nextInt(words.size()));
     String text = String.join(" ", words);
     while (client.turns().take(() -> put(text)).status() != 0) {
       client.recorder().sleep(0.2);
     }
-    client.insist(CallKind.PUT_TEXT, story, RecordingClient.object());
+    client.askWithRetries(CallKind.PUT_TEXT, story, RecordingClient.object());
   }
 
   private Call put(String text) {

@@ -22,12 +22,12 @@ import tools.jackson.databind.node.ObjectNode;
 final class Revoker {
   private static final int LATER_TOKENS = 4;
 
-  private record Pass(String user, String token) {}
+  private record Credential(String user, String token) {}
 
   private final RecordingClient admin;
   private final StoryPool stories;
   private final Random random;
-  private final List<Pass> voided = new CopyOnWriteArrayList<>();
+  private final List<Credential> revokedCredentials = new CopyOnWriteArrayList<>();
 
   Revoker(RecordingClient admin, StoryPool stories, Random random) {
     this.admin = admin;
@@ -39,14 +39,16 @@ final class Revoker {
   /// that they are given later must be good.
   void revokeSomebody() {
     String user = stories.newId("leaver");
-    var pass = new Pass(user, admin.cluster().token(user, "reporter"));
-    tryToken(pass);
+    var credential = new Credential(user, admin.cluster().token(user, "reporter"));
+    tryToken(credential);
     Node node = admin.nodes().get();
-    Optional<BareSocket> socket = BareSocket.signIn(admin.cluster(), node, pass.token());
+    Optional<BareSocket> socket = BareSocket.signIn(admin.cluster(), node, credential.token());
     try {
       Call call =
-          admin.insist(
-              CallKind.REVOKE, pass.user(), RecordingClient.object().put("user", pass.user()));
+          admin.askWithRetries(
+              CallKind.REVOKE,
+              credential.user(),
+              RecordingClient.object().put("user", credential.user()));
       if (call.status() == 200) {
         admin
             .turns()
@@ -54,8 +56,8 @@ final class Revoker {
               admin.recorder().add(revoked(call));
               return call;
             });
-        voided.add(pass);
-        socket.ifPresent(connected -> admin.turns().take(() -> open(connected, node, pass)));
+        revokedCredentials.add(credential);
+        socket.ifPresent(connected -> admin.turns().take(() -> open(connected, node, credential)));
         tryLaterTokens(user);
       }
     } finally {
@@ -63,9 +65,12 @@ final class Revoker {
     }
   }
 
-  void tryAVoidToken() {
-    if (!voided.isEmpty()) {
-      tryToken(random.nextBoolean() ? voided.getLast() : voided.get(random.nextInt(voided.size())));
+  void tryARevokedToken() {
+    if (!revokedCredentials.isEmpty()) {
+      tryToken(
+          random.nextBoolean()
+              ? revokedCredentials.getLast()
+              : revokedCredentials.get(random.nextInt(revokedCredentials.size())));
     }
   }
 
@@ -81,15 +86,16 @@ final class Revoker {
     }
   }
 
-  private void tryToken(Pass pass) {
-    admin.as(pass.token()).ask(CallKind.TRY_TOKEN, pass.user(), anyStory());
+  private void tryToken(Credential credential) {
+    admin.as(credential.token()).ask(CallKind.TRY_TOKEN, credential.user(), anyStory());
   }
 
-  private Call open(BareSocket socket, Node node, Pass pass) {
+  private Call open(BareSocket socket, Node node, Credential credential) {
     JsonNode request = anyStory();
     long sentMicros = admin.recorder().nowMicros();
     var answer = new Answer(socket.open(request.path("story").asString()) ? 200 : 0, "an open");
-    return admin.record(CallKind.TRY_TOKEN, node.name(), pass.user(), request, sentMicros, answer);
+    return admin.record(
+        CallKind.TRY_TOKEN, node.name(), credential.user(), request, sentMicros, answer);
   }
 
   private ObjectNode anyStory() {

@@ -42,7 +42,7 @@ final class SignOffClient {
     Call call =
         random.nextInt(4) == 0
             ? client.ask(CallKind.SIGN, story, request)
-            : client.insist(CallKind.SIGN, story, request);
+            : client.askWithRetries(CallKind.SIGN, story, request);
     if (random.nextInt(8) == 0) {
       client.ask(CallKind.SIGN, story, request);
     }

@@ -24,20 +24,20 @@ import org.quillhouse.trials.faults.rig.Parallel;
 import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.rig.StoryPool;
 import org.quillhouse.trials.faults.rig.Volumes;
+import org.quillhouse.trials.faults.workload.Journalist.Assignment;
 import org.quillhouse.trials.faults.workload.Journalist.Job;
-import org.quillhouse.trials.faults.workload.Journalist.Seat;
 
 /// The load: every journalist and their laptops, in groups that share a process, the robots that
 /// read stories over HTTP, and the [BackgroundJobs]. One thread directs it.
 public final class Workload implements AutoCloseable {
   private static final int BURST_CHARACTERS = 20;
-  private static final int SEATING_TIMEOUT_SECONDS = 180;
+  private static final int READY_TIMEOUT_SECONDS = 180;
   private static final int PINNED_ONE_IN = 19;
   private static final int BEHIND_BALANCER_ONE_IN = 5;
   private static final int WATCHING_ONE_IN = 7;
   private static final int HOT_WATCHING = 2;
 
-  private record Group(LaptopsProcess shift, List<Journalist> journalists) {}
+  private record Group(LaptopsProcess process, List<Journalist> journalists) {}
 
   private final ClusterDirectory cluster;
   private final Optional<Node> balancer;
@@ -46,11 +46,11 @@ public final class Workload implements AutoCloseable {
   private final Recorder recorder;
   private final StoryPool stories;
   private final SplittableRandom random;
-  private final List<Seat> seats;
+  private final List<Assignment> assignments;
   private final Map<Integer, Group> groups = new TreeMap<>();
   private final ReentrantReadWriteLock turns = new ReentrantReadWriteLock(true);
-  private final Journalist.Room room;
-  private final HttpReaders robots;
+  private final Journalist.Shared shared;
+  private final HttpReaders httpReaders;
   private final BackgroundJobs backgroundJobs;
   private final Volumes volumes;
 
@@ -69,10 +69,10 @@ public final class Workload implements AutoCloseable {
     this.recorder = recorder;
     random = new SplittableRandom(shape.seed);
     stories = new StoryPool(recorder, shape.stories());
-    room = new Journalist.Room(stories, recorder, turns.readLock(), shape.pace);
-    seats = drawSeats();
-    robots = new HttpReaders(cluster, room, shape.readsPerSecond(), random.split());
-    backgroundJobs = new BackgroundJobs(cluster, room, robots, new Random(shape.seed));
+    shared = new Journalist.Shared(stories, recorder, turns.readLock(), shape.pace);
+    assignments = drawAssignments();
+    httpReaders = new HttpReaders(cluster, shared, shape.readsPerSecond(), random.split());
+    backgroundJobs = new BackgroundJobs(cluster, shared, httpReaders, new Random(shape.seed));
   }
 
   public ClusterDirectory cluster() {
@@ -91,8 +91,8 @@ public final class Workload implements AutoCloseable {
     return stories;
   }
 
-  public HttpReaders robots() {
-    return robots;
+  public HttpReaders httpReaders() {
+    return httpReaders;
   }
 
   public BulkLaptops bulkLaptops() {
@@ -108,7 +108,7 @@ public final class Workload implements AutoCloseable {
   }
 
   public List<Journalist> hotWatchers() {
-    return journalists().stream().filter(one -> one.seat().job() == Job.HOT_WATCHER).toList();
+    return journalists().stream().filter(one -> one.assignment().job() == Job.HOT_WATCHER).toList();
   }
 
   public List<Journalist> journalistsOf(int group) {
@@ -130,15 +130,15 @@ public final class Workload implements AutoCloseable {
 
   private void setToWork() {
     startAndAwait();
-    Thread.ofVirtual().start(robots);
+    Thread.ofVirtual().start(httpReaders);
     backgroundJobs.start(shape.editors(), dir);
     recorder.note(
-        "%,d laptops in %d processes are at work".formatted(seats.size(), shape.processes()));
+        "%,d laptops in %d processes are at work".formatted(assignments.size(), shape.processes()));
   }
 
   public void startAndAwait() {
     start();
-    awaitSeated();
+    awaitReady();
   }
 
   /// Starts every group that is not running.
@@ -146,34 +146,34 @@ public final class Workload implements AutoCloseable {
     for (int index = 0; index < groupCount(); index++) {
       if (!groups.containsKey(index)) {
         volumes.attach(groupDir(index));
-        groups.put(index, startGroup(groupDir(index), seatsOf(index)));
+        groups.put(index, startGroup(groupDir(index), assignmentsOf(index)));
       }
     }
   }
 
   /// Waits until everybody has a story open.
-  public void awaitSeated() {
-    awaitSeated(journalists());
+  public void awaitReady() {
+    awaitReady(journalists());
   }
 
   public void kill(int group) {
     Group killed = groups.remove(group);
     if (killed != null) {
-      killed.shift().kill();
+      killed.process().kill();
     }
   }
 
   public void killAll() {
     List<Group> killed = List.copyOf(groups.values());
     groups.clear();
-    Parallel.forEach(killed, killed.size(), group -> group.shift().kill());
+    Parallel.forEach(killed, killed.size(), group -> group.process().kill());
   }
 
   /// Kills a group whose disks have written nothing for this long.
   public void killStalled(int group, double seconds) {
     Group killed = groups.remove(group);
     if (killed != null) {
-      killed.shift().killStalled(volumes, groupDir(group), seconds);
+      killed.process().killStalled(volumes, groupDir(group), seconds);
     }
   }
 
@@ -191,22 +191,22 @@ public final class Workload implements AutoCloseable {
   public void restore(int group) {
     Folders.replace(groupDir(group), dir.resolve("laptops-backup"));
     volumes.flush(groupDir(group));
-    recorder.add(new HistoryEntry.LaptopsReplaced(names(seatsOf(group))));
+    recorder.add(new HistoryEntry.LaptopsReplaced(names(assignmentsOf(group))));
   }
 
-  /// Takes a killed group's disks away, so that it cannot make good what the servers lose.
+  /// Takes a killed group's disks away, so that it cannot send again what the servers lose.
   public void wipe(int group) {
     Folders.delete(groupDir(group));
-    recorder.add(new HistoryEntry.LaptopsReplaced(names(seatsOf(group))));
+    recorder.add(new HistoryEntry.LaptopsReplaced(names(assignmentsOf(group))));
   }
 
   /// Returns once nobody is typing or reading, and keeps it so until [#resume].
-  public void hush() {
+  public void pause() {
     turns.writeLock().lock();
   }
 
-  /// In a quiet, waits until no errand is under way either.
-  public void awaitErrands() {
+  /// In a quiet period, waits until no background job's request is under way either.
+  public void awaitBackgroundJobs() {
     backgroundJobs.awaitAnswers();
   }
 
@@ -220,26 +220,27 @@ public final class Workload implements AutoCloseable {
 
   @Override
   public void close() {
-    robots.stop();
+    httpReaders.stop();
     killAll();
     if (turns.isWriteLockedByCurrentThread()) {
       resume();
     }
     backgroundJobs.stop();
-    robots.awaitAnswers();
+    httpReaders.awaitAnswers();
   }
 
   private void writeHotStory() {
     String token = cluster.token("archive", "editor");
-    var seat = new Seat("archive", token, Job.HOT_WATCHER, cluster.urls(), false, false);
-    Group archive = startGroup(dir.resolve("laptops-archive"), List.of(seat));
+    var assignment =
+        new Assignment("archive", token, Job.HOT_WATCHER, cluster.urls(), false, false);
+    Group archive = startGroup(dir.resolve("laptops-archive"), List.of(assignment));
     try {
-      awaitSeated(archive.journalists());
+      awaitReady(archive.journalists());
       archive
           .journalists()
           .getFirst()
           .scatter(stories.hot(), shape.hotCharacters / BURST_CHARACTERS, BURST_CHARACTERS);
-      long deadlineMicros = recorder.after(SEATING_TIMEOUT_SECONDS);
+      long deadlineMicros = recorder.after(READY_TIMEOUT_SECONDS);
       while (!stories.hot().isSaved() && recorder.nowMicros() < deadlineMicros) {
         recorder.sleep(0.05);
       }
@@ -247,33 +248,33 @@ public final class Workload implements AutoCloseable {
         throw new IllegalStateException("the hot story could not be saved, with no fault yet");
       }
     } finally {
-      archive.shift().kill();
+      archive.process().kill();
     }
   }
 
-  private Group startGroup(Path groupDir, List<Seat> members) {
+  private Group startGroup(Path groupDir, List<Assignment> members) {
     var laptopsProcess =
         new LaptopsProcess(groupDir, cluster.ca(), names(members), stories, recorder);
     List<Journalist> journalists =
         members.stream()
-            .map(seat -> new Journalist(seat, room, laptopsProcess, random.split()))
+            .map(assignment -> new Journalist(assignment, shared, laptopsProcess, random.split()))
             .toList();
     journalists.forEach(Thread.ofVirtual()::start);
     return new Group(laptopsProcess, journalists);
   }
 
-  private void awaitSeated(List<Journalist> journalists) {
+  private void awaitReady(List<Journalist> journalists) {
     CompletableFuture.allOf(
-            journalists.stream().map(Journalist::seated).toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, SEATING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            journalists.stream().map(Journalist::ready).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, READY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
-    long waiting = journalists.stream().filter(one -> !one.seated().isDone()).count();
+    long waiting = journalists.stream().filter(one -> !one.ready().isDone()).count();
     if (waiting > 0) {
       recorder.incident(Guarantee.STAYS_UP, waiting + " laptops could not open their first story");
     }
   }
 
-  private List<Seat> drawSeats() {
+  private List<Assignment> drawAssignments() {
     var jobs = new ArrayList<Job>();
     jobs.addAll(Collections.nCopies(shape.hotTypists(), Job.HOT_TYPIST));
     jobs.addAll(Collections.nCopies(shape.hotWatchers(), Job.HOT_WATCHER));
@@ -281,7 +282,7 @@ public final class Workload implements AutoCloseable {
     jobs.addAll(Collections.nCopies(Math.max(0, shape.laptops - jobs.size()), Job.READER));
     List<String> names = IntStream.range(0, shape.laptops).mapToObj(i -> "l" + i).toList();
     List<String> tokens = names.stream().map(name -> cluster.token(name, "editor")).toList();
-    var drawn = new ArrayList<Seat>();
+    var drawn = new ArrayList<Assignment>();
     for (int i = 0; i < shape.laptops; i++) {
       Job job = jobs.get(i);
       var servers = new ArrayList<>(cluster.urls());
@@ -295,15 +296,15 @@ public final class Workload implements AutoCloseable {
         given = List.of(balancer.get().url());
         pinned = true;
       }
-      drawn.add(new Seat(names.get(i), tokens.get(i), job, given, pinned, watches));
+      drawn.add(new Assignment(names.get(i), tokens.get(i), job, given, pinned, watches));
     }
     return drawn;
   }
 
-  private List<Seat> seatsOf(int group) {
-    return IntStream.range(0, seats.size())
+  private List<Assignment> assignmentsOf(int group) {
+    return IntStream.range(0, assignments.size())
         .filter(i -> i % groupCount() == group)
-        .mapToObj(seats::get)
+        .mapToObj(assignments::get)
         .toList();
   }
 
@@ -311,7 +312,7 @@ public final class Workload implements AutoCloseable {
     return dir.resolve("laptops-" + group);
   }
 
-  private static List<String> names(List<Seat> seats) {
-    return seats.stream().map(Seat::laptop).toList();
+  private static List<String> names(List<Assignment> assignments) {
+    return assignments.stream().map(Assignment::laptop).toList();
   }
 }

@@ -16,8 +16,8 @@ import org.quillhouse.trials.faults.history.CallKind;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.Sha256;
 
-/// Doctored records of fields, sign-offs, the feed, `put` and revocation, each beside an honest
-/// one.
+/// Tests the checks of fields, sign-offs, the feed, `put` and revocation. Each pairs a record that
+/// breaks a promise with one that keeps it.
 class BackgroundJobsCheckerTest {
   private static final String WORDS = "'words':{'version':'v','sha256':'" + Sha256.of("abc") + "'}";
   private static final String REQUEST = "{'kind':'release','reason':'take 1'," + WORDS + "}";
@@ -102,7 +102,7 @@ class BackgroundJobsCheckerTest {
   }
 
   @Test
-  void theFeedPutsNothingOffFiveSecondsIntoAQuiet() {
+  void theFeedDelaysNothingAfterFiveQuietSeconds() {
     assertThat(verdict(delaying(signed(ITEM).quiet().after(4), 1))).isEmpty();
     assertThat(verdict(delaying(signed(ITEM).quiet().after(5), 1))).containsExactly(FIVE_SECONDS);
     assertThat(verdict(abc().quiet().after(5).calls(CallKind.FEED, "{}", 503, "")))
@@ -117,7 +117,7 @@ class BackgroundJobsCheckerTest {
   }
 
   @Test
-  void onlyAPutThatEndedWellOwesItsText() {
+  void onlyASuccessfulPutMustLeaveExactlyItsText() {
     assertThat(verdict(put(0, "one"))).isEmpty();
     assertThat(verdict(put(1, "one one"))).isEmpty();
     assertThat(verdict(put(0, "one one"))).containsExactly(EXACT_PUTS);

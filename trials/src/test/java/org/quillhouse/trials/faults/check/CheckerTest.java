@@ -23,7 +23,7 @@ import org.quillhouse.trials.faults.history.HistoryEntry;
 import org.quillhouse.trials.faults.history.RecordedEdit;
 import org.quillhouse.trials.faults.history.WatcherText;
 
-/// Each doctored record breaks one promise, and stands beside the honest one that it is nearest to.
+/// Each test pairs a record that breaks one promise with the nearest record that keeps it.
 class CheckerTest {
   /// Ana has typed `abc`, and it is saved.
   private static HandWrittenHistory abc() {
@@ -59,16 +59,18 @@ class CheckerTest {
   }
 
   @Test
-  void aForgedIdMayShowOnlyOneOfItsContents() {
-    assertThat(abc().forges("x", "y").endingAs("abc")).isEmpty();
-    assertThat(abc().forges("x", "y").read(200, "abcy").endingAs("abcy")).isEmpty();
-    assertThat(abc().forges("x", "y").read(200, "abcx").endingAs("abcy")).contains(EXACTLY_ONCE);
+  void anIdWithTwoContentsMayShowOnlyOne() {
+    assertThat(abc().equivocates("x", "y").endingAs("abc")).isEmpty();
+    assertThat(abc().equivocates("x", "y").read(200, "abcy").endingAs("abcy")).isEmpty();
+    assertThat(abc().equivocates("x", "y").read(200, "abcx").endingAs("abcy"))
+        .contains(EXACTLY_ONCE);
   }
 
   @Test
-  void aForgerMayBeToldSavedOnlyOfTheContentThatIs() {
-    assertThat(abc().forges("x", "y").forgerySaved("y").endingAs("abcy")).isEmpty();
-    assertThat(abc().forges("x", "y").forgerySaved("x").endingAs("abcy")).contains(NOTHING_LOST);
+  void anEquivocatorGetsAnAcknowledgementOnlyForTheSavedContent() {
+    assertThat(abc().equivocates("x", "y").equivocationSaved("y").endingAs("abcy")).isEmpty();
+    assertThat(abc().equivocates("x", "y").equivocationSaved("x").endingAs("abcy"))
+        .contains(NOTHING_LOST);
   }
 
   @Test
@@ -167,7 +169,7 @@ class CheckerTest {
   }
 
   @Test
-  void oldTextAndAFalseNoSuchStoryAreCaughtButNotNowIsFine() {
+  void staleTextAndAFalse404AreCaughtButA503IsAllowed() {
     assertThat(abc().read(503, "").read(0, "").read(200, "abc").endingAs("abc")).isEmpty();
     assertThat(abc().read(200, "ab").endingAs("abc")).containsExactly(FRESH_READS);
     assertThat(abc().read(404, "").endingAs("abc")).containsExactly(FRESH_READS);
@@ -263,7 +265,7 @@ class CheckerTest {
   }
 
   @Test
-  void notNowIsAnAnswerOnlyUntilTheFiveSecondsAreOver() {
+  void a503IsAllowedOnlyUntilTheFiveSecondsAreOver() {
     assertThat(abc().quiet().after(4.9).read(503, "").settled().endingAs("abc")).isEmpty();
     assertThat(abc().quiet().after(5).read(503, "").settled().endingAs("abc"))
         .containsExactly(FIVE_SECONDS);
@@ -301,7 +303,7 @@ class CheckerTest {
   }
 
   @Test
-  void theMirrorAgreesWithAPlainString() {
+  void theWatcherTextAgreesWithAPlainString() {
     var random = new Random(1);
     var model = new StringBuilder("x".repeat(10_000));
     var watcherText = new WatcherText(model.toString());

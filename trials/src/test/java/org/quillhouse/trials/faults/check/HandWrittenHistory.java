@@ -126,11 +126,11 @@ final class HandWrittenHistory {
         .add(new HistoryEntry.Revoked(STORY, tick(), unconfirmed));
   }
 
-  HandWrittenHistory forges(String... contents) {
+  HandWrittenHistory equivocates(String... contents) {
     return add(new HistoryEntry.Forged(STORY, tick(), List.of(contents)));
   }
 
-  HandWrittenHistory forgerySaved(String content) {
+  HandWrittenHistory equivocationSaved(String content) {
     return add(new HistoryEntry.ForgerySaved(STORY, tick(), content));
   }
 

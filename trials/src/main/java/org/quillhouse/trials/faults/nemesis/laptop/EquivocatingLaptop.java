@@ -21,7 +21,7 @@ import org.quillhouse.trials.faults.workload.FaultContext;
 /// honest people are typing in it. Whatever a node acknowledges to it counts as saved.
 final class EquivocatingLaptop {
   private static final String USER = "forger";
-  private static final double REST_SECONDS = 0.05;
+  private static final double ACK_WAIT_SECONDS = 0.05;
 
   private final FaultContext context;
   private final ClusterDirectory cluster;
@@ -30,25 +30,25 @@ final class EquivocatingLaptop {
 
   EquivocatingLaptop(FaultContext context) {
     this.context = context;
-    cluster = context.desk().cluster();
+    cluster = context.workload().cluster();
     recorder = context.recorder();
     token = cluster.token(USER, "reporter");
   }
 
   void run() {
     context.letRun(0.25);
-    StoryPool stories = context.desk().stories();
+    StoryPool stories = context.workload().stories();
     var recent = new ArrayList<>(stories.editedSince(recorder.after(-context.seconds() / 4)));
     recent.remove(stories.hot());
     long endMicros = recorder.after(context.seconds());
-    int forged = 0;
-    for (; !recent.isEmpty() && recorder.nowMicros() < endMicros; forged++) {
-      forge(context.any(recent));
+    int count = 0;
+    for (; !recent.isEmpty() && recorder.nowMicros() < endMicros; count++) {
+      equivocate(context.any(recent));
     }
-    recorder.note(forged + " ids were given two contents");
+    recorder.note(count + " ids were given two contents");
   }
 
-  private void forge(TrackedStory story) {
+  private void equivocate(TrackedStory story) {
     var homes = new ArrayList<Node>(cluster.homes(story.id()));
     Collections.shuffle(homes, context.random());
     List<BareSocket> sockets =
@@ -58,14 +58,16 @@ final class EquivocatingLaptop {
             .toList();
     sockets.forEach(socket -> socket.open(story.id()));
     var author = new Author(USER, context.random().nextLong() ^ recorder.nowMicros());
-    List<String> contents = List.of(story.deal(1), story.deal(1));
+    List<String> contents = List.of(story.nextCharacters(1), story.nextCharacters(1));
     recorder.add(new HistoryEntry.Forged(story.id(), recorder.nowMicros(), contents));
     for (int i = 0; i < sockets.size(); i++) {
       var edit = new Edit.Insert(author, 0, null, null, Side.RIGHT, contents.get(i % 2));
-      sockets.get(i).send(new Request.Offer(BareSocket.LINK, true, Batch.encode(List.of(edit))));
+      sockets
+          .get(i)
+          .send(new Request.Offer(BareSocket.SUBSCRIPTION_ID, true, Batch.encode(List.of(edit))));
     }
     story.touched(recorder.nowMicros());
-    recorder.sleep(REST_SECONDS);
+    recorder.sleep(ACK_WAIT_SECONDS);
     for (int i = 0; i < sockets.size(); i++) {
       if (sockets.get(i).wasToldSaved(author)) {
         recorder.add(

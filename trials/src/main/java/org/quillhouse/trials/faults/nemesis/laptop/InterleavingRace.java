@@ -8,7 +8,8 @@ import org.quillhouse.trials.faults.rig.TrackedStory;
 import org.quillhouse.trials.faults.workload.FaultContext;
 import org.quillhouse.trials.faults.workload.Journalist;
 
-/// The race that most tempts a text to split a run, which chance alone seldom brings about.
+/// Provokes the race in which a sequence CRDT is most likely to split a run. Random typing seldom
+/// does.
 ///
 /// One person pauses in mid-word, and a second types straight after their last letter. When both
 /// letters are known to the first and to a third, those two type between them at the same moment.
@@ -23,12 +24,12 @@ final class InterleavingRace {
 
   InterleavingRace(FaultContext context) {
     this.context = context;
-    story = context.desk().stories().hot();
+    story = context.workload().stories().hot();
     endMicros = context.recorder().after(context.seconds());
   }
 
   void run() {
-    List<Journalist> idle = context.desk().hotWatchers();
+    List<Journalist> idle = context.workload().hotWatchers();
     List<List<Journalist>> trios =
         IntStream.range(0, Math.min(MAX_TRIOS, idle.size() / 3))
             .mapToObj(i -> idle.subList(3 * i, 3 * i + 3))
@@ -44,16 +45,18 @@ final class InterleavingRace {
   }
 
   private void race(Journalist writer, Journalist second, Journalist third) {
-    String letter = story.deal(1);
-    String follower = story.deal(1);
+    String letter = story.nextCharacters(1);
+    String follower = story.nextCharacters(1);
     // Near the start, since `after` reads the story up to what it looks for.
-    int at = context.random().nextInt(1 + Math.min(1000, context.desk().shape().hotCharacters / 2));
+    int at =
+        context.random().nextInt(1 + Math.min(1000, context.workload().shape().hotCharacters / 2));
     writer.send("type", "story", story.id(), "text", letter, "at", at).join();
     if (sees(second, letter)) {
       typeAfter(second, letter, follower).join();
       if (sees(writer, follower) && sees(third, follower)) {
         CompletableFuture.allOf(
-                typeAfter(writer, letter, story.deal(1)), typeAfter(third, letter, story.deal(1)))
+                typeAfter(writer, letter, story.nextCharacters(1)),
+                typeAfter(third, letter, story.nextCharacters(1)))
             .join();
       }
     }

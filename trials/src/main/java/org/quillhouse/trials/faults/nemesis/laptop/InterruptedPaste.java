@@ -35,7 +35,7 @@ public final class InterruptedPaste {
 
   public void run() {
     for (int i = 0; i < TRIES; i++) {
-      if (cutShort(context.desk().stories().newId("verdict"))) {
+      if (cutShort(context.workload().stories().newId("verdict"))) {
         return;
       }
     }
@@ -45,9 +45,9 @@ public final class InterruptedPaste {
   /// Returns whether the laptop died with only a part of the paste sent.
   private boolean cutShort(String story) {
     List<Node> homes = cluster.homes(story);
-    String reporter = context.desk().stories().newId("reporter");
+    String reporter = context.workload().stories().newId("reporter");
     double earlierBytes = uploadsBytes(homes.getFirst());
-    try (BulkLaptops bulkLaptops = context.desk().bulkLaptops()) {
+    try (BulkLaptops bulkLaptops = context.workload().bulkLaptops()) {
       bulkLaptops.start(reporter, homes.subList(0, 1));
       bulkLaptops.open(reporter, story);
       bulkLaptops.type(reporter, story, 0, BEFORE);

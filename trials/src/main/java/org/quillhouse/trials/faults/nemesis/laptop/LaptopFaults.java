@@ -10,8 +10,7 @@ import org.quillhouse.trials.faults.workload.FaultContext;
 import org.quillhouse.trials.faults.workload.Journalist;
 import org.quillhouse.trials.faults.workload.Workload;
 
-/// What befalls laptops: they crash, lose power, come back from a backup, work offline or
-/// misbehave.
+/// Faults of laptops: they crash, lose power, come back from a backup, work offline or misbehave.
 public final class LaptopFaults {
   private final FaultContext context;
   private final Workload workload;
@@ -20,12 +19,12 @@ public final class LaptopFaults {
 
   public LaptopFaults(FaultContext context) {
     this.context = context;
-    workload = context.desk();
+    workload = context.workload();
     recorder = context.recorder();
     random = context.random();
   }
 
-  /// Does any fault that needs no hand on the nodes or on disks.
+  /// Injects any fault that needs no control over the nodes or over disks.
   public void inflict(Fault fault) {
     switch (fault) {
       case LAPTOPS_KILLED -> kill(_ -> {});

@@ -29,7 +29,7 @@ final class OutOfOrderSender {
 
   OutOfOrderSender(FaultContext context) {
     this.context = context;
-    cluster = context.desk().cluster();
+    cluster = context.workload().cluster();
     recorder = context.recorder();
     token = cluster.token(USER, "reporter");
   }
@@ -43,23 +43,26 @@ final class OutOfOrderSender {
 
   private void send(BareSocket socket) {
     try (socket) {
-      TrackedStory story = context.desk().stories().drawEdited(context.random());
+      TrackedStory story = context.workload().stories().drawEdited(context.random());
       if (!socket.open(story.id())) {
         return;
       }
       var author = new Author(USER, context.random().nextLong() ^ recorder.nowMicros());
-      var first = new Edit.Insert(author, 0, null, null, Side.RIGHT, story.deal(1));
-      var second = new Edit.Insert(author, 1, null, new Id(author, 0), Side.RIGHT, story.deal(1));
+      var first = new Edit.Insert(author, 0, null, null, Side.RIGHT, story.nextCharacters(1));
+      var second =
+          new Edit.Insert(author, 1, null, new Id(author, 0), Side.RIGHT, story.nextCharacters(1));
       for (Edit.Insert edit : List.of(second, first)) {
         recorder.add(
             new HistoryEntry.Forged(story.id(), recorder.nowMicros(), List.of(edit.text())));
-        socket.send(new Request.Offer(BareSocket.LINK, true, Batch.encode(List.of(edit))));
+        socket.send(
+            new Request.Offer(BareSocket.SUBSCRIPTION_ID, true, Batch.encode(List.of(edit))));
       }
       story.touched(recorder.nowMicros());
       recorder.add(new HistoryEntry.Checked(Guarantee.NO_SILENT_LOSS, 1));
-      if (!socket.hearsOf(author, 2)) {
+      if (!socket.awaitVerdict(author, 2)) {
         recorder.incident(
-            Guarantee.NO_SILENT_LOSS, story.id() + ": no word of an edit that came too early");
+            Guarantee.NO_SILENT_LOSS,
+            story.id() + ": an edit that came too early was neither saved nor refused");
       }
     }
   }

@@ -22,7 +22,7 @@ import org.quillhouse.trials.bench.text.TypedSplice;
 ///
 /// The bursts' texts and sizes are [BigStory]'s. Their places are drawn anew in the same way, since
 /// each laptop's text depends on what has reached it.
-public final class HotStory {
+public final class HotStoryWriter {
   /// Few enough that a burst usually lands in text that the others typed moments before.
   private static final int BURSTS_AT_ONCE = 8;
 
@@ -34,7 +34,7 @@ public final class HotStory {
   private final BigStory plan;
 
   /// Saves the text that the story starts from.
-  public HotStory(Testbed testbed, String id, int characters) {
+  public HotStoryWriter(Testbed testbed, String id, int characters) {
     this.testbed = testbed;
     this.id = id;
     plan = BigStory.generate(testbed.random("plan").nextLong(), characters);

@@ -19,19 +19,20 @@ import org.quillhouse.text.Replica;
 /// @param coldMillis the first run
 /// @param warmMillis the runs after warming up, in ascending order
 /// @param retainedBytes the heap that the resulting replica keeps
-record CaseTimer(double coldMillis, List<Double> warmMillis, long retainedBytes) {
+record CaseTiming(double coldMillis, List<Double> warmMillis, long retainedBytes) {
   private static final int WARM_UP_RUNS = 10;
 
-  /// A heap that has settled within the warm-up: touching new memory costs more than these trials.
+  /// A heap that has settled within the warm-up: touching new memory costs more than these cases.
   private static final List<String> HEAP = List.of("-Xms512m", "-Xmn128m");
 
-  static CaseTimer measure(BenchCase benchCase, int runs) throws IOException, InterruptedException {
+  static CaseTiming measure(BenchCase benchCase, int runs)
+      throws IOException, InterruptedException {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(HEAP);
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(CaseTimer.class.getName(), Integer.toString(runs)));
+    command.addAll(List.of(CaseTiming.class.getName(), Integer.toString(runs)));
     Process child =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     try (var out = new ObjectOutputStream(new BufferedOutputStream(child.getOutputStream()))) {
@@ -39,12 +40,12 @@ record CaseTimer(double coldMillis, List<Double> warmMillis, long retainedBytes)
     }
     byte[] answer = child.getInputStream().readAllBytes();
     if (child.waitFor() != 0) {
-      throw new IOException("a trial failed");
+      throw new IOException("a case failed in its own JVM");
     }
-    return Json.MAPPER.readValue(answer, CaseTimer.class);
+    return Json.MAPPER.readValue(answer, CaseTiming.class);
   }
 
-  /// The new JVM: reads a trial from stdin, and writes its timing to stdout.
+  /// The new JVM: reads a case from stdin, and writes its timing to stdout.
   public static void main(String[] args) throws IOException, ClassNotFoundException {
     var benchCase =
         (BenchCase) new ObjectInputStream(new BufferedInputStream(System.in)).readObject();
@@ -56,8 +57,8 @@ record CaseTimer(double coldMillis, List<Double> warmMillis, long retainedBytes)
     while (warm.size() < Integer.parseInt(args[0])) {
       warm.add(runMillis(benchCase));
     }
-    var caseTimer = new CaseTimer(cold, warm.stream().sorted().toList(), retainedBytes(benchCase));
-    System.out.println(Json.MAPPER.writeValueAsString(caseTimer));
+    var timing = new CaseTiming(cold, warm.stream().sorted().toList(), retainedBytes(benchCase));
+    System.out.println(Json.MAPPER.writeValueAsString(timing));
   }
 
   double medianMillis() {
