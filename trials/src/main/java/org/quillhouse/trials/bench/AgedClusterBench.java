@@ -37,7 +37,7 @@ public final class AgedClusterBench extends ClusterBenchmark {
   public List<Measurements> runAll(Barrier barrier) throws IOException {
     return onCluster(
         barrier,
-        options.nodes,
+        options.nodes(),
         testbed -> {
           age(testbed);
           return repeat(testbed);

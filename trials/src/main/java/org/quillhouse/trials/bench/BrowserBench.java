@@ -29,7 +29,7 @@ public final class BrowserBench extends ClusterBenchmark {
     if (testbed.barrier().parts() > 1) {
       throw new BenchFailure("this benchmark runs in one part");
     }
-    try (var run = new LoadRun(testbed, LoadShape.hot(false).scaled(options.scale));
+    try (var run = new LoadRun(testbed, LoadShape.hot(false).scaled(options.scale()));
         var browser = new Chromium()) {
       String story = run.hotStory(0);
       String address = testbed.cluster().urls().getFirst() + "/stories/" + story;
@@ -39,13 +39,13 @@ public final class BrowserBench extends ClusterBenchmark {
       reporter.typeOffline(testbed, run, offlineKeys);
       run.arrive();
       run.showCarets();
-      int seconds = OPENING_SECONDS + options.seconds + MERGING_SECONDS;
+      int seconds = OPENING_SECONDS + options.seconds() + MERGING_SECONDS;
       run.begin(seconds + 2);
 
       JsonNode first = browser.ask("open " + signInUrl);
       run.sleepUntil(OPENING_SECONDS * 0.7);
       JsonNode again = browser.ask("open " + address);
-      JsonNode steady = type(browser, options.seconds);
+      JsonNode steady = type(browser, options.seconds());
       reporter.laptop().thread().execute(reporter.laptop()::online);
       JsonNode merging = type(browser, MERGING_SECONDS);
       if (run.second() > seconds + 2) {
@@ -54,7 +54,7 @@ public final class BrowserBench extends ClusterBenchmark {
       run.end();
 
       run.answerCheck()
-          .expectSaved(story, USER, KEYS_A_SECOND * (options.seconds + MERGING_SECONDS));
+          .expectSaved(story, USER, KEYS_A_SECOND * (options.seconds() + MERGING_SECONDS));
       run.answerCheck().expectSaved(story, reporter.user(), offlineKeys);
       run.answerCheck().expectEqual(reporter.story());
       run.answerCheck().checkAll();
@@ -73,7 +73,7 @@ public final class BrowserBench extends ClusterBenchmark {
   }
 
   private JsonNode type(Chromium browser, int seconds) {
-    return browser.ask("type " + KEYS_A_SECOND * seconds + " " + options.seed);
+    return browser.ask("type " + KEYS_A_SECOND * seconds + " " + options.seed());
   }
 
   private static void add(

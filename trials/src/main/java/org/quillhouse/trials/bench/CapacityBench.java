@@ -56,7 +56,7 @@ public final class CapacityBench extends ClusterBenchmark {
 
   @Override
   public List<Measurements> runAll(Barrier barrier) throws IOException {
-    List<Measurements> runs = Stream.generate(Measurements::new).limit(options.runs).toList();
+    List<Measurements> runs = Stream.generate(Measurements::new).limit(options.runs()).toList();
     for (int size : options.dir == null ? sizes : List.of(0)) {
       onCluster(
           barrier,

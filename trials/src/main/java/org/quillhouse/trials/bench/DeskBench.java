@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 public final class DeskBench extends ClusterBenchmark {
   @Override
   public void run(Testbed testbed, Measurements measurements) {
-    RunLatencies latencies = LoadRun.run(testbed, LoadShape.desk().scaled(options.scale));
+    RunLatencies latencies = LoadRun.run(testbed, LoadShape.desk().scaled(options.scale()));
     latencies.addLatencies(measurements, "hot story: ", true, 20.0);
     latencies.addLatencies(measurements, "other stories: ", false, 20.0);
     measurements.atMost("refusals", "", latencies.refusals(), 0.0);

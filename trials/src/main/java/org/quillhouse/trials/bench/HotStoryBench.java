@@ -29,7 +29,7 @@ public final class HotStoryBench extends ClusterBenchmark {
   public void run(Testbed testbed, Measurements measurements) {
     for (Where where : cases) {
       RunLatencies latencies =
-          LoadRun.run(testbed, LoadShape.hot(where == Where.TALLY).scaled(options.scale));
+          LoadRun.run(testbed, LoadShape.hot(where == Where.TALLY).scaled(options.scale()));
       String label = where.name().toLowerCase(Locale.ROOT) + ": ";
       latencies.addLatencies(measurements, label, true, 20.0);
       measurements.add(label + "refusals", "", latencies.refusals());

@@ -47,10 +47,10 @@ public final class InterferenceBench extends ClusterBenchmark {
     testbed.say("typing the story");
     new HotStoryWriter(testbed, id, options.scaled(BigStory.CHARACTERS)).typeTheRest();
     var clients = new Clients(testbed, id);
-    clients.typeBeside(() -> {}, options.warmUpSeconds, new Measurements(), "");
-    clients.typeBeside(() -> {}, options.seconds, measurements, "nothing else");
-    clients.typeBeside(clients::signOffAndFetch, options.seconds, measurements, "signing off");
-    clients.typeBeside(clients::list, options.seconds, measurements, "the desk open");
+    clients.typeBeside(() -> {}, options.warmUpSeconds(), new Measurements(), "");
+    clients.typeBeside(() -> {}, options.seconds(), measurements, "nothing else");
+    clients.typeBeside(clients::signOffAndFetch, options.seconds(), measurements, "signing off");
+    clients.typeBeside(clients::list, options.seconds(), measurements, "the desk open");
     clients.finish();
   }
 

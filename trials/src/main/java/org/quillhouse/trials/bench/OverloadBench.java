@@ -31,11 +31,11 @@ public final class OverloadBench extends ClusterBenchmark {
     var shape =
         new LoadShape(
             new LoadShape.Hot(1, 20_000_000, 1_500, 0, false), LoadShape.desk().ordinary());
-    try (var run = new LoadRun(testbed, shape.scaled(options.scale))) {
+    try (var run = new LoadRun(testbed, shape.scaled(options.scale()))) {
       run.arrive();
       var robot = new RunawayRobot(testbed);
-      run.begin(options.seconds);
-      while (testbed.barrier().isLeader() && run.second() < options.seconds) {
+      run.begin(options.seconds());
+      while (testbed.barrier().isLeader() && run.second() < options.seconds()) {
         robot.push();
       }
       long fed = robot.savedCharacters();
@@ -46,7 +46,7 @@ public final class OverloadBench extends ClusterBenchmark {
       measurements.atMost("other stories: saved p99", "ms", others.saved().p99(), 100.0);
       measurements.atMost("other stories: seen p99", "ms", others.seen().p99(), 100.0);
       latencies.addLatencies(measurements, "the overloaded story: ", true, null);
-      measurements.add("the feed: saved", "chars/s", (double) fed / options.seconds);
+      measurements.add("the feed: saved", "chars/s", (double) fed / options.seconds());
       measurements.add(
           "retryable refusals", "", latencies.retryableRefusals() + robot.retryable.get());
       measurements.atMost(

@@ -82,13 +82,13 @@ public final class SearchBench extends ClusterBenchmark {
       throw new BenchFailure(
           "this benchmark fills the disks of its own cluster, and takes no --dir");
     }
-    oldStories = new OldStories(options.scaled(stories), options.seed);
+    oldStories = new OldStories(options.scaled(stories), options.seed());
     for (int story = Math.max(0, oldStories.size() - SCANNED); story < oldStories.size(); story++) {
       latest.put(story, wordsOf(story));
     }
     return onCluster(
         barrier,
-        options.nodes,
+        options.nodes(),
         testbed -> {
           var cluster = (LocalCluster) testbed.cluster();
           token = cluster.token(oldStories.writer(0), "reader");
@@ -122,17 +122,17 @@ public final class SearchBench extends ClusterBenchmark {
     measurements.add("stories", "", oldStories.size());
     measurements.add("indexing them from nothing", "s", indexingSeconds);
     List<Node> nodes = testbed.cluster().nodes();
-    ask(testbed, nodes, options.warmUpSeconds, new Measurements(), "");
+    ask(testbed, nodes, options.warmUpSeconds(), new Measurements(), "");
     ResourceUsage before = ResourceUsage.read(testbed.cluster());
     int askedBefore = asked;
-    ask(testbed, nodes, options.seconds, measurements, "");
+    ask(testbed, nodes, options.seconds(), measurements, "");
     double cores =
         ResourceUsage.read(testbed.cluster()).since(before).stream()
             .mapToDouble(ResourceUsage.Load::cores)
             .sum();
     int questions = (asked - askedBefore) * Kind.values().length;
     measurements.add(
-        "all nodes' CPU for a question", "ms", cores * options.seconds * 1000 / questions);
+        "all nodes' CPU for a question", "ms", cores * options.seconds() * 1000 / questions);
     measurements.add("a change tops the list, worst of ten", "ms", worstFreshnessMillis(testbed));
     double largest =
         nodes.stream()
@@ -146,7 +146,7 @@ public final class SearchBench extends ClusterBenchmark {
     List<Node> lost = nodes.stream().filter(node -> node.rack().equals(rack)).toList();
     cluster.kill(lost);
     List<Node> left = nodes.stream().filter(node -> !lost.contains(node)).toList();
-    ask(testbed, left, options.seconds, measurements, "rack down: ");
+    ask(testbed, left, options.seconds(), measurements, "rack down: ");
     lost.forEach(cluster::start);
     cluster.awaitReady();
   }

@@ -89,7 +89,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (nodes < 3 || nodes > 250 || shape.laptops < 8) {
+    if (nodes < 3 || nodes > 250 || shape.laptops() < 8) {
       throw new ParameterException(spec.commandLine(), "It takes 3 to 250 nodes, and 8 laptops.");
     }
     List<Fault> rounds = rounds();
@@ -126,7 +126,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
   private boolean run(List<Fault> rounds, Path dir) throws IOException {
     Path record = Files.createFile(dir.resolve("record.jsonl"));
-    System.out.printf("%d nodes, %,d laptops, seed %d%n", nodes, shape.laptops, shape.seed);
+    System.out.printf("%d nodes, %,d laptops, seed %d%n", nodes, shape.laptops(), shape.seed());
     try (NetworkNamespaces network = isolated ? new NetworkNamespaces(nodes) : null;
         var volumes = rounds.stream().anyMatch(Fault::cutsPower) ? new Volumes(dir) : Volumes.NONE;
         LocalCluster cluster = options(dir, network).init()) {
@@ -149,7 +149,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private void play(List<Fault> rounds, Machines machines, Workload workload, Recorder recorder) {
     var nemesis =
         new Nemesis(
-            new FaultContext(workload, recorder, new Random(shape.seed), seconds), machines);
+            new FaultContext(workload, recorder, new Random(shape.seed()), seconds), machines);
     workload.open();
     workload.pause();
     new ConvergenceProbe(machines.cluster(), workload, recorder, 0).run();
@@ -195,7 +195,7 @@ public final class FaultsCommand implements Callable<Integer> {
     }
     var all = new ArrayList<>(List.of(Fault.values()));
     // The last few leave much text behind, which would weigh on every later round.
-    Collections.shuffle(all.subList(1, all.indexOf(Fault.STUCK_DISK)), new Random(shape.seed));
+    Collections.shuffle(all.subList(1, all.indexOf(Fault.STUCK_DISK)), new Random(shape.seed()));
     return all;
   }
 

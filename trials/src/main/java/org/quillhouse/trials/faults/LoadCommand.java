@@ -93,7 +93,7 @@ final class LoadCommand implements Callable<Integer> {
       } else {
         workload.open();
       }
-      play(new FaultContext(workload, recorder, new Random(shape.seed), ROUND_SECONDS));
+      play(new FaultContext(workload, recorder, new Random(shape.seed()), ROUND_SECONDS));
       if (settle) {
         probeConvergence(workload, recorder, 0);
       }

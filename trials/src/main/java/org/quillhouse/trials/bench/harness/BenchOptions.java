@@ -9,25 +9,25 @@ public final class BenchOptions {
   static final int FULL_NODES = 30;
 
   @Option(names = "--seed", description = "Decides who types what and when (default: 1).")
-  public long seed = 1;
+  long seed = 1;
 
   @Option(names = "--runs", description = "Runs, each with new stories and laptops (default: 3).")
-  public int runs = 3;
+  int runs = 3;
 
   @Option(names = "--seconds", description = "How long each run is measured (default: 30).")
-  public int seconds = 30;
+  int seconds = 30;
 
   @Option(names = "--warm-up", description = "Seconds of typing before that (default: 15).")
-  public int warmUpSeconds = 15;
+  int warmUpSeconds = 15;
 
   @Option(names = "--scale", description = "Multiplies the laptops and the stories (default: 1).")
-  public double scale = 1;
+  double scale = 1;
 
   @Option(names = "--json", description = "Prints one JSON object, with a timeline of each run.")
   boolean json;
 
   @Option(names = "--nodes", description = "The size of the cluster to start (default: 30).")
-  public int nodes = FULL_NODES;
+  int nodes = FULL_NODES;
 
   @Option(names = "--tls", description = "Starts that cluster with TLS.")
   boolean tls;
@@ -61,6 +61,30 @@ public final class BenchOptions {
       paramLabel = "HOST:PORT",
       description = "Where part 1 listens for the others, which send it their measurements.")
   @Nullable String meet;
+
+  public long seed() {
+    return seed;
+  }
+
+  public int runs() {
+    return runs;
+  }
+
+  public int seconds() {
+    return seconds;
+  }
+
+  public int warmUpSeconds() {
+    return warmUpSeconds;
+  }
+
+  public double scale() {
+    return scale;
+  }
+
+  public int nodes() {
+    return nodes;
+  }
 
   public int scaled(int count) {
     return count == 0 ? 0 : (int) Math.max(1, Math.round(count * scale));

@@ -45,10 +45,10 @@ public record BenchReport(
     var system = ManagementFactory.getOperatingSystemMXBean();
     return new BenchReport(
         benchmark,
-        options.seed,
+        options.seed(),
         nodes,
-        options.scale,
-        options.scale == 1 && nodes == BenchOptions.FULL_NODES,
+        options.scale(),
+        options.scale() == 1 && nodes == BenchOptions.FULL_NODES,
         system.getAvailableProcessors(),
         system.getSystemLoadAverage(),
         byName.values().stream().map(BenchReport::row).toList(),

@@ -15,7 +15,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// What every cluster benchmark does around its runs. It exits with 1, and prints no time, if an
 /// answer was wrong. A missed target is a result, and exits with 0.
 public abstract class ClusterBenchmark implements Callable<Integer> {
-  @Mixin public BenchOptions options;
+  @Mixin protected BenchOptions options;
   @Spec CommandSpec spec;
 
   private int nodes;
@@ -30,14 +30,14 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
 
   /// Makes all the runs.
   public List<Measurements> runAll(Barrier barrier) throws IOException {
-    return onCluster(barrier, options.nodes, this::repeat);
+    return onCluster(barrier, options.nodes(), this::repeat);
   }
 
   public final List<Measurements> repeat(Testbed testbed) {
     var runs = new ArrayList<Measurements>();
-    while (runs.size() < options.runs) {
+    while (runs.size() < options.runs()) {
       runs.add(new Measurements());
-      testbed.say(spec.name() + ": run " + runs.size() + " of " + options.runs);
+      testbed.say(spec.name() + ": run " + runs.size() + " of " + options.runs());
       run(testbed, runs.getLast());
     }
     return runs;
@@ -60,10 +60,10 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    if (options.runs < 1
-        || options.seconds < 1
-        || options.warmUpSeconds < 0
-        || options.scale <= 0) {
+    if (options.runs() < 1
+        || options.seconds() < 1
+        || options.warmUpSeconds() < 0
+        || options.scale() <= 0) {
       throw new ParameterException(spec.commandLine(), "runs, seconds and scale must be positive");
     }
     try (var barrier = new Barrier(options.part, options.meet)) {

@@ -54,13 +54,13 @@ public final class OutageRun {
 
   /// @param readyMillis the target for a node's start, if there is one
   public void run(Measurements measurements, @Nullable Double readyMillis) {
-    try (var run = new LoadRun(testbed, LoadShape.desk().scaled(testbed.options().scale))) {
+    try (var run = new LoadRun(testbed, LoadShape.desk().scaled(testbed.options().scale()))) {
       run.arrive();
       RunLatencies latencies;
       if (testbed.cluster() instanceof LocalCluster cluster) {
         latencies = withOwnFaults(cluster, run, measurements, readyMillis);
       } else {
-        run.begin(testbed.options().seconds);
+        run.begin(testbed.options().seconds());
         measurements.attach(label + "began, epoch ms", System.currentTimeMillis());
         latencies = run.end();
         run.answerCheck().checkAll();

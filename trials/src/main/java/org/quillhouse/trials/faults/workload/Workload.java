@@ -67,12 +67,12 @@ public final class Workload implements AutoCloseable {
     this.shape = shape;
     this.dir = dir;
     this.recorder = recorder;
-    random = new SplittableRandom(shape.seed);
+    random = new SplittableRandom(shape.seed());
     stories = new StoryPool(recorder, shape.stories());
     shared = new Journalist.Shared(stories, recorder, turns.readLock(), shape.pace);
     assignments = drawAssignments();
     httpReaders = new HttpReaders(cluster, shared, shape.readsPerSecond(), random.split());
-    backgroundJobs = new BackgroundJobs(cluster, shared, httpReaders, new Random(shape.seed));
+    backgroundJobs = new BackgroundJobs(cluster, shared, httpReaders, new Random(shape.seed()));
   }
 
   public ClusterDirectory cluster() {
@@ -239,7 +239,7 @@ public final class Workload implements AutoCloseable {
       archive
           .journalists()
           .getFirst()
-          .scatter(stories.hot(), shape.hotCharacters / BURST_CHARACTERS, BURST_CHARACTERS);
+          .scatter(stories.hot(), shape.hotCharacters() / BURST_CHARACTERS, BURST_CHARACTERS);
       long deadlineMicros = recorder.after(READY_TIMEOUT_SECONDS);
       while (!stories.hot().isSaved() && recorder.nowMicros() < deadlineMicros) {
         recorder.sleep(0.05);
@@ -279,11 +279,11 @@ public final class Workload implements AutoCloseable {
     jobs.addAll(Collections.nCopies(shape.hotTypists(), Job.HOT_TYPIST));
     jobs.addAll(Collections.nCopies(shape.hotWatchers(), Job.HOT_WATCHER));
     jobs.addAll(Collections.nCopies(shape.reporters(), Job.REPORTER));
-    jobs.addAll(Collections.nCopies(Math.max(0, shape.laptops - jobs.size()), Job.READER));
-    List<String> names = IntStream.range(0, shape.laptops).mapToObj(i -> "l" + i).toList();
+    jobs.addAll(Collections.nCopies(Math.max(0, shape.laptops() - jobs.size()), Job.READER));
+    List<String> names = IntStream.range(0, shape.laptops()).mapToObj(i -> "l" + i).toList();
     List<String> tokens = names.stream().map(name -> cluster.token(name, "editor")).toList();
     var drawn = new ArrayList<Assignment>();
-    for (int i = 0; i < shape.laptops; i++) {
+    for (int i = 0; i < shape.laptops(); i++) {
       Job job = jobs.get(i);
       var servers = new ArrayList<>(cluster.urls());
       Collections.shuffle(servers, new Random(random.nextLong()));

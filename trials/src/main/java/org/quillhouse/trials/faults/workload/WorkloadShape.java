@@ -9,15 +9,15 @@ public final class WorkloadShape {
   private static final int LAPTOPS_A_PROCESS = 350;
 
   @Option(names = "--seed", description = "Decides the faults and the typing (default: 1).")
-  public long seed = 1;
+  long seed = 1;
 
   @Option(names = "--laptops", description = "How many laptops (default: 4200).")
-  public int laptops = FULL_SIZE;
+  int laptops = FULL_SIZE;
 
   @Option(
       names = "--hot-characters",
       description = "The hot story's length at the start (default: 500000, about 2 MB).")
-  public int hotCharacters = 500_000;
+  int hotCharacters = 500_000;
 
   @Option(names = "--pace", description = "Multiplies everybody's typing speed (default: 1).")
   double pace = 1;
@@ -26,6 +26,18 @@ public final class WorkloadShape {
       names = "--hot-typists",
       description = "How many of them type in the hot story (default: 150 of 4200).")
   private @Nullable Integer hotTypists;
+
+  public long seed() {
+    return seed;
+  }
+
+  public int laptops() {
+    return laptops;
+  }
+
+  public int hotCharacters() {
+    return hotCharacters;
+  }
 
   /// By default never so few that they do not get in each other's way.
   int hotTypists() {

@@ -49,7 +49,9 @@ final class InterleavingRace {
     String follower = story.nextCharacters(1);
     // Near the start, since `after` reads the story up to what it looks for.
     int at =
-        context.random().nextInt(1 + Math.min(1000, context.workload().shape().hotCharacters / 2));
+        context
+            .random()
+            .nextInt(1 + Math.min(1000, context.workload().shape().hotCharacters() / 2));
     writer.send("type", "story", story.id(), "text", letter, "at", at).join();
     if (sees(second, letter)) {
       typeAfter(second, letter, follower).join();
