@@ -34,8 +34,8 @@ record ChildNode(ClusterFile.Entry entry, Process process, Path pidFile, Path lo
     return new ChildNode(entry, process, pidFile, log);
   }
 
-  /// Why it stopped, if it said.
-  String lastWords() throws IOException {
+  /// Why it stopped: the error on its log's last line, or else its exit status.
+  String exitReason() throws IOException {
     try (var in = Files.newInputStream(log)) {
       in.skipNBytes(Math.max(0, Files.size(log) - LOG_TAIL_BYTES));
       String last =

@@ -59,7 +59,7 @@ public record EditingTrace(List<Transaction> transactions, String endContent) {
     var made = new ArrayList<List<Edit>>();
     for (Transaction transaction : transactions) {
       Agent agent = agents.computeIfAbsent(transaction.agent(), Agent::new);
-      for (int ancestor : ancestorsLacking(transaction, agent.has)) {
+      for (int ancestor : missingAncestors(transaction, agent.has)) {
         made.get(ancestor).forEach(agent.replica::apply);
       }
       agent.has.set(made.size());
@@ -72,7 +72,7 @@ public record EditingTrace(List<Transaction> transactions, String endContent) {
   }
 
   /// The ancestors that are not in `has`, oldest first. It adds them to `has`.
-  private TreeSet<Integer> ancestorsLacking(Transaction transaction, BitSet has) {
+  private TreeSet<Integer> missingAncestors(Transaction transaction, BitSet has) {
     var lacking = new TreeSet<Integer>();
     var pending = new ArrayDeque<>(transaction.parents());
     while (!pending.isEmpty()) {

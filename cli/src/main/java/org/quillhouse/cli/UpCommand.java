@@ -152,7 +152,7 @@ final class UpCommand implements Callable<Integer> {
   private static boolean isReady(AdminClient admin, ChildNode child) throws IOException {
     boolean answers = admin.view(child.entry().url()).join().isPresent();
     if (!child.process().isAlive()) {
-      throw new SetupException(child.entry().name() + " did not start: " + child.lastWords());
+      throw new SetupException(child.entry().name() + " did not start: " + child.exitReason());
     }
     return answers;
   }

@@ -36,8 +36,9 @@ import org.quillhouse.node.net.DropReason;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 
-/// What `/metrics` says. Meters are added before the node listens; then any thread may record. The
-/// core's own figures are copied on its thread, all at one moment, for each request.
+/// The Prometheus metrics at `/metrics`. Meters are added before the node listens; after that any
+/// thread may record. The core's own figures are copied on its thread, all at one moment, for each
+/// scrape.
 final class Metrics {
   private static final String PREFIX = "quillhouse_";
   private static final String TOTAL = "_total";

@@ -31,8 +31,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/// Closes a story to all but admins, reads it once nothing more can be saved in it, and writes its
-/// text into a new one. Each step can be repeated, so a run that was cut off is run again.
+/// `quillhouse archive`. It closes a story to all but admins, reads it once nothing more can be
+/// saved in it, and writes its text into a new story. Each step is idempotent, so an interrupted
+/// command can be run again.
 @Command(
     name = "archive",
     description = "Sets a story aside for admins only, and carries its text on in a new story.")

@@ -33,7 +33,8 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
         return historyOf(List.of(saved.get()));
       }
     }
-    // No node can load it. Whatever was saved is on one of any two of these disks.
+    // No node can load the story, so read the raw disks. Any two homes together have every saved
+    // edit.
     List<BackupEntry> disks =
         homes.stream()
             .map(home -> admin.request(home + "/api/stories/" + story + "/edits"))

@@ -17,7 +17,7 @@ import org.quillhouse.text.edit.Section;
 /// What an archived story hands to its successor: the words that show and the editor's fields, with
 /// none of the history.
 record SuccessorText(Map<Section, String> texts, Map<String, String> fields) {
-  /// Whose edits begin a successor.
+  /// The user to whom a successor's first edits are attributed.
   static final String USER = "archive";
 
   private static final Set<String> FIELDS =
@@ -38,8 +38,7 @@ record SuccessorText(Map<Section, String> texts, Map<String, String> fields) {
     return new SuccessorText(texts, fields);
   }
 
-  /// The author follows from the content, so a second try sends the very same edits, and they land
-  /// once.
+  /// The author is derived from the content, so a retry sends identical edits, and they apply once.
   Author author(long epochSeconds) {
     var spelled = new StringBuilder().append(epochSeconds);
     texts.values().forEach(text -> spelled.append(' ').append(Shards.hash(text)));

@@ -34,9 +34,10 @@ public final class BackupCommand implements Callable<Integer> {
   private static final int SHARDS_AT_ONCE = 4;
   private static final int STORIES_A_REQUEST = 256;
 
-  /// Stories are copied at different moments. This is the reverse of the order in which a sign-off
-  /// is written, so whatever a story lists is in the feed, and whatever is in the feed has its
-  /// words and its embargo noted. A story goes with the longest prefix that it has.
+  /// Stories are copied at different moments, one id prefix after another. This is the reverse of
+  /// the order in which a sign-off is written. So every sign-off that a story lists is in the
+  /// copied feed, and every one in the feed has its text and its embargo entry. A story is copied
+  /// with the longest prefix that matches it.
   private static final List<String> PREFIXES = List.of("_signoffs", "_wire.", "_", "");
 
   @Mixin FolderOption dir;

@@ -27,8 +27,8 @@ import picocli.CommandLine.Parameters;
 
 /// Writes a backup's stories onto the disks of their homes, in a cluster that has never run.
 ///
-/// A node that started on half a restore would vouch for it. So each `node.json` has another name
-/// until every disk is complete, and a restore that was cut off is simply run again.
+/// A node that started on half a restore would report its shards as in sync. So each `node.json` is
+/// renamed until every disk is complete, and an interrupted restore can be run again.
 @Command(
     name = "restore",
     description = "Puts a backup into a new cluster, after init and before its nodes first start.")

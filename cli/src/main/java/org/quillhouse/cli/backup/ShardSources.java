@@ -49,25 +49,27 @@ final class ShardSources {
   /// Asks every node where the shards are now.
   void locate() {
     var answers = urls.values().stream().collect(Collectors.toMap(url -> url, admin::view));
-    answers.forEach((url, answer) -> answer.join().ifPresentOrElse(this::learn, () -> blame(url)));
+    answers.forEach(
+        (url, answer) -> answer.join().ifPresentOrElse(this::learn, () -> countFailure(url)));
   }
 
-  /// Every story that was in the shard at this call, if two homes at one placement say.
+  /// Every story that was in the shard at this call. Empty unless two homes answer under the same
+  /// placement number.
   Optional<Contents> contentsOf(int shard, String prefix) {
-    var heard = new ArrayList<Inventory>();
+    var inventories = new ArrayList<Inventory>();
     for (String url : bestFirst(shard)) {
       var request = admin.request(url + BackupRoutes.SHARDS + shard + "?prefix=" + prefix);
       Inventory inventory = admin.ask(request.build(), Inventory.class).join().orElse(null);
       if (inventory == null) {
-        blame(url);
+        countFailure(url);
         continue;
       }
-      for (Inventory other : heard) {
+      for (Inventory other : inventories) {
         if (other.placement() == inventory.placement()) {
           return Optional.of(new Contents(url, union(inventory, other)));
         }
       }
-      heard.add(inventory);
+      inventories.add(inventory);
     }
     return Optional.empty();
   }
@@ -84,7 +86,7 @@ final class ShardSources {
       entries.add(BackupEntry.read(in));
     }
     if (entries.isEmpty()) {
-      blame(url);
+      countFailure(url);
     }
     return entries;
   }
@@ -110,7 +112,7 @@ final class ShardSources {
         .forEach(it -> shards.merge(it.shard(), it, (a, b) -> a.number() > b.number() ? a : b));
   }
 
-  private void blame(String url) {
+  private void countFailure(String url) {
     failures.merge(url, 1, Integer::sum);
   }
 

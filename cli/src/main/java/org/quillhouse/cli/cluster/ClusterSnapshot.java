@@ -71,7 +71,7 @@ record ClusterSnapshot(Map<String, MembershipReport> reports) {
         .toList();
   }
 
-  /// Why these shards may not be moving, ready to be added to a line of progress.
+  /// Why these shards may be stuck, as a suffix for a progress line. Empty if no reason is known.
   String obstacle(List<Placement> placements, String except) {
     List<String> silent =
         silentHomes(placements).stream().filter(it -> !it.equals(except)).toList();

@@ -2,7 +2,7 @@ package org.quillhouse.cli.cluster;
 
 import java.io.PrintWriter;
 
-/// Paces a command that watches the cluster, and prints a line whenever there is news.
+/// Prints a polling command's progress line whenever it changes, and sleeps between polls.
 final class ProgressPrinter {
   private static final long POLL_MILLIS = 500;
 

@@ -12,8 +12,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/// `quillhouse cluster recover`: the operator's word that what two lost disks held is not coming
-/// back.
+/// `quillhouse cluster recover`, by which the operator declares that two lost disks are not coming
+/// back, and their shards should be rebuilt from the third.
 @Command(
     name = "recover",
     description = {
@@ -100,7 +100,7 @@ final class RecoverCommand implements Callable<Integer> {
       if (left.isEmpty()) {
         return;
       }
-      // Said again each time, since a node that restarts forgets it.
+      // Sent again in each round, since a node that restarts forgets the request.
       for (String node : snapshot.reports().keySet()) {
         nodes.recover(
             node,

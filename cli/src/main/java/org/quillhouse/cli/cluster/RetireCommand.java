@@ -65,14 +65,15 @@ final class RetireCommand implements Callable<Integer> {
         .orElseThrow(() -> new SetupException("the cluster has no node called " + name));
   }
 
-  /// Makes sure that somebody can take over, and names the next keeper if this is one.
+  /// Checks that another node in the rack can take over. If `member` hosts ZooKeeper, that node
+  /// becomes the next host.
   private static Roster handOver(
       Member member, ClusterSnapshot snapshot, ProgressPrinter progress) {
     Roster roster = snapshot.roster();
     if (!roster.staying().contains(member)) {
       return roster;
     }
-    Member heir =
+    Member successor =
         roster.staying().stream()
             .filter(other -> other.rack().equals(member.rack()) && !other.equals(member))
             .filter(other -> snapshot.answers(other.name()))
@@ -84,8 +85,8 @@ final class RetireCommand implements Callable<Integer> {
     if (!roster.zooKeeperHosts().contains(member)) {
       return roster;
     }
-    progress.say(member.name() + "'s member of ZooKeeper moves to " + heir.name());
-    return roster.withZooKeeperHost(heir);
+    progress.say(member.name() + "'s member of ZooKeeper moves to " + successor.name());
+    return roster.withZooKeeperHost(successor);
   }
 
   private void awaitMoves(RunningNodes nodes, Roster retiring, ProgressPrinter progress)

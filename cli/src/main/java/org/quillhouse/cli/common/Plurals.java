@@ -1,6 +1,6 @@
 package org.quillhouse.cli.common;
 
-/// Counts as the commands say them.
+/// Formats a count with its noun, such as "1 story" or "3 stories".
 public final class Plurals {
   private Plurals() {}
 

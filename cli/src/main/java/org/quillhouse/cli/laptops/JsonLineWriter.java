@@ -24,7 +24,7 @@ final class JsonLineWriter implements AutoCloseable {
   private final BlockingQueue<byte[]> waiting = new LinkedBlockingQueue<>();
   private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
 
-  // There is one Output in a process.
+  // There is only one JsonLineWriter in a process.
   @SuppressWarnings("ThreadLocalUsage")
   private final ThreadLocal<ByteBuffer> gathered =
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(GATHERED_BYTES));

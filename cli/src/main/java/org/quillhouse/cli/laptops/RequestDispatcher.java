@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
-/// Reads requests, and puts each through to its laptop's [RequestQueue]. For one thread.
+/// Parses request lines, and adds each to its laptop's [RequestQueue]. One thread calls it.
 final class RequestDispatcher {
   private static final JsonMapper JSON =
       JsonMapper.builder(
@@ -41,7 +41,7 @@ final class RequestDispatcher {
   void serve(InputStream in) throws IOException, InterruptedException {
     var lines = new LineReader(in);
     for (byte[] line = lines.next(); line != null; line = lines.next()) {
-      putThrough(new JsonRequest(parse(line), line.length));
+      dispatch(new JsonRequest(parse(line), line.length));
     }
     long endedAtNanos = System.nanoTime();
     for (RequestQueue queue : queues.values()) {
@@ -49,7 +49,7 @@ final class RequestDispatcher {
     }
   }
 
-  private void putThrough(JsonRequest request) throws InterruptedException {
+  private void dispatch(JsonRequest request) throws InterruptedException {
     if (!request.json().isObject()) {
       boolean tooLong = request.bytes() > LineReader.MAX_BYTES;
       output.print(request.error(tooLong ? "the line is too long" : "not a JSON object", false));

@@ -9,7 +9,7 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.sync.laptop.LaptopException;
 import tools.jackson.databind.node.ObjectNode;
 
-/// One laptop's requests, taken in order. The switchboard's thread adds them.
+/// One laptop's requests, taken in order. The [RequestDispatcher]'s thread adds them.
 ///
 /// While the laptop runs they are carried out, and replied to, on its own thread, where its events
 /// are printed too. So the order of the output is the order in which things happened to its text.

@@ -40,7 +40,7 @@ final class StoryRequests {
 
   static ObjectNode caret(Story story, JsonRequest request) {
     int at = position(story, request);
-    // Only asking must not unstick it from a character that has been deleted.
+    // A plain query must not move the caret, which may be anchored to a deleted character.
     if (request.has("at") || request.has("after")) {
       story.moveCaret(at);
     }

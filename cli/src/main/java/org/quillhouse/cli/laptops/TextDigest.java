@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.text.history.Version;
 
-/// The hash of a story's text at one version. Whoever waits for a thousand copies to match asks
-/// each again and again, and the same version is the same text.
+/// The SHA-256 of a story's text at one version. It is cached by version, since a convergence check
+/// polls a thousand laptops again and again.
 record TextDigest(Version version, String sha256) {
   /// The text is hashed in parts, so that it is never in memory whole.
   private static final int PART_CHARACTERS = 32 << 10;

@@ -19,17 +19,17 @@ final class Deadline {
 
   private final StoryTarget target;
   private final long endNanos;
-  private final String excuse;
+  private final String timeoutMessage;
   private long nextCheckNanos;
   private volatile boolean checking;
   private volatile String trouble = "";
-  private volatile @Nullable SetupException hopeless;
+  private volatile @Nullable SetupException fatal;
 
-  Deadline(StoryTarget target, Duration timeout, String excuse) {
+  Deadline(StoryTarget target, Duration timeout, String timeoutMessage) {
     long now = System.nanoTime();
     this.target = target;
     this.endNanos = now + timeout.toNanos();
-    this.excuse = excuse;
+    this.timeoutMessage = timeoutMessage;
     nextCheckNanos = now + Math.min(BETWEEN_CHECKS.toNanos(), timeout.toNanos() / 4);
   }
 
@@ -51,13 +51,14 @@ final class Deadline {
   }
 
   private void failIfOver() {
-    SetupException failure = hopeless;
+    SetupException failure = fatal;
     if (failure != null) {
       throw failure;
     }
     long now = System.nanoTime();
     if (now - endNanos > 0) {
-      throw new SetupException(trouble.isEmpty() ? excuse : excuse + " (" + trouble + ")");
+      throw new SetupException(
+          trouble.isEmpty() ? timeoutMessage : timeoutMessage + " (" + trouble + ")");
     }
     if (now - nextCheckNanos > 0 && !checking) {
       nextCheckNanos = now + BETWEEN_CHECKS.toNanos();
@@ -70,7 +71,7 @@ final class Deadline {
     try {
       trouble = target.trouble();
     } catch (SetupException e) {
-      hopeless = e;
+      fatal = e;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {

@@ -14,8 +14,9 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
-/// What one run of `put` does next. It finishes the latest of its user's [PutLog], whoever began
-/// that, and only then compares the texts. It keeps nothing that a later run would need.
+/// The state machine of one `put` command. It first completes the latest plan in its user's
+/// [PutLog], whoever proposed it, and only then compares the texts. A retry needs nothing that this
+/// object holds.
 final class PutAttempt {
   sealed interface Step {}
 
@@ -52,7 +53,8 @@ final class PutAttempt {
       return new Done(true);
     }
     var putLog = new PutLog(history, user);
-    // A read takes time. Two that agree show the votes as they were in the moment between them.
+    // A read is not atomic. Two reads that agree show the votes as they were at a moment between
+    // them.
     if (!putLog.votes().equals(seen)) {
       seen = putLog.votes();
       return new LookAgain();

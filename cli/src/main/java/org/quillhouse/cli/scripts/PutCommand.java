@@ -19,9 +19,9 @@ import picocli.CommandLine.Option;
 
 /// Makes a story's text equal to the input, and can be repeated however the last try ended.
 ///
-/// Comparing is not enough for that. A try that was cut off may have left its edits on one home,
-/// where the next try does not see them, and both would be saved in the end. So this is a laptop
-/// that does as its [PutAttempt] says.
+/// A diff alone is not idempotent. An interrupted try may have left its edits on one home, where
+/// the next try does not see them, and both would be saved in the end. So the command runs a laptop
+/// that takes the steps which [PutAttempt] chooses.
 @Command(name = "put", description = "Makes a story's text equal to stdin. Safe to repeat.")
 public final class PutCommand implements Callable<Integer> {
   private static final int MAX_INPUT_BYTES = 4 * OpenStory.MAX_EDIT_CHARACTERS;

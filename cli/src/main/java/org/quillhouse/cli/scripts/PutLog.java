@@ -16,8 +16,8 @@ import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
-/// One user's puts to one story, as the story's field [#FIELD] records them. They take turns, so
-/// that two never both make the same change.
+/// A small consensus log, kept in the story's field [#FIELD], that puts one user's `put` commands
+/// in order, so that two never both make the same change. Each slot of the log is a *turn*.
 ///
 /// A *plan* is the edits of one put, under an author of their own. It is written down here before
 /// any is sent, so whoever finds it chosen can send the very same edits. A turn chooses one plan by

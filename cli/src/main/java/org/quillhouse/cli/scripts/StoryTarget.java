@@ -64,7 +64,8 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
     return new LaptopPool(ca, 1);
   }
 
-  /// Asks each server in turn for `/api/stories/STORY/what`, until one says more than "not now".
+  /// Asks each server in turn for `/api/stories/STORY/what`, until one answers with a status below
+  /// 500.
   Optional<Answer> ask(String what) throws InterruptedException {
     return ask(what, new ArrayList<>());
   }

@@ -14,41 +14,41 @@ import java.util.regex.Pattern;
 /// two words that happen to share some are still two people's words. Comparing takes quadratic time
 /// at worst, so a stretch with too many pieces is replaced whole.
 final class TextDiff {
-  private record Grain(Pattern boundary, int maxPieces) {}
+  private record Granularity(Pattern boundary, int maxPieces) {}
 
-  private static final List<Grain> GRAINS =
+  private static final List<Granularity> GRANULARITIES =
       List.of(
-          new Grain(Pattern.compile("(?<=\\n|[.!?] |。)"), 100_000),
-          new Grain(Pattern.compile("(?<=[ \\n.,;:!?、。])|(?=[ \\n.,;:!?、。])"), 20_000));
+          new Granularity(Pattern.compile("(?<=\\n|[.!?] |。)"), 100_000),
+          new Granularity(Pattern.compile("(?<=[ \\n.,;:!?、。])|(?=[ \\n.,;:!?、。])"), 20_000));
 
   private TextDiff() {}
 
   /// From the end backwards, so that each position is still right when its turn comes.
   static List<Splice> between(String from, String to) {
     var splices = new ArrayList<Splice>();
-    compare(from, to, 0, GRAINS, splices);
+    compare(from, to, 0, GRANULARITIES, splices);
     return splices.reversed();
   }
 
   private static void compare(
-      String from, String to, int start, List<Grain> grains, List<Splice> splices) {
-    if (grains.isEmpty()) {
+      String from, String to, int start, List<Granularity> granularities, List<Splice> splices) {
+    if (granularities.isEmpty()) {
       splices.add(new Splice(start, length(from), to));
       return;
     }
-    Grain grain = grains.getFirst();
-    List<String> old = Arrays.asList(grain.boundary().split(from));
-    List<String> next = Arrays.asList(grain.boundary().split(to));
+    Granularity granularity = granularities.getFirst();
+    List<String> old = Arrays.asList(granularity.boundary().split(from));
+    List<String> next = Arrays.asList(granularity.boundary().split(to));
     int at = start;
     int passed = 0;
-    for (Stretch stretch : differing(old, next, grain.maxPieces())) {
+    for (Stretch stretch : differing(old, next, granularity.maxPieces())) {
       at += length(String.join("", old.subList(passed, stretch.oldFrom())));
       passed = stretch.oldFrom();
       compare(
           String.join("", old.subList(stretch.oldFrom(), stretch.oldTo())),
           String.join("", next.subList(stretch.nextFrom(), stretch.nextTo())),
           at,
-          grains.subList(1, grains.size()),
+          granularities.subList(1, granularities.size()),
           splices);
     }
   }

@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 
-/// What all the nodes say, put together. A shard has a *copy* on each home that answers and says
-/// that it vouches, and so has caught up, under the highest placement that any node knows. Only
-/// copies whose homes all reach each other count, since no others can save an edit together.
+/// The [NodeStatus] of all nodes, combined for `quillhouse status` and the cluster page. A shard
+/// has a *copy* on each home that answers and is in sync (R11) under the newest placement that any
+/// node knows. Only homes that all reach each other are counted, since no others can form a quorum.
 public record ClusterStatus(
     List<NodeLine> nodes, List<RackLine> racks, int shards, List<ShortShard> shortShards) {
   public record NodeLine(
@@ -140,7 +140,7 @@ public record ClusterStatus(
         view == null ? 0 : view.shards().stream().filter(NodeStatus.Shard::copied).count(),
         view == null ? 0 : view.laptops(),
         view == null ? 0 : view.storiesLoaded(),
-        // That nobody reaches a node that is down is no news.
+        // Nodes that are down are left out, since their own rows say so.
         view == null ? List.of() : view.unreachable().stream().filter(views::containsKey).toList(),
         view == null ? List.of() : view.saves());
   }

@@ -27,8 +27,8 @@ public final class EditorRoutes {
   private final String policy;
 
   public EditorRoutes(boolean tls) {
-    // A page may fail over to any node, also one that joined after the page was cached. It
-    // knocks at `/ready` before it dials one that has not been answering, and uses any node's API.
+    // A page may fail over to any node, also one that joined after the page was cached. It probes
+    // `/ready` before it dials one that has not been answering, and uses any node's API.
     policy =
         "default-src 'none'; script-src 'self'; style-src 'self'; font-src 'self'; img-src 'self';"
             + " worker-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"

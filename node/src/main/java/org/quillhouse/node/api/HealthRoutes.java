@@ -37,14 +37,14 @@ public final class HealthRoutes {
     this.others = others;
     this.saveTimes = saveTimes;
     readiness = new Readiness(core, node::canServe);
-    core.execute(readiness::keepLooking);
+    core.execute(readiness::keepSampling);
   }
 
   public List<Route> routes() {
     return List.of(
         Route.open(Router.READY_PATH, _ -> ready()),
         Route.get(STATUS, UserRole.ADMIN, _ -> ApiResponse.json(view())),
-        Route.get("/api/cluster", UserRole.ADMIN, _ -> ApiResponse.json(survey())));
+        Route.get("/api/cluster", UserRole.ADMIN, _ -> ApiResponse.json(clusterStatus())));
   }
 
   private ApiResponse ready() {
@@ -63,7 +63,7 @@ public final class HealthRoutes {
   }
 
   /// A node that the core cannot reach is not waited for.
-  private ClusterStatus survey() throws InterruptedException, CoreBusyException {
+  private ClusterStatus clusterStatus() throws InterruptedException, CoreBusyException {
     NodeStatus own = view();
     var views = new HashMap<String, NodeStatus>();
     views.put(name, own);

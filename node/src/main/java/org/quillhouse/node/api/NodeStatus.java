@@ -20,7 +20,11 @@ public record NodeStatus(
     List<Shard> shards,
     List<Bucket> saves) {
 
-  /// One shard's placement, and this node's own part in it.
+  /// One shard's placement, and this node's own part in it. The names are those of the JSON.
+  ///
+  /// @param fit whether this node is a home with a complete replica
+  /// @param copied whether it waits for both other homes, since its data folder is a copy (R16)
+  /// @param vouches whether it is in sync, and so votes and reports (R11)
   public record Shard(
       int shard,
       int number,

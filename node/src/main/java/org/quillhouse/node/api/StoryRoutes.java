@@ -15,7 +15,7 @@ import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.text.TextSnapshot;
 
-/// Reads of a story.
+/// The HTTP routes that give a story's text and its homes.
 public final class StoryRoutes {
   private static final int MAX_READS = 32;
 
@@ -45,7 +45,7 @@ public final class StoryRoutes {
 
   /// Reads that are under way or waiting to be let in. Any thread may ask.
   public int reads() {
-    return reads.crowd();
+    return reads.inFlight();
   }
 
   private ApiResponse text(ApiRequest request) throws InterruptedException, CoreBusyException {

@@ -22,16 +22,16 @@ import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.history.History;
 
-/// Puts stories in order for HTTP, on threads that carry no keystrokes, in memory that it borrows
-/// from the node. Short stories have a thread to themselves, and never wait behind a long one.
+/// Builds a story's text from its edits, for HTTP reads. It uses threads that carry no keystrokes,
+/// and borrows from the node's heap budget. Stories of up to 1 MB have their own thread, so they
+/// never wait behind a long one.
 ///
 /// Any thread may call this, and it blocks. A reader may throw a [HttpProblem].
 public final class TextRenderer {
   private static final int SHORT_BYTES = 1 << 20;
 
-  /// What was last asked for of a story, which serves all who asked before and still wait. Were
-  /// each to keep its own, they could keep alive many histories that the node had dropped and read
-  /// again.
+  /// The newest snapshot of a story, shared by all readers who are still waiting. If each kept its
+  /// own, they could keep alive many histories that the node has since evicted and loaded again.
   private record Latest(TextSnapshot story, long asked, int readers) {
     Latest with(int moreReaders) {
       return new Latest(story, asked, readers + moreReaders);
@@ -65,7 +65,7 @@ public final class TextRenderer {
     }
   }
 
-  /// Reads this node's own copy, if it has one. That may hold edits that will never be saved.
+  /// Reads this node's own replica, if it has one. That may hold edits that will never be saved.
   <T> Optional<T> local(String story, Function<TextSnapshot, T> reader)
       throws InterruptedException, CoreBusyException {
     Optional<TextSnapshot> inMemory = core.ask(() -> node.localText(story));

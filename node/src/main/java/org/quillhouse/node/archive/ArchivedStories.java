@@ -42,7 +42,7 @@ public record ArchivedStories(GossipMap orders) {
   public String latestOf(String story) {
     var passed = new HashSet<String>();
     String latest = story;
-    // Two admins' orders could make a circle.
+    // Concurrent archivings by two admins could form a cycle.
     while (passed.add(latest)) {
       GossipMap.Entry next = orders.get(SUCCESSOR + latest);
       latest = next == null ? latest : next.value();
@@ -71,7 +71,7 @@ public record ArchivedStories(GossipMap orders) {
       try {
         return handler.answer(request);
       } finally {
-        // A node that was away hears of it only as it reaches the homes that a read needs.
+        // Check again: a node that was down may learn of the archiving only during the read.
         refuseIfArchived(request.name("story"));
       }
     };

@@ -59,7 +59,7 @@ public final class BackupRoutes {
 
   /// Under way or waiting. Any thread may ask.
   public int requests() {
-    return concurrencyLimit.crowd();
+    return concurrencyLimit.inFlight();
   }
 
   private ApiResponse inventory(ApiRequest request) throws InterruptedException, CoreBusyException {
@@ -71,7 +71,7 @@ public final class BackupRoutes {
     Backups.Inventory all =
         core.<Optional<Backups.Inventory>>await(
                 asker -> backups.list(Integer.parseInt(shard), asker))
-            .orElseThrow(() -> HttpProblem.notNow("This node does not vouch for the shard."));
+            .orElseThrow(() -> HttpProblem.notNow("This node is not in sync for the shard."));
     return ApiResponse.json(
         new Backups.Inventory(
             all.placement(),
@@ -83,7 +83,7 @@ public final class BackupRoutes {
     long startNanos = System.nanoTime();
     try (var out = new DataOutputStream(bytes)) {
       for (Wanted wanted : request.json(Wanted[].class)) {
-        parcel(wanted).write(out);
+        entryFor(wanted).write(out);
         if (bytes.size() >= FULL_BYTES || System.nanoTime() - startNanos >= FULL_NANOS) {
           break;
         }
@@ -94,7 +94,7 @@ public final class BackupRoutes {
     return ApiResponse.of("application/octet-stream", bytes.toByteArray());
   }
 
-  private BackupEntry parcel(@Nullable Wanted wanted)
+  private BackupEntry entryFor(@Nullable Wanted wanted)
       throws InterruptedException, CoreBusyException {
     if (wanted == null
         || wanted.story() == null

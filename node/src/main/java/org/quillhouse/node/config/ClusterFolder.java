@@ -26,7 +26,7 @@ public final class ClusterFolder {
   private static final String CA = "ca.pem";
   private static final String CA_KEY = "ca.key";
   private static final ConfigFile.Tls TLS_FILES = new ConfigFile.Tls("node.pem", "node.key", CA);
-  private static final int KEEPERS = 3;
+  private static final int ZOOKEEPER_HOSTS = 3;
 
   private final Path dir;
 
@@ -91,8 +91,11 @@ public final class ClusterFolder {
       throw new SetupException("cannot write to " + dir, e);
     }
     var racks = new HashSet<String>();
-    List<Member> keepers =
-        founders.stream().filter(member -> racks.add(member.rack())).limit(KEEPERS).toList();
+    List<Member> zooKeeperHosts =
+        founders.stream()
+            .filter(member -> racks.add(member.rack()))
+            .limit(ZOOKEEPER_HOSTS)
+            .toList();
     List<ClusterFile.Entry> entries =
         founders.parallelStream()
             .map(member -> {
@@ -106,7 +109,7 @@ public final class ClusterFolder {
                       replaceAfter.toSeconds(),
                       restoresSnapshots,
                       Map.of(),
-                      keepers,
+                      zooKeeperHosts,
                       founders,
                       founders);
               ClusterFile.Entry entry = writeNode(member, file);

@@ -12,8 +12,9 @@ import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.quota.Limit;
 
-/// A node's `node.json`, field for field; [NodeConfig] says what each means. Paths are relative to
-/// the file, so a node's folder can be copied to its machine as it is.
+/// A node's `node.json`, field for field; [NodeConfig] says what each means, and calls `keepers`
+/// `zooKeeperHosts`. Paths are relative to the file, so a node's folder can be copied to its
+/// machine as it is.
 public record ConfigFile(
     String cluster,
     String name,

@@ -24,7 +24,7 @@ public final class DurableFiles {
     write(file, text, "rw-r--r--");
   }
 
-  /// For its owner's eyes only.
+  /// Like [#write], but only the owner may read the file.
   public static void writeSecret(Path file, String text) throws IOException {
     write(file, text, "rw-------");
   }

@@ -14,20 +14,21 @@ import org.quillhouse.sync.quota.Limit;
 /// @param founders the nodes given to `init`, from which the first placement follows. Never
 ///   changes.
 /// @param members whom to dial until the disk or the cluster says otherwise; includes `self`
-/// @param keepers the members that run ZooKeeper and a controller, one in each of three racks
+/// @param zooKeeperHosts the members that run ZooKeeper, one in each of three racks
 /// @param data holds all that the node writes, and nothing that it needs in order to start
 /// @param tls null if traffic is plaintext
 /// @param signIn the file that describes the OpenID Connect provider, if there is one
 /// @param replaceAfter how long a node may be dead before its shards are given to others
 /// @param restoresSnapshots whether this machine's disk may be put back from a snapshot of the
-///   device, which the node cannot see. It then takes its data folder for a copy at every start.
-/// @param limits those that are not to have their defaults
+///   device, which the node cannot see. It then treats its data folder as a copy (R16) at every
+///   start.
+/// @param limits overrides of the default limits
 public record NodeConfig(
     String clusterId,
     Member self,
     List<Member> founders,
     List<Member> members,
-    List<Member> keepers,
+    List<Member> zooKeeperHosts,
     Path data,
     ClusterSecret secret,
     @Nullable TlsFiles tls,

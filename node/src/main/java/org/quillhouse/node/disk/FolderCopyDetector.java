@@ -11,13 +11,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quillhouse.node.config.DurableFiles;
 
-/// Tells the folder that the last run left from a copy of it, which may be old (R16).
+/// Detects that a folder is not the very one that the node last used, but a copy, which may be out
+/// of date (R16).
 ///
 /// The bytes of a copy are the same, so the evidence is what no copying tool can set: the time at
 /// which the kernel last changed an inode, its ctime.
 ///
 /// - The file `seal` names an empty *anchor* file, with its inode number and ctime. A copy has
-///   another anchor. Each start makes a new one, so the seal of an earlier run is no good either.
+///   another anchor. Each start makes a new one, so the seal of an earlier start is no good either.
 /// - A tool such as rsync skips those two if they are unchanged, and puts back only the logs. It
 ///   then sets their mtime, which the owner's own appends leave equal to their ctime.
 ///
@@ -39,7 +40,8 @@ public final class FolderCopyDetector {
     this.logNames = Pattern.compile(logNames);
   }
 
-  /// Ask before anything has touched the logs. If in doubt, it says no.
+  /// Whether the folder is the original. Call it before anything has touched the logs. If in doubt,
+  /// it returns false.
   public boolean isIntact() {
     try {
       String sealed = Files.readString(folder.resolve(FILE));
@@ -54,7 +56,7 @@ public final class FolderCopyDetector {
     }
   }
 
-  /// Has every start take the folder for a copy, until [#renew].
+  /// Invalidates the seal, so that every start treats the folder as a copy until [#renew].
   public void remove() throws IOException {
     if (Files.exists(folder.resolve(FILE))) {
       DurableFiles.write(folder.resolve(FILE), "");

@@ -12,7 +12,7 @@ import org.quillhouse.node.config.SetupException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/// Says whose a data folder is, and how it is laid out.
+/// `stamp.json`: the format of a data folder, and the cluster and node that it belongs to.
 record FolderIdentity(int format, String cluster, String node) {
   private static final String FILE = "stamp.json";
   private static final int FORMAT = 1;

@@ -10,11 +10,13 @@ import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.Node;
 
-/// Gives an admin's order to the cluster. Like an edit, it counts once it is on disks in two racks.
+/// Writes a revocation or an archiving to the [GossipMap]. Like an edit, it is confirmed once it is
+/// on disks in two racks.
 public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /// Returns the nodes that will hear of it when they are back, or throws "not now".
+  /// Returns the nodes that have not confirmed, and will learn of it when they are back. Throws a
+  /// 503 if fewer than two racks confirm within two seconds.
   public List<String> save(Map<String, GossipMap.Entry> order)
       throws InterruptedException, CoreBusyException {
     List<Member> members = core.ask(() -> node.isReady() ? node.members() : List.of());

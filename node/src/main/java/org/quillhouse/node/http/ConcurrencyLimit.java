@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.sync.quota.Quota;
 
-/// Serves a few requests at a time, since each may hold much or take long. The places are a
-/// [Quota], so one user has half of them at most. Other requests wait a while, in a line for each
-/// user, and are then told "not now". The lines take turns. For any thread.
+/// Limits how many requests of one kind run at once, since each may take much memory or time. The
+/// slots are a [Quota], so one user holds at most half. Other requests wait for up to 3 seconds, in
+/// a queue for each user, and then get a 503. The queues are served round robin. Any thread may
+/// call it.
 public final class ConcurrencyLimit {
   private static final int WAIT_MILLIS = 3000;
 
@@ -21,11 +22,11 @@ public final class ConcurrencyLimit {
     T run() throws InterruptedException, CoreBusyException;
   }
 
-  private final Quota places;
-  private final Map<String, ArrayDeque<CountDownLatch>> lines = new LinkedHashMap<>();
+  private final Quota slots;
+  private final Map<String, ArrayDeque<CountDownLatch>> queues = new LinkedHashMap<>();
 
   public ConcurrencyLimit(int size) {
-    places = new Quota(size);
+    slots = new Quota(size);
   }
 
   public Route.Handler serving(Route.Handler handler) {
@@ -47,42 +48,43 @@ public final class ConcurrencyLimit {
   }
 
   /// How many are being served, or wait to be.
-  public synchronized int crowd() {
-    return (int) places.used() + lines.values().stream().mapToInt(ArrayDeque::size).sum();
+  public synchronized int inFlight() {
+    return (int) slots.used() + queues.values().stream().mapToInt(ArrayDeque::size).sum();
   }
 
   private synchronized CountDownLatch join(String user) {
-    boolean served = !lines.containsKey(user) && places.tryTake(user, 1);
+    boolean served = !queues.containsKey(user) && slots.tryTake(user, 1);
     var turn = new CountDownLatch(served ? 0 : 1);
     if (!served) {
-      lines.computeIfAbsent(user, _ -> new ArrayDeque<>()).add(turn);
+      queues.computeIfAbsent(user, _ -> new ArrayDeque<>()).add(turn);
     }
     return turn;
   }
 
   private synchronized void leave(String user, CountDownLatch turn) {
     if (turn.getCount() > 0) {
-      lines.computeIfPresent(user, (_, line) -> line.remove(turn) && line.isEmpty() ? null : line);
+      queues.computeIfPresent(
+          user, (_, queue) -> queue.remove(turn) && queue.isEmpty() ? null : queue);
       return;
     }
-    places.giveBack(user, 1);
+    slots.giveBack(user, 1);
     while (serveNext()) {
-      // One place that is freed can make room for two users.
+      // One slot that is freed can make room for two users.
     }
   }
 
-  /// Serves the first line whose user has room, and moves that line to the back.
+  /// Serves the first queue whose user has room, and moves that queue to the back.
   private boolean serveNext() {
     String user =
-        lines.keySet().stream().filter(it -> places.hasRoom(it, 1)).findFirst().orElse(null);
+        queues.keySet().stream().filter(it -> slots.hasRoom(it, 1)).findFirst().orElse(null);
     if (user == null) {
       return false;
     }
-    places.add(user, 1);
-    ArrayDeque<CountDownLatch> line = Objects.requireNonNull(lines.remove(user));
-    line.remove().countDown();
-    if (!line.isEmpty()) {
-      lines.put(user, line);
+    slots.add(user, 1);
+    ArrayDeque<CountDownLatch> queue = Objects.requireNonNull(queues.remove(user));
+    queue.remove().countDown();
+    if (!queue.isEmpty()) {
+      queues.put(user, queue);
     }
     return true;
   }

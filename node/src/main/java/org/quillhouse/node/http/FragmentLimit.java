@@ -8,11 +8,11 @@ import io.netty.util.ReferenceCountUtil;
 import org.quillhouse.node.net.DropReason;
 import org.quillhouse.node.net.client.ClientChannel;
 
-/// Turns away a visitor who sends a body or a message in very many tiny parts. Joining those takes
-/// far longer than their bytes suggest, and the lane may be the core's own.
+/// Drops a client that sends a body or a message in very many tiny fragments. Joining those takes
+/// far longer than their size suggests, and the I/O loop may be the core's own thread.
 ///
 /// It sees what is decoded before that is joined, and stays when HTTP gives way to a WebSocket.
-/// Called on the connection's lane.
+/// Called on the connection's I/O loop.
 final class FragmentLimit extends ChannelInboundHandlerAdapter {
   /// A turn reads 64 KB of a socket, so parts that average 256 bytes never come to this.
   private static final int MAX_PARTS_A_TURN = 256;

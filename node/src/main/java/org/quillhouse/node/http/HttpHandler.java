@@ -31,20 +31,20 @@ import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.quota.Quotas;
 
 /// The requests of one connection, answered one at a time and in order. Called on the connection's
-/// lane.
+/// I/O loop.
 final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final int MAX_PIPELINED = 32;
   private static final int SLICE_BYTES = 1 << 20;
 
   /// @param instant whether the answer needs no thread of its own, and so no limit can refuse it
-  private record Turn(
+  private record Exchange(
       String user, Supplier<ApiResponse> answer, boolean instant, boolean keepAlive) {}
 
   private final Router router;
   private final ClientChannel client;
 
   /// The first is being answered.
-  private final ArrayDeque<Turn> turns = new ArrayDeque<>(1);
+  private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(1);
 
   HttpHandler(Router router, ClientChannel client) {
     this.router = router;
@@ -64,7 +64,8 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       upgrade(context, request);
     } else if (Cors.isPreflight(request)) {
       enqueue(
-          context, new Turn(Quotas.NOBODY, Cors::permission, true, HttpUtil.isKeepAlive(request)));
+          context,
+          new Exchange(Quotas.NOBODY, Cors::permission, true, HttpUtil.isKeepAlive(request)));
     } else {
       String method = request.method().name();
       String target = request.uri();
@@ -73,7 +74,7 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       byte[] body = ByteBufUtil.getBytes(request.content());
       enqueue(
           context,
-          new Turn(
+          new Exchange(
               router
                   .passOf(authorization, target)
                   .map(Authenticator.Pass::user)
@@ -99,7 +100,7 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   // Any Origin is welcome: a page fails over to other nodes, and carries its token in a message.
   private void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
     HttpHeaders headers = request.headers();
-    if (!turns.isEmpty()
+    if (!exchanges.isEmpty()
         || !request.method().equals(HttpMethod.GET)
         || !headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
         || !headers.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
@@ -115,29 +116,29 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void refuse(ChannelHandlerContext context, HttpProblem problem) {
-    enqueue(context, new Turn(Quotas.NOBODY, problem::response, true, false));
+    enqueue(context, new Exchange(Quotas.NOBODY, problem::response, true, false));
   }
 
-  private void enqueue(ChannelHandlerContext context, Turn turn) {
-    if (turns.size() >= MAX_PIPELINED) {
+  private void enqueue(ChannelHandlerContext context, Exchange exchange) {
+    if (exchanges.size() >= MAX_PIPELINED) {
       client.drop(DropReason.NOT_READING);
       return;
     }
     client.onRequest();
-    turns.add(turn);
-    if (turns.size() == 1) {
-      begin(context, turn);
+    exchanges.add(exchange);
+    if (exchanges.size() == 1) {
+      begin(context, exchange);
     }
   }
 
-  private void begin(ChannelHandlerContext context, Turn turn) {
-    client.identify(turn.user());
+  private void begin(ChannelHandlerContext context, Exchange exchange) {
+    client.identify(exchange.user());
     Consumer<ApiResponse> reply =
-        response -> context.executor().execute(() -> send(context, response, turn.keepAlive()));
-    if (turn.instant()) {
-      reply.accept(turn.answer().get());
+        response -> context.executor().execute(() -> send(context, response, exchange.keepAlive()));
+    if (exchange.instant()) {
+      reply.accept(exchange.answer().get());
     } else {
-      router.begin(turn.user(), turn.answer(), reply);
+      router.begin(exchange.user(), exchange.answer(), reply);
     }
   }
 
@@ -181,11 +182,11 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       client.finish();
       return;
     }
-    turns.remove();
-    if (turns.isEmpty()) {
+    exchanges.remove();
+    if (exchanges.isEmpty()) {
       client.onAnswered();
     } else {
-      begin(context, turns.getFirst());
+      begin(context, exchanges.getFirst());
     }
   }
 }

@@ -25,7 +25,7 @@ public final class HttpProblem extends RuntimeException {
     return new HttpProblem(404, detail);
   }
 
-  /// The one answer for "ask again, here or elsewhere".
+  /// A 503, which tells the client to retry, here or at another node.
   public static HttpProblem notNow(String detail) {
     return new HttpProblem(503, detail);
   }

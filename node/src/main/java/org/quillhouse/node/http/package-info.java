@@ -1,2 +1,6 @@
-/// What a node answers over HTTP. To add a request, add a [org.quillhouse.node.http.Route].
+/// A small HTTP framework on Netty: routing, tokens and roles, limits, and errors. The routes
+/// themselves are in the packages that own their subjects.
+///
+/// Start at [Router]. To add a request, add a [Route] and describe it in `openapi.yaml`. Tests:
+/// `HttpTest`, `OpenApiTest` and `PublicPortTest`.
 package org.quillhouse.node.http;

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class HelixConnection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HelixConnection.class);
 
-  private static final int LOOK_MILLIS = 200;
+  private static final int POLL_MILLIS = 200;
 
   /// Enough for Helix to stop its own threads, after a second's wait for the connection.
   private static final Duration CLOSING = Duration.ofMillis(1_500);
@@ -41,7 +41,7 @@ final class HelixConnection implements AutoCloseable {
   HelixManager await() throws ExecutionException, InterruptedException {
     while (!session.isBroken()) {
       try {
-        HelixManager manager = connected.get(LOOK_MILLIS, MILLISECONDS);
+        HelixManager manager = connected.get(POLL_MILLIS, MILLISECONDS);
         if (manager.isConnected()) {
           return manager;
         }

@@ -19,17 +19,17 @@ import org.quillhouse.node.membership.zookeeper.ZooKeeperSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The office that one keeper holds at a time: it sets Helix up in an empty ZooKeeper, makes
-/// Helix's instances follow the roster, and runs the controller. The office ends with the session.
-/// The membership thread calls it.
+/// Runs the Helix controller on one ZooKeeper host at a time, elected by an ephemeral znode that
+/// ends with the session. The leader sets Helix up in an empty ZooKeeper, and keeps Helix's
+/// instances in step with the roster. The membership thread calls it.
 final class HelixController implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HelixController.class);
 
-  private static final String OFFICE = "/steward";
+  private static final String LEADER_PATH = "/steward";
 
   private final NodeConfig config;
   private final ZooKeeperSession session;
-  private boolean inOffice;
+  private boolean isLeader;
   private @Nullable Roster followed;
   private @Nullable HelixConnection controller;
 
@@ -39,7 +39,7 @@ final class HelixController implements AutoCloseable {
   }
 
   void tick(Roster roster) throws Exception {
-    if (!inOffice && !(roster.zooKeeperHosts().contains(config.self()) && takeOffice())) {
+    if (!isLeader && !(roster.zooKeeperHosts().contains(config.self()) && tryToLead())) {
       return;
     }
     if (!roster.equals(followed)) {
@@ -63,18 +63,18 @@ final class HelixController implements AutoCloseable {
     controller.await();
   }
 
-  private boolean takeOffice() throws KeeperException, InterruptedException {
+  private boolean tryToLead() throws KeeperException, InterruptedException {
     String self = config.self().name();
-    Optional<String> holder = session.read(OFFICE, String.class);
+    Optional<String> holder = session.read(LEADER_PATH, String.class);
     if (holder.isPresent() && !holder.get().equals(self)) {
       return false;
     }
     if (holder.isPresent()) {
       // Left by an earlier session of this node's.
-      session.delete(OFFICE);
+      session.delete(LEADER_PATH);
     }
-    inOffice = session.tryCreate(OFFICE, self, CreateMode.EPHEMERAL);
-    return inOffice;
+    isLeader = session.tryCreate(LEADER_PATH, self, CreateMode.EPHEMERAL);
+    return isLeader;
   }
 
   private void found(HelixAdmin admin) throws KeeperException, InterruptedException {

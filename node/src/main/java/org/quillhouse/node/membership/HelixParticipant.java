@@ -34,7 +34,8 @@ final class HelixParticipant implements IdealStateChangeListener, AutoCloseable 
     this.onChange = onChange;
   }
 
-  /// Whether the steward has finished adding `name`: its history is the last thing written.
+  /// Whether the [HelixController] has finished adding `name`: its history is the last thing
+  /// written.
   static boolean isExpected(ZooKeeperSession session, String name)
       throws KeeperException, InterruptedException {
     return session.exists(PropertyPathBuilder.instanceHistory(CLUSTER, name));

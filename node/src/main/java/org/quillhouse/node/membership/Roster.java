@@ -15,12 +15,12 @@ import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
 
-/// Every node that has ever been in the cluster, and how it stands.
+/// Every node that has ever been in the cluster, with its standing. It is a state-based CRDT.
 ///
-/// A roster only grows: entries are never removed, a standing only advances, and a keeper's mark is
-/// never taken back. So any two copies merge, in any order, and an old one (from a backup, or from
-/// the configuration that `init` wrote) can never bring a retired node back. The price is that a
-/// retired node's name cannot be used again.
+/// A roster only grows: entries are never removed, a standing only advances, and the mark of a
+/// ZooKeeper host is never removed. So any two copies merge, in any order, and an old one (from a
+/// backup, or from the configuration that `init` wrote) can never bring a retired node back. The
+/// price is that a retired node's name cannot be used again.
 public record Roster(List<Entry> entries) {
 
   /// In the order in which a node passes through them.
@@ -67,7 +67,7 @@ public record Roster(List<Entry> entries) {
     for (Member member : config.members()) {
       boolean awaited = config.founders().contains(member) && !member.equals(config.self());
       Standing standing = awaited ? Standing.AWAITED : Standing.SERVING;
-      entries.add(new Entry(member, standing, config.keepers().contains(member)));
+      entries.add(new Entry(member, standing, config.zooKeeperHosts().contains(member)));
     }
     return new Roster(entries);
   }

@@ -13,10 +13,12 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 
 /// Compares Helix's assignment with the placements, and picks the shards that this node should ask
-/// to join. It remembers only whose turn it is, so no lost or repeated event can leave it wrong.
-/// One lasts for one stay in Helix. A step looks at every shard once.
+/// to join, at most 32 at once. It remembers only which shards have a turn now, so no lost or
+/// repeated event can leave it wrong. Each ZooKeeper session has its own, on the membership thread.
+/// A step looks at every shard once.
 final class ShardMover {
-  /// A shard that is being copied has only two fit homes, so few are let into that state at once.
+  /// A shard that is being copied has only two complete replicas, so few are let into that state at
+  /// once.
   static final int SHARDS_AT_ONCE = 32;
 
   /// A shard that cannot move must not keep the others waiting: these end its turn.

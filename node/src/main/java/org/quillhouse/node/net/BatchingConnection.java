@@ -71,7 +71,7 @@ public abstract class BatchingConnection implements Connection {
     return ended;
   }
 
-  /// Notes that the socket is gone, and returns whether the core has yet to hear of it.
+  /// Notes that the socket is gone. Returns true the first time, when the core must be told.
   public final boolean end() {
     boolean news = !ended;
     ended = true;
@@ -84,7 +84,7 @@ public abstract class BatchingConnection implements Connection {
     takenBytes.addAndGet(bytes);
   }
 
-  final void stopWaiting() {
+  final void promoteDeferred() {
     deferred = false;
     markUrgent();
   }

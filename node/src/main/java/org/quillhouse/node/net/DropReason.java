@@ -1,6 +1,7 @@
 package org.quillhouse.node.net;
 
-/// Why the edge ended a connection before the core had any say.
+/// Why the network layer closed a connection without consulting the core. These are the values of
+/// the metric's label `reason`.
 public enum DropReason {
   /// Not TLS, HTTP, a WebSocket or a node's greeting, as the port and the moment required.
   MALFORMED,

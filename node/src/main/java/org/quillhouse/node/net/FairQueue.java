@@ -4,20 +4,21 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/// Gives the users who have sent something one message each in turn, and a user's laptops take
-/// turns at that, so a flood on any number of connections waits behind its own messages and nobody
-/// else's. It stops after a slice of time, so that other nodes are heard.
+/// Round-robin scheduling of laptops' messages on the core. Each user gets one message in turn, and
+/// a user's connections take turns at that. So a flood on any number of connections delays only its
+/// own user. It runs for 1 ms of each loop turn, so that other nodes are still heard.
 ///
-/// On a machine that is short of processor the rest of a turn may take fifty slices, and a crowd
-/// that has just come back would wait for seconds. So while there is a line, it may take as long as
-/// it was left waiting, but only to get once to its end, which is no use to a flood.
+/// On a machine that is short of CPU, the rest of a loop turn may take 50 ms, and laptops that have
+/// just reconnected would wait for seconds. So if messages were left over, the limit rises to the
+/// time that they waited (at most 100 ms), until as many messages have been handled as there were
+/// connections waiting. A starved node catches up, and a flooder gains nothing.
 ///
 /// Called on the core's thread. Each connection bounds what it may have here: see `LaptopSocket`.
 public final class FairQueue {
   /// A connection that has messages waiting.
   public interface Sender {
-    /// Senders with equal parties share one place in the line.
-    Object party();
+    /// Senders with equal keys share one place in the queue.
+    Object fairnessKey();
 
     /// Handles one message, and says whether another is waiting.
     boolean handleNext();
@@ -25,17 +26,17 @@ public final class FairQueue {
 
   private static final long SLICE_NANOS = 1_000_000;
 
-  /// Well short of the silence after which other nodes count this one out.
+  /// Well below the timeout after which other nodes treat this one as unreachable.
   private static final long LONGEST_SLICE_NANOS = 100_000_000;
 
-  private final SequencedMap<Object, ArrayDeque<Sender>> line = new LinkedHashMap<>();
+  private final SequencedMap<Object, ArrayDeque<Sender>> queue = new LinkedHashMap<>();
   private int laptops;
   private long bytes;
   private long leftAtNanos;
   private boolean leftWaiting;
 
   public void join(Sender laptop) {
-    line.computeIfAbsent(laptop.party(), _ -> new ArrayDeque<>(2)).add(laptop);
+    queue.computeIfAbsent(laptop.fairnessKey(), _ -> new ArrayDeque<>(2)).add(laptop);
     laptops++;
   }
 
@@ -48,27 +49,27 @@ public final class FairQueue {
   }
 
   boolean isIdle() {
-    return line.isEmpty();
+    return queue.isEmpty();
   }
 
   void serve() {
     long start = System.nanoTime();
     long owedNanos = leftWaiting ? Math.min(start - leftAtNanos, LONGEST_SLICE_NANOS) : 0;
-    for (int unserved = laptops; !line.isEmpty(); unserved--) {
+    for (int unserved = laptops; !queue.isEmpty(); unserved--) {
       leftAtNanos = System.nanoTime();
       if (leftAtNanos - start >= Math.max(SLICE_NANOS, unserved > 0 ? owedNanos : 0)) {
         break;
       }
-      var first = line.pollFirstEntry();
+      var first = queue.pollFirstEntry();
       Sender laptop = first.getValue().remove();
       laptops--;
       if (!first.getValue().isEmpty()) {
-        line.put(first.getKey(), first.getValue());
+        queue.put(first.getKey(), first.getValue());
       }
       if (laptop.handleNext()) {
         join(laptop);
       }
     }
-    leftWaiting = !line.isEmpty();
+    leftWaiting = !queue.isEmpty();
   }
 }

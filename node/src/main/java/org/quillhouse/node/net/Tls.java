@@ -23,7 +23,7 @@ import org.quillhouse.node.config.Pem;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.config.TlsFiles;
 
-/// A node's three kinds of TLS: to visitors, who show no certificate, and to and from other nodes,
+/// A node's three kinds of TLS: to clients, who show no certificate, and to and from other nodes,
 /// which must. Any thread may call it.
 ///
 /// It is BoringSSL where that loads. The JDK's own is slow until it has been compiled, which is

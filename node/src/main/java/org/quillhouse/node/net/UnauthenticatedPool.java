@@ -14,13 +14,13 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 
-/// The connections to a port that have not shown who they are, and which of them makes way when
-/// there are too many: the oldest from the origin that has the most. An origin is the user, if a
-/// request has had a token, and otherwise the address.
+/// A bounded set of a port's unauthenticated connections. When it is full, it evicts the oldest
+/// connection of the origin that has the most. An origin is the user, if a request has had a token,
+/// and otherwise the address.
 ///
-/// So a flood pushes out only its own, and no address has a quota, which a load balancer with the
-/// whole desk behind it would exceed. One thread calls it, and any may ask its size. Making way
-/// looks at each origin once.
+/// So a flood evicts only its own connections. There is no limit for each address, since a load
+/// balancer with the whole desk behind it would exceed one. One thread calls it, and any may ask
+/// its size. An eviction costs O(origins).
 public final class UnauthenticatedPool<T> {
   /// The most that the public port keeps.
   public static final int MAX_CLIENTS = 4096;
@@ -29,14 +29,14 @@ public final class UnauthenticatedPool<T> {
   public static final int MAX_PEERS = 256;
 
   private final int limit;
-  private final Consumer<T> pushOut;
+  private final Consumer<T> evict;
   private final Map<T, Object> origins = new HashMap<>();
   private final Map<Object, SequencedSet<T>> byOrigin = new LinkedHashMap<>();
   private volatile int size;
 
-  public UnauthenticatedPool(int limit, Consumer<T> pushOut) {
+  public UnauthenticatedPool(int limit, Consumer<T> evict) {
     this.limit = limit;
-    this.pushOut = pushOut;
+    this.evict = evict;
   }
 
   public static InetAddress addressOf(Channel socket) {
@@ -54,7 +54,7 @@ public final class UnauthenticatedPool<T> {
           Collections.max(byOrigin.values(), Comparator.comparingInt(SequencedSet::size))
               .getFirst();
       remove(oldest);
-      pushOut.accept(oldest);
+      evict.accept(oldest);
     }
     origins.put(connection, origin);
     byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(connection);
@@ -66,9 +66,9 @@ public final class UnauthenticatedPool<T> {
     if (origin == null) {
       return false;
     }
-    SequencedSet<T> fellows = Objects.requireNonNull(byOrigin.get(origin));
-    fellows.remove(connection);
-    if (fellows.isEmpty()) {
+    SequencedSet<T> sameOrigin = Objects.requireNonNull(byOrigin.get(origin));
+    sameOrigin.remove(connection);
+    if (sameOrigin.isEmpty()) {
       byOrigin.remove(origin);
     }
     size = origins.size();

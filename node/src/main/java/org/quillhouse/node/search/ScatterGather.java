@@ -15,9 +15,10 @@ import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 
-/// One question's way round the cluster. It asks one home of each shard, in this node's own rack if
-/// it can. When a home fails, does not cover a shard or is slow, the shard's next home is asked as
-/// well. It ends when all shards are covered, or with a partial answer when homes or time run out.
+/// Runs one search across the cluster, with hedged requests. It asks one home of each shard, in
+/// this node's own rack if it can. When a home fails, does not cover a shard or is slow, the
+/// shard's next home is asked as well. It ends when all shards are covered, or with a partial
+/// answer when homes or time run out.
 ///
 /// Used once, on a thread that may block.
 final class ScatterGather {

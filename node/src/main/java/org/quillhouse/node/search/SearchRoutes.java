@@ -24,10 +24,10 @@ import org.quillhouse.sync.quota.Quota;
 /// `GET /api/stories`, and the request by which nodes ask each other for their parts of it.
 final class SearchRoutes {
   private static final String PART_PATH = "/api/desk/part";
-  private static final int MAX_CANVASSES = 64;
+  private static final int MAX_SEARCHES = 64;
   private static final String DEFAULT_LIMIT = "50";
 
-  private record Outlook(List<Member> inReach, List<ShardStatus> shards) {}
+  private record ClusterView(List<Member> inReach, List<ShardStatus> shards) {}
 
   private final Member self;
   private final CoreLoop core;
@@ -35,7 +35,7 @@ final class SearchRoutes {
   private final LocalSearch localSearch;
   private final NodeClient others;
   private final ArchivedStories archived;
-  private final Quota searches = new Quota(MAX_CANVASSES);
+  private final Quota searches = new Quota(MAX_SEARCHES);
   private final QueryCoalescer<SearchQuery, ApiResponse> shared = new QueryCoalescer<>();
 
   SearchRoutes(
@@ -101,14 +101,14 @@ final class SearchRoutes {
 
   private SearchResult scatterGather(SearchQuery query) {
     try {
-      Outlook outlook = core.ask(this::outlook);
-      List<ShardStatus> shards = outlook.shards();
+      ClusterView clusterView = core.ask(this::clusterView);
+      List<ShardStatus> shards = clusterView.shards();
       if (shards.size() < Shards.COUNT) {
         throw HttpProblem.notNow("This node is starting.");
       }
       var placements = shards.stream().map(ShardStatus::placement).toList();
       SearchResult all =
-          new ScatterGather(query, self, outlook.inReach(), placements, this::ask).run();
+          new ScatterGather(query, self, clusterView.inReach(), placements, this::ask).run();
       return new SearchResult(
           all.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList(),
           all.partial());
@@ -117,8 +117,8 @@ final class SearchRoutes {
     }
   }
 
-  private Outlook outlook() {
-    return new Outlook(
+  private ClusterView clusterView() {
+    return new ClusterView(
         node.members().stream().filter(it -> node.isReachable(it.name())).toList(), node.shards());
   }
 

@@ -12,7 +12,8 @@ import org.quillhouse.node.search.index.PendingChanges;
 import org.quillhouse.node.search.index.WatchedDisk;
 import org.quillhouse.sync.node.Node;
 
-/// Joins the desk's parts to a node. Making it touches neither the disk nor Lucene.
+/// Builds the search classes, and connects them to a node. Making it touches neither the disk nor
+/// Lucene.
 public final class SearchService {
   /// In the data folder. It may be deleted whenever the node is stopped.
   private static final String FOLDER = "index";

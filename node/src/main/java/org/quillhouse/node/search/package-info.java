@@ -7,4 +7,6 @@
 /// ```
 ///
 /// Nothing here is promised to be kept: it can all be worked out again from the node's disk.
+///
+/// Start at [SearchRoutes]. Tests: `SearchTest`.
 package org.quillhouse.node.search;

@@ -45,7 +45,7 @@ final class OidcProvider {
   private static final int MAX_KEYS_BYTES = 256 << 10;
 
   /// Where to send the browser, and what it must keep until it is back.
-  record Departure(String url, String state, String verifier) {}
+  record AuthorizationRequest(String url, String state, String verifier) {}
 
   record Person(String user, UserRole role) {}
 
@@ -77,7 +77,7 @@ final class OidcProvider {
     return file.equals(other);
   }
 
-  Departure begin(URI redirect) {
+  AuthorizationRequest begin(URI redirect) {
     var verifier = new CodeVerifier();
     var state = new State();
     URI url =
@@ -89,7 +89,7 @@ final class OidcProvider {
             .codeChallenge(verifier, CodeChallengeMethod.S256)
             .build()
             .toURI();
-    return new Departure(url.toString(), state.getValue(), verifier.getValue());
+    return new AuthorizationRequest(url.toString(), state.getValue(), verifier.getValue());
   }
 
   Person finish(URI redirect, String code, String verifier) throws IOException, GeneralException {

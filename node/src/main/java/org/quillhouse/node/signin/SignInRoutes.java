@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /// Trades a sign-in at the agency's provider for a token of this cluster.
 ///
 /// The [OidcProviderFile] is read for each request, so it can change without a restart, and a node
-/// starts without loading the library or waiting for the provider. Strangers can call these routes,
-/// so only a few at a time get as far as the provider.
+/// starts without loading the library or waiting for the provider. These routes need no token, so
+/// only a few at a time get as far as the provider.
 public final class SignInRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(SignInRoutes.class);
 
@@ -62,7 +62,7 @@ public final class SignInRoutes {
 
   /// Under way or waiting. Any thread may ask.
   public int requests() {
-    return concurrencyLimit.crowd();
+    return concurrencyLimit.inFlight();
   }
 
   private ApiResponse begin(ApiRequest request) {

@@ -1,2 +1,4 @@
-/// Who a user is, and what they may do.
+/// Sign-in through the agency's OpenID Connect provider, and the routes that revoke a user.
+///
+/// Start at [SignInRoutes]. Tests: `RevocationTest`, and the browser tests for sign-in.
 package org.quillhouse.node.signin;

@@ -31,7 +31,7 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 
 /// The requests of editors and wire systems. Only a proof, and a first attempt to sign words off,
 /// read the story's text. Each kind of request has its own [ConcurrencyLimit], so that a kill never
-/// waits behind a long release, nor a flash behind a crowd that is reading drafts.
+/// waits behind a long release, nor an urgent release behind many readers of drafts.
 public final class SignOffRoutes {
   private static final String SIGN_OFFS = "/api/stories/{story}/sign-offs";
 
@@ -102,31 +102,32 @@ public final class SignOffRoutes {
             lists,
             editorsLists,
             proofs)
-        .mapToInt(ConcurrencyLimit::crowd)
+        .mapToInt(ConcurrencyLimit::inFlight)
         .sum();
   }
 
   private ApiResponse sign(ApiRequest request) throws InterruptedException, CoreBusyException {
-    SignOffRequest approval = SignOffRequest.parse(request.body());
+    SignOffRequest signOffRequest = SignOffRequest.parse(request.body());
     ConcurrencyLimit concurrencyLimit =
-        approval.wordsToProve() == null ? holdsAndKills : signingWords;
-    return concurrencyLimit.serve(request, () -> sign(approval, request));
+        signOffRequest.wordsToProve() == null ? holdsAndKills : signingWords;
+    return concurrencyLimit.serve(request, () -> sign(signOffRequest, request));
   }
 
-  private ApiResponse sign(SignOffRequest approval, ApiRequest request)
+  private ApiResponse sign(SignOffRequest signOffRequest, ApiRequest request)
       throws InterruptedException, CoreBusyException {
     String draft = request.name("story");
     String user = request.user();
     SignOffs signOffs = signOffsOf(draft);
     String story = archived.originOf(draft);
     request.checkTokenAgain().run();
-    Optional<SignOffRecord> earlierAttempt = signOffs.findFirst(it -> approval.made(it, user));
+    Optional<SignOffRecord> earlierAttempt =
+        signOffs.findFirst(it -> signOffRequest.made(it, user));
     if (earlierAttempt.isPresent()) {
       // Its node may have died before it could tell anybody.
       store.announce(archived.latestOf(story));
       return ApiResponse.json(signOffs.summaryOf(earlierAttempt.get()));
     }
-    SignedText words = approval.wordsToProve();
+    SignedText words = signOffRequest.wordsToProve();
     if (words != null) {
       archived.refuseIfArchived(draft);
     }
@@ -136,7 +137,7 @@ public final class SignOffRoutes {
             : renderer
                 .saved(draft, saved -> VersionedText.of(words, saved))
                 .orElseThrow(VersionedText::notSaved);
-    SignOffRecord signOff = approval.check(story, user, signOffs, proof, clock.instant());
+    SignOffRecord signOff = signOffRequest.check(story, user, signOffs, proof, clock.instant());
     if (words != null && proof != null) {
       textStore.put(story, words, proof.text());
       request.checkTokenAgain().run();
@@ -190,7 +191,7 @@ public final class SignOffRoutes {
   /// Answers with one sign-off and its words, in the given `form`.
   private Route.Handler item(BiFunction<SignOffRecord, String, ApiResponse> form) {
     return request -> {
-      SignOffRecord signOff = lookUps.serve(request, () -> statementFor(request));
+      SignOffRecord signOff = lookUps.serve(request, () -> signOffFor(request));
       SignedText words = signOff.words();
       if (words == null || words.length() == 0) {
         return form.apply(signOff, "");
@@ -217,7 +218,7 @@ public final class SignOffRoutes {
   }
 
   /// Anybody below an editor gets only what the feed lists.
-  private SignOffRecord statementFor(ApiRequest request)
+  private SignOffRecord signOffFor(ApiRequest request)
       throws InterruptedException, CoreBusyException {
     SignOffs signOffs = signOffsOf(request.name("story"));
     SignOffRecord signOff =
@@ -236,7 +237,7 @@ public final class SignOffRoutes {
     } else if (signOff.isEmbargoedAt(now)) {
       // A node whose clock is ahead may have listed it in the feed already.
       Thread.sleep(ClockSkew.DIFFER_BY_AT_MOST);
-      return statementFor(request);
+      return signOffFor(request);
     }
     return signOff;
   }

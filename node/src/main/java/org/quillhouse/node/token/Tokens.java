@@ -122,7 +122,7 @@ public final class Tokens implements Authenticator {
 
   @Override
   public Verdict check(String token, String path) {
-    // Only our own header is parsed, so a stranger chooses neither the algorithm nor the JSON.
+    // Only our own header is parsed, so an attacker chooses neither the algorithm nor the JSON.
     if (token.length() > MAX_TOKEN_CHARS || !token.startsWith(ENCODED_HEADER)) {
       return NOT_OURS;
     }

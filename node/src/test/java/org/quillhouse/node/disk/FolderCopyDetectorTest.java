@@ -45,7 +45,7 @@ final class FolderCopyDetectorTest {
   }
 
   @Test
-  void norIsAFolderThatHasGotBackTheSealOfAnEarlierRun() throws IOException {
+  void aFolderWithTheSealOfAnEarlierStartIsNotIntact() throws IOException {
     String earlier = Files.readString(folder.resolve("seal"));
     copyDetector.renew();
 
@@ -56,7 +56,7 @@ final class FolderCopyDetectorTest {
 
   /// As `rsync -a --inplace` does, from a backup that was taken while the node ran.
   @Test
-  void norIsOneInWhichOnlyALogWasPutBack() throws IOException, InterruptedException {
+  void aFolderInWhichOnlyALogWasRestoredIsNotIntact() throws IOException, InterruptedException {
     Files.writeString(log, ", or not", APPEND);
     // The kernel's clock for files moves only every few milliseconds.
     Thread.sleep(20);

@@ -7,9 +7,9 @@ import org.quillhouse.node.config.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// How far ZooKeeper had got when it last answered this node, by which a member's old disk is found
-/// out. Every node is such a witness, so one may forget. Any thread may read it; the membership
-/// thread sets it, and waits for the disk.
+/// The last transaction id (zxid) that ZooKeeper showed this node. A ZooKeeper server whose disk
+/// was rolled back is detected by having less. Every node keeps one, so losing a file is harmless.
+/// Any thread may read it; the membership thread sets it, and waits for the disk.
 public final class LastZxidFile {
   private static final Logger LOG = LoggerFactory.getLogger(LastZxidFile.class);
 

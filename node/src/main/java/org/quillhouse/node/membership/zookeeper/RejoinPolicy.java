@@ -12,15 +12,15 @@ import org.quillhouse.node.membership.zookeeper.ZxidReport.Part;
 /// themselves, and forget what the third has. So a member stays out until whoever it could help to
 /// elect has everything. It then copies that leader before it counts for a write or takes a client.
 ///
-/// Answers are old by the time they are read. So of two that are behind, the one that has more goes
-/// first, which no timing changes; and an empty member waits for any that lags, whatever it says
-/// that it is doing.
+/// Answers are stale by the time they are read, so the rules must not depend on timing. Of two
+/// members that are behind, the one with the higher zxid goes first. An empty member waits for any
+/// member that lags, whatever state that one reports.
 ///
-/// @param keepers the names of the nodes that should run a member
+/// @param hosts the names of the nodes that should run a member
 /// @param answers by name, from the nodes that answered, the one that asks included
-record RejoinPolicy(List<String> keepers, Map<String, ZxidReport> answers) {
+record RejoinPolicy(List<String> hosts, Map<String, ZxidReport> answers) {
   boolean isWhole() {
-    return members().size() == keepers.size();
+    return members().size() == hosts.size();
   }
 
   boolean admits(String self) {
@@ -37,10 +37,11 @@ record RejoinPolicy(List<String> keepers, Map<String, ZxidReport> answers) {
             .allMatch(other -> waitsFor(other.getKey(), other.getValue(), self, ownZxid));
   }
 
-  /// Any majority has everything, unless a disk in it is lost or old. A copy may be, and the nodes
-  /// would remember more than any other old disk has.
+  /// Whether the members that answered are enough. A majority has every write, unless one of its
+  /// disks was lost or rolled back. A copied disk may have been; any other rollback shows as a node
+  /// that has seen a higher zxid than these members hold.
   private boolean canDoWithoutTheRest(Map<String, ZxidReport> members, long newestZxid) {
-    return 2 * members.size() > keepers.size()
+    return 2 * members.size() > hosts.size()
         && members.values().stream()
             .noneMatch(it -> it.heldZxid() == ZxidReport.LOST || it.copied())
         && answers.values().stream().noneMatch(it -> it.toldZxid() > newestZxid);
@@ -53,7 +54,7 @@ record RejoinPolicy(List<String> keepers, Map<String, ZxidReport> answers) {
 
   private Map<String, ZxidReport> members() {
     var members = new TreeMap<>(answers);
-    members.keySet().retainAll(keepers);
+    members.keySet().retainAll(hosts);
     members.values().removeIf(it -> it.part() == Part.NONE);
     return members;
   }

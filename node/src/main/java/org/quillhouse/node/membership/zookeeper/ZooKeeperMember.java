@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.sync.Member;
 
-/// One run of an embedded ZooKeeper server, with a fixed list of fellow members. It has threads of
-/// its own; the [ZooKeeperSupervisor]'s thread calls it, and any may ask how it stands.
+/// An embedded ZooKeeper server, from one start to its stop, with a fixed list of fellow members.
+/// It has threads of its own; the [ZooKeeperSupervisor]'s thread calls it, and any may ask how it
+/// stands.
 final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
   private final Thread thread;
   private volatile @Nullable Exception failure;
@@ -78,9 +79,9 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
   /// Drops the election's connections, which are then dialled anew. After a silent cut, TCP's own
   /// back-off would keep them useless for tens of seconds.
   void redial() {
-    QuorumCnxManager links = quorumPeer == null ? null : quorumPeer.getQuorumCnxManager();
-    if (links != null && quorumPeer.getPeerState() == QuorumPeer.ServerState.LOOKING) {
-      links.softHalt();
+    QuorumCnxManager connections = quorumPeer == null ? null : quorumPeer.getQuorumCnxManager();
+    if (connections != null && quorumPeer.getPeerState() == QuorumPeer.ServerState.LOOKING) {
+      connections.softHalt();
     }
   }
 

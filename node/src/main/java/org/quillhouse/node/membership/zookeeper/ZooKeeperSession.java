@@ -167,13 +167,13 @@ public final class ZooKeeperSession implements AutoCloseable {
     }
   }
 
-  /// Does not wait: saying goodbye to a server that is paused takes a whole timeout.
+  /// Does not wait: closing a session with a server that is paused takes a whole timeout.
   @Override
   public void close() {
-    Thread.ofPlatform().name("goodbye").daemon().start(this::sayGoodbye);
+    Thread.ofPlatform().name("goodbye").daemon().start(this::closeClient);
   }
 
-  private void sayGoodbye() {
+  private void closeClient() {
     try {
       client.close();
     } catch (InterruptedException _) {

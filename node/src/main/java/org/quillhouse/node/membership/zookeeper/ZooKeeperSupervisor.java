@@ -19,11 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Keeps a member of ZooKeeper running in this node for as long as the roster says so, and restarts
-/// it when the list of keepers changes. Runs on a thread of its own; any thread may ask how it
+/// it when the list of hosts changes. Runs on a thread of its own; any thread may ask how it
 /// stands.
 ///
-/// No start is trusted: each waits until the [RejoinPolicy] admits it. A member whose files are
-/// damaged, or which the others will not have, is emptied.
+/// Every start waits until the [RejoinPolicy] admits it. A member is wiped if its files are
+/// damaged, or if its epoch is ahead of the leader's, so that it could never join.
 public final class ZooKeeperSupervisor implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperSupervisor.class);
 
@@ -37,7 +37,7 @@ public final class ZooKeeperSupervisor implements Runnable {
 
   private static final int REDIAL_SECONDS = 5;
   private static final int SHUT_OUT_SECONDS = 20;
-  private static final int TIDY_SECONDS = 3_600;
+  private static final int PURGE_SECONDS = 3_600;
 
   private final NodeConfig config;
   private final Supplier<List<Member>> wantedHosts;
@@ -48,7 +48,7 @@ public final class ZooKeeperSupervisor implements Runnable {
   private volatile Supplier<ZxidReport> zxidReport;
   private volatile int connections;
   private volatile boolean copied;
-  private String lastComplaint = "";
+  private String lastWarning = "";
 
   public ZooKeeperSupervisor(
       NodeConfig config,
@@ -85,7 +85,7 @@ public final class ZooKeeperSupervisor implements Runnable {
             takePart(zooKeeperHosts);
           }
         } catch (IOException | ConfigException | RuntimeException e) {
-          complain(e);
+          warnOnce(e);
         }
         zxidReport = reporting(Part.NONE, ZxidReport.LOST);
         connections = 0;
@@ -102,12 +102,12 @@ public final class ZooKeeperSupervisor implements Runnable {
     long heldZxid = folder.lastZxid();
     zxidReport = reporting(Part.WAITING, heldZxid);
     if (awaitAdmission(zooKeeperHosts, heldZxid)
-        && keep(zooKeeperHosts, heldZxid) == Ending.EMPTY_IT) {
+        && supervise(zooKeeperHosts, heldZxid) == Ending.EMPTY_IT) {
       folder.empty("cannot join the others");
     }
   }
 
-  /// Returns false if the list of keepers changes first.
+  /// Returns false if the list of hosts changes first.
   private boolean awaitAdmission(List<Member> zooKeeperHosts, long heldZxid)
       throws InterruptedException {
     List<String> names = zooKeeperHosts.stream().map(Member::name).toList();
@@ -116,7 +116,8 @@ public final class ZooKeeperSupervisor implements Runnable {
     while (wantedHosts.get().equals(zooKeeperHosts)) {
       boolean overdue = System.nanoTime() - startNanos > TIMEOUT.toNanos();
       if (isAdmitted(zooKeeperHosts, overdue)) {
-        // Another may have started meanwhile. Each says so before it asks again, so one will know.
+        // Another member may have started meanwhile. Each reports VOTING before it asks again, so
+        // at least one of the two sees the other.
         zxidReport = reporting(Part.VOTING, heldZxid);
         if (isAdmitted(zooKeeperHosts, overdue)) {
           return true;
@@ -157,7 +158,7 @@ public final class ZooKeeperSupervisor implements Runnable {
     EMPTY_IT
   }
 
-  private Ending keep(List<Member> zooKeeperHosts, long heldZxid)
+  private Ending supervise(List<Member> zooKeeperHosts, long heldZxid)
       throws IOException, ConfigException, InterruptedException {
     try (var member = new ZooKeeperMember(config, zooKeeperHosts, folder.path())) {
       zxidReport =
@@ -173,7 +174,7 @@ public final class ZooKeeperSupervisor implements Runnable {
         Thread.sleep(1_000);
         Exception failure = member.failure();
         if (failure != null) {
-          complain(failure);
+          warnOnce(failure);
           return member.isDamaged() ? Ending.EMPTY_IT : Ending.START_AGAIN;
         }
         if (copied && member.isServing()) {
@@ -189,7 +190,7 @@ public final class ZooKeeperSupervisor implements Runnable {
             && isShutOut(member, zooKeeperHosts)) {
           return Ending.EMPTY_IT;
         }
-        if (seconds % TIDY_SECONDS == 60) {
+        if (seconds % PURGE_SECONDS == 60) {
           folder.deleteOldSnapshots();
         }
       }
@@ -213,15 +214,15 @@ public final class ZooKeeperSupervisor implements Runnable {
     return () -> new ZxidReport(lastZxid.zxid(), part, heldZxid, copied);
   }
 
-  private void complain(Exception trouble) {
+  private void warnOnce(Exception trouble) {
     LOG.debug("ZooKeeper failed", trouble);
-    String complaint = Objects.requireNonNullElse(trouble.getCause(), trouble).toString();
-    if (!complaint.equals(lastComplaint)) {
-      lastComplaint = complaint;
+    String warning = Objects.requireNonNullElse(trouble.getCause(), trouble).toString();
+    if (!warning.equals(lastWarning)) {
+      lastWarning = warning;
       LOG.warn(
           "Cannot run this node's member of ZooKeeper at {}, and will keep trying: {}",
           ZooKeeperSettings.clientAddress(config.self()),
-          lastComplaint);
+          lastWarning);
     }
   }
 }

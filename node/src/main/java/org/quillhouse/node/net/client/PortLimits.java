@@ -7,7 +7,7 @@ import org.quillhouse.node.net.UnauthenticatedPool;
 /// What the public port allows, or one [IoLoop]'s share of it. [ClientChannel] has the limits on
 /// one connection's bytes.
 ///
-/// @param unsentBytes for all lanes together, since one user's readers may all be on one
+/// @param unsentBytes for all I/O loops together, since one user's readers may all be on one
 /// @param unauthenticatedMillis for a handshake, a request or a Hello to arrive
 /// @param frameMillis for any later frame to arrive
 record PortLimits(
@@ -30,7 +30,8 @@ record PortLimits(
         unauthenticated, connections - 2 * unauthenticated, 128 << 20, 10_000, 30_000);
   }
 
-  /// Strangers count twice: those that were let in may all become laptops.
+  /// Unauthenticated connections count twice, since all of them may become laptops while as many
+  /// more arrive.
   int connections() {
     return laptops + 2 * unauthenticated;
   }

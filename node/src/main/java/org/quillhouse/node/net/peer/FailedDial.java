@@ -4,7 +4,8 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
 
-/// A call for which no socket could be made. It ends like any other, so the core tries again.
+/// Stands in for a connection whose socket could not be created. It reports a close like any other,
+/// so the core dials again.
 final class FailedDial implements Connection {
   private boolean closed;
 

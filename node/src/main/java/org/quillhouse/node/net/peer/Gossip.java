@@ -5,9 +5,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 
-/// What the edges of nodes tell each other, unseen by their cores. A node has one bulletin at most.
-/// It sends it when it changes, and on each new connection before any reply. Called on the core's
-/// thread.
+/// Carries the [GossipMap] over peer connections, unseen by the core. A node has one current
+/// message. It sends that whenever it changes, and on each new connection before any reply. Called
+/// on the core's thread.
 final class Gossip {
   /// No request or reply is of this kind.
   private static final byte KIND = 0;
@@ -15,14 +15,14 @@ final class Gossip {
   private byte @Nullable [] own;
   private Consumer<byte[]> reader = _ -> {};
 
-  static boolean isOne(byte[] message) {
+  static boolean isGossip(byte[] message) {
     return message.length > 0 && message[0] == KIND;
   }
 
-  void set(byte[] bulletin) {
-    own = new byte[1 + bulletin.length];
+  void set(byte[] payload) {
+    own = new byte[1 + payload.length];
     own[0] = KIND;
-    System.arraycopy(bulletin, 0, own, 1, bulletin.length);
+    System.arraycopy(payload, 0, own, 1, payload.length);
   }
 
   void setReader(Consumer<byte[]> reader) {

@@ -28,13 +28,13 @@ import org.quillhouse.text.codec.ByteWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// A small map that every node keeps whole, for admins' orders: who is revoked, and which stories
-/// are archived.
+/// A small last-writer-wins map that every node holds in full. It stores what admins have ordered:
+/// who is revoked, and which stories are archived.
 ///
-/// Keys are never removed and the later entry wins, so copies merge in any order with no ZooKeeper.
-/// A node acts on news at once, writes `orders.json`, and then posts the whole map as its bulletin.
-/// So a bulletin both spreads an order and confirms it, and a node that was away has it before any
-/// peer lets it answer for a story (R10). Any thread may call it; a lookup is O(1).
+/// Keys are never removed, so replicas merge in any order with no ZooKeeper. A node applies a
+/// change at once, writes `orders.json`, and then gossips the whole map. So one message both
+/// spreads an entry and acknowledges it. A node that was down gets it before any peer's reply can
+/// complete a read quorum (R10). Any thread may call it; a lookup is O(1).
 public final class GossipMap {
   private static final Logger LOG = LoggerFactory.getLogger(GossipMap.class);
   private static final String FILE = "orders.json";
@@ -58,7 +58,7 @@ public final class GossipMap {
 
   private final String self;
   private final Path data;
-  private final Runnable onNews;
+  private final Runnable onChange;
   private final Consumer<byte[]> post;
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
@@ -68,12 +68,12 @@ public final class GossipMap {
 
   /// Makes an empty map.
   ///
-  /// @param onNews applies new orders to the connections that are open
+  /// @param onChange applies new orders to the connections that are open
   /// @param post tells every other node, now and whenever one connects
-  public GossipMap(String self, Path data, Runnable onNews, Consumer<byte[]> post) {
+  public GossipMap(String self, Path data, Runnable onChange, Consumer<byte[]> post) {
     this.self = self;
     this.data = data;
-    this.onNews = onNews;
+    this.onChange = onChange;
     this.post = post;
   }
 
@@ -112,7 +112,7 @@ public final class GossipMap {
   /// Returns the nodes that have `order` on disk, once they are `enough` or time is up.
   public Set<String> put(Map<String, Entry> order, Predicate<Set<String>> enough, Duration timeout)
       throws InterruptedException {
-    // Nodes post only when they have news, so an order that is repeated needs something new in it.
+    // Nodes gossip only on a change, so a repeated order needs a fresh entry to be acknowledged.
     var news = new HashMap<>(order);
     Instant now = Instant.now();
     news.put(REQUEST + self, new Entry(now.getEpochSecond(), "%09d".formatted(now.getNano())));
@@ -130,8 +130,8 @@ public final class GossipMap {
     }
   }
 
-  public void onGossip(byte[] bulletin) {
-    var in = new ByteReader(bulletin);
+  public void onGossip(byte[] message) {
+    var in = new ByteReader(message);
     String sender = in.readString();
     var theirs = new TreeMap<String, Entry>();
     for (int left = in.readInt(); left > 0; left--) {
@@ -145,7 +145,7 @@ public final class GossipMap {
 
   private void take(Map<String, Entry> news) {
     news.forEach((key, entry) -> entries.merge(key, entry, BinaryOperator.maxBy(EARLIEST_FIRST)));
-    onNews.run();
+    onChange.run();
     if (writeIsDue.compareAndSet(false, true)) {
       writer.execute(this::store);
     }

@@ -70,14 +70,14 @@ public final class PeerNetwork implements Network {
         core.eventLoop(), address, address.peerPort(), socket -> onAccepted(socket, accept));
   }
 
-  /// Has `reader` hear other nodes' bulletins. It must be called before [#listen].
+  /// Has `reader` hear other nodes' gossip. It must be called before [#listen].
   public void readGossip(Consumer<byte[]> reader) {
     gossip.setReader(reader);
   }
 
-  /// Replaces this node's bulletin, which every other node gets now or when it next connects.
-  public void post(byte[] bulletin) {
-    gossip.set(bulletin);
+  /// Replaces this node's gossip message, which every other node gets now or when it next connects.
+  public void post(byte[] gossipMessage) {
+    gossip.set(gossipMessage);
     open.stream().filter(PeerConnection::isEstablished).toList().forEach(gossip::tell);
   }
 

@@ -97,7 +97,7 @@ record IndexInput(
     return seenAtMillis - typedAtMillis < LIVE_MILLIS ? seenAtMillis : typedAtMillis;
   }
 
-  StorySummary card(long changedAtMillis) {
+  StorySummary summary(long changedAtMillis) {
     return new StorySummary(
         id,
         field("slug"),

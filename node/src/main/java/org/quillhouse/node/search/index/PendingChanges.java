@@ -19,13 +19,14 @@ public final class PendingChanges {
 
   /// What the indexer made of a story when it last read it.
   ///
-  /// @param card null unless somebody was typing then. A repair needs no place at the top.
-  /// @param restMillis how long to leave it alone, which follows its size
+  /// @param summary null unless somebody was typing then, since a repair must not move a story to
+  ///   the top of the list
+  /// @param delayMillis how long to wait before indexing it again, which grows with its size
   public record Reading(
       long digest,
       long atMillis,
-      long restMillis,
-      @Nullable StorySummary card,
+      long delayMillis,
+      @Nullable StorySummary summary,
       Set<String> writers) {}
 
   /// One story's latest change.
@@ -42,7 +43,7 @@ public final class PendingChanges {
     public long dueAtMillis() {
       return reading == null
           ? unreadSinceMillis
-          : Math.max(unreadSinceMillis, reading.atMillis() + reading.restMillis());
+          : Math.max(unreadSinceMillis, reading.atMillis() + reading.delayMillis());
     }
   }
 

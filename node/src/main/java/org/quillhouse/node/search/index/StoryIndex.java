@@ -64,7 +64,7 @@ public final class StoryIndex implements Closeable {
   private static final String DIGEST = "digest";
   private static final String CHANGED = "changed";
   private static final String WRITER = "writer";
-  private static final String CARD = "card";
+  private static final String SUMMARY = "card";
   private static final String TEXT = "text";
   private static final List<String> SEARCHED_FIELDS =
       List.of("slug", "headline", "byline", "dateline", "note");
@@ -91,7 +91,7 @@ public final class StoryIndex implements Closeable {
   }
 
   /// @param complete false if the search was given up for taking too long
-  public record Found(List<StorySummary> cards, boolean complete) {}
+  public record Found(List<StorySummary> summaries, boolean complete) {}
 
   private final Directory directory;
   private final IndexWriter writer;
@@ -133,7 +133,7 @@ public final class StoryIndex implements Closeable {
     document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.NO));
     story.writers().forEach(user -> document.add(new StringField(WRITER, user, Field.Store.NO)));
     Stream.of(summary.id(), summary.slug(), summary.headline(), summary.byline(), summary.urgency())
-        .forEach(value -> document.add(new StoredField(CARD, value)));
+        .forEach(value -> document.add(new StoredField(SUMMARY, value)));
     document.add(new StoredField(TEXT, SearchTerms.beginning(story.text(), KEPT_CHARS)));
     Stream.concat(
             Stream.of(story.id(), story.text()),
@@ -194,12 +194,12 @@ public final class StoryIndex implements Closeable {
         String text = document.get(TEXT);
         String excerpt =
             question.hasWords() ? SearchTerms.passage(text, words) : SearchTerms.excerpt(text, 0);
-        String[] card = document.getValues(CARD);
+        String[] fields = document.getValues(SUMMARY);
         long changed = (Long) ((FieldDoc) hit).fields[0];
         summaries.add(
             new StorySummary(
-                card[0], card[1], card[2], card[3], card[4], excerpt, changed, List.of(), 0,
-                List.of()));
+                fields[0], fields[1], fields[2], fields[3], fields[4], excerpt, changed, List.of(),
+                0, List.of()));
       }
       return new Found(summaries, !searcher.timedOut());
     } finally {

@@ -30,7 +30,7 @@ public record StorySummary(
 
   private static final int MAX_PRESENT = 5;
 
-  /// The latest `limit` stories of `summaries`, each by its latest card.
+  /// The latest `limit` stories of `summaries`, each by its latest summary.
   public static List<StorySummary> latest(List<StorySummary> summaries, int limit) {
     var seen = new HashSet<String>();
     return summaries.stream()

@@ -8,8 +8,8 @@ import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 
-/// The core's disk, which also tells the desk's [PendingChanges] of each write, after the core has
-/// heard. So the core knows nothing of the desk.
+/// Wraps the core's disk, and reports each durable write to [PendingChanges] after the core has
+/// heard of it. So the core knows nothing of search.
 public final class WatchedDisk implements Disk, DiskLayout.Observer {
   public final RocksDisk disk;
   public final PendingChanges changes = new PendingChanges();

@@ -10,7 +10,8 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.sync.Names;
 
 /// The embargoed sign-offs by the hour in which they are due, as an internal story for each hour.
-/// It lets a cursor pass any number of them, and remember only how far it has read the diary.
+/// It lets a cursor pass any number of them, and remember only how far it has read the embargo
+/// schedule.
 ///
 /// A sign-off is noted here before it is filed, so a reader that has passed it finds it here. For
 /// any thread.
@@ -18,7 +19,8 @@ final class EmbargoSchedule {
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final int MAX_HOURS_A_READ = 24;
 
-  /// A place in the diary. With an empty id it comes before all that is due at that time.
+  /// A place in the embargo schedule. With an empty id it comes before all that is due at that
+  /// time.
   record Place(long epochMillis, String id) implements Comparable<Place> {
     private static final Comparator<Place> ORDER =
         Comparator.comparingLong(Place::epochMillis).thenComparing(Place::id);

@@ -15,14 +15,14 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// A sign-off is written to the [EmbargoSchedule] if it has an embargo, then to the [FeedLog], and
 /// last to its story's [SignOffs]. So whatever a story shows is in the feed. A node may die between
-/// the writes; whoever reads the spike then publishes the sign-off again, so whatever the feed
+/// the writes; whoever reads the feed log then publishes the sign-off again, so whatever the feed
 /// shows is in its story.
 ///
 /// None of this reads or writes the draft.
 ///
 /// A clock decides when an embargo ends, and never whether a sign-off is listed. For any thread.
 public final class Feed {
-  /// From the spike, and as many again from the diary.
+  /// From the feed log, and as many again from the embargo schedule.
   static final int PAGE_ITEMS = 50;
 
   private static final int MANY_SIGN_OFFS = 32;
@@ -97,14 +97,15 @@ public final class Feed {
             .map(signOff -> new FeedCursor.Entry(signOff.story(), signOff.id(), cursor.volume()))
             .toList();
 
-    // If the last node's clock was ahead of this one's, the diary is read again from here.
+    // If the last node's clock was ahead of this one's, the embargo schedule is read again from
+    // here.
     var present = EmbargoSchedule.Place.at(now);
-    EmbargoSchedule.Place from = cursor.diary().compareTo(present) < 0 ? cursor.diary() : present;
+    EmbargoSchedule.Place from = cursor.schedulePlace().compareTo(present) < 0 ? cursor.schedulePlace() : present;
     EmbargoSchedule.Due due = embargoSchedule.between(from, present, PAGE_ITEMS);
     List<FeedCursor.Entry> noted =
         due.notes().stream()
             .map(note ->
-                new FeedCursor.Entry(note.story(), note.due().id(), FeedCursor.Entry.FROM_DIARY))
+                new FeedCursor.Entry(note.story(), note.due().id(), FeedCursor.Entry.FROM_SCHEDULE))
             .toList();
 
     var page = new FeedPage(this, now);
@@ -132,7 +133,7 @@ public final class Feed {
         next.delayed().size());
   }
 
-  /// Publishes an entry of the spike that its story lacks. That takes all three writes, since it
+  /// Publishes an entry of the feed log that its story lacks. That takes all three writes, since it
   /// may have come too late for its volume.
   void finish(FeedCursor.Entry entry) throws InterruptedException, CoreBusyException {
     for (Edit.SignOff edit : feedLog.read(entry.volume()).entries()) {

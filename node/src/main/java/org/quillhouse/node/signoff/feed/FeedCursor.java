@@ -15,11 +15,11 @@ import org.quillhouse.text.codec.MalformedException;
 ///
 /// @param volume of the [FeedLog]
 /// @param counts how many of that volume's entries have been read, by the nonce of their author
-/// @param diary how far the [EmbargoSchedule] has been read
+/// @param schedulePlace how far the [EmbargoSchedule] has been read
 /// @param delayed what it has passed and is still owed, because that story's sign-offs could not be
 ///   read
 public record FeedCursor(
-    int volume, Map<Long, Integer> counts, EmbargoSchedule.Place diary, List<Entry> delayed) {
+    int volume, Map<Long, Integer> counts, EmbargoSchedule.Place schedulePlace, List<Entry> delayed) {
   private static final int FORMAT = 2;
 
   /// With the counts of a full volume, this keeps a request's line under 4 KB.
@@ -27,13 +27,13 @@ public record FeedCursor(
 
   /// A sign-off that a reader has come to.
   ///
-  /// @param volume where it was found on the spike, or [#FROM_DIARY]
+  /// @param volume where it was found in the feed log, or [#FROM_SCHEDULE]
   record Entry(String story, String id, int volume) {
-    static final int FROM_DIARY = -1;
+    static final int FROM_SCHEDULE = -1;
   }
 
-  FeedCursor(int volume, EmbargoSchedule.Place diary) {
-    this(volume, Map.of(), diary, List.of());
+  FeedCursor(int volume, EmbargoSchedule.Place schedulePlace) {
+    this(volume, Map.of(), schedulePlace, List.of());
   }
 
   static boolean canCarry(List<Entry> delayed) {
@@ -53,7 +53,7 @@ public record FeedCursor(
       for (int left = in.readCount(); left > 0; left--) {
         counts.put(in.readLong(), in.readInt());
       }
-      var diary = new EmbargoSchedule.Place(in.readVarint(), in.readString());
+      var schedulePlace = new EmbargoSchedule.Place(in.readVarint(), in.readString());
       var delayed = new ArrayList<Entry>();
       for (int left = in.readCount(); left > 0; left--) {
         delayed.add(new Entry(in.readString(), in.readString(), in.readInt() - 1));
@@ -62,7 +62,7 @@ public record FeedCursor(
       if (!canCarry(delayed) || !delayed.stream().map(Entry::story).allMatch(Names::isValid)) {
         throw new MalformedException("no node delayed these");
       }
-      return new FeedCursor(volume, counts, diary, delayed);
+      return new FeedCursor(volume, counts, schedulePlace, delayed);
     } catch (IllegalArgumentException | MalformedException _) {
       throw HttpProblem.badRequest("That is not a cursor.");
     }
@@ -77,8 +77,8 @@ public record FeedCursor(
       out.writeLong(nonce);
       out.writeVarint(count);
     });
-    out.writeVarint(diary.epochMillis());
-    out.writeString(diary.id());
+    out.writeVarint(schedulePlace.epochMillis());
+    out.writeString(schedulePlace.id());
     out.writeVarint(delayed.size());
     delayed.forEach(entry -> write(entry, out));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());

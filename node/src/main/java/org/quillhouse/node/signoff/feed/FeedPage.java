@@ -68,16 +68,18 @@ final class FeedPage {
 
   private Optional<SignOffs.Summary> find(FeedCursor.Entry entry)
       throws InterruptedException, CoreBusyException {
-    // One from the diary that its story lacks is still ahead on the spike, or was never filed.
+    // One from the embargo schedule that its story lacks is still ahead in the feed log, or was
+    // never filed.
     if (signOffsOf(entry.story()).find(entry.id()).isEmpty()
-        && entry.volume() != FeedCursor.Entry.FROM_DIARY) {
+        && entry.volume() != FeedCursor.Entry.FROM_SCHEDULE) {
       feed.finish(entry);
       stories.remove(entry.story());
     }
     SignOffs signOffs = signOffsOf(entry.story());
     Optional<SignOffRecord> found = signOffs.find(entry.id());
     if (found.filter(it -> it.isEmbargoedAt(now)).isPresent()) {
-      // It may have been delayed by a node whose clock is ahead. The diary will bring it again.
+      // It may have been delayed by a node whose clock is ahead. The embargo schedule will bring it
+      // again.
       return Optional.empty();
     }
     return found.map(signOffs::summaryOf);

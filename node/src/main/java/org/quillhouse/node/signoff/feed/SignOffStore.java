@@ -5,7 +5,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.text.edit.Edit;
 
 /// The cluster's internal stories, as far as sign-offs need them. Each call blocks, and throws a
-/// [org.quillhouse.node.http.HttpProblem] for "not now".
+/// [org.quillhouse.node.http.HttpProblem] with status 503 if it cannot reach a quorum.
 public interface SignOffStore {
   /// All that nodes entered in the story and that was saved anywhere before this call (R10), each
   /// author's in order. None if there is no such story.

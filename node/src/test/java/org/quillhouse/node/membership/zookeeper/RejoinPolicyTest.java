@@ -10,7 +10,7 @@ import org.quillhouse.node.membership.zookeeper.ZxidReport.Part;
 
 /// ZooKeeper runs in a, b and c. Node d has no member.
 final class RejoinPolicyTest {
-  private static final List<String> KEEPERS = List.of("a", "b", "c");
+  private static final List<String> HOSTS = List.of("a", "b", "c");
 
   @Test
   void anEmptyMemberWaitsForTheOneThatMayKnowMore() {
@@ -38,7 +38,7 @@ final class RejoinPolicyTest {
   }
 
   @Test
-  void anOldDiskIsFoundOutByAnyNodeThatWasToldMore() {
+  void aRolledBackDiskIsDetectedByAnyNodeThatSawAHigherZxid() {
     assertThat(admitted(Map.of("a", waiting(5), "b", waiting(7), "d", told(8)))).isEmpty();
   }
 
@@ -48,7 +48,7 @@ final class RejoinPolicyTest {
 
     assertThat(admitted(Map.of("a", copy, "b", waiting(7), "d", told(7)))).isEmpty();
     assertThat(admitted(Map.of("a", copy, "b", serving(9), "c", serving(9)))).containsExactly("a");
-    assertThat(admitted(Map.of("a", copy, "b", copy, "c", copy))).isEqualTo(KEEPERS);
+    assertThat(admitted(Map.of("a", copy, "b", copy, "c", copy))).isEqualTo(HOSTS);
   }
 
   @Test
@@ -68,14 +68,14 @@ final class RejoinPolicyTest {
     assertThat(
             admitted(
                 Map.of("a", waiting(LOST), "b", waiting(LOST), "c", waiting(LOST), "d", told(9))))
-        .isEqualTo(KEEPERS);
+        .isEqualTo(HOSTS);
   }
 
   private static List<String> admitted(Map<String, ZxidReport> answers) {
     return answers.entrySet().stream()
         .filter(answer -> answer.getValue().part() == Part.WAITING)
         .map(Map.Entry::getKey)
-        .filter(new RejoinPolicy(KEEPERS, answers)::admits)
+        .filter(new RejoinPolicy(HOSTS, answers)::admits)
         .sorted()
         .toList();
   }

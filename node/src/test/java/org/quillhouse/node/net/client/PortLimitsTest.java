@@ -41,7 +41,7 @@ import org.quillhouse.sync.quota.Quotas;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("NullAway.Init")
 final class PortLimitsTest {
-  private static final int STRANGERS = 8;
+  private static final int UNAUTHENTICATED = 8;
   private static final int LAPTOPS = 3;
   private static final int BYTES = 300_000;
   private static final int NO_HURRY_MILLIS = 600_000;
@@ -85,18 +85,18 @@ final class PortLimitsTest {
     listen(NO_HURRY_MILLIS);
     Socket slowButHonest = open("127.0.0.1");
 
-    for (int flood = 1; flood <= 5 * STRANGERS; flood++) {
+    for (int flood = 1; flood <= 5 * UNAUTHENTICATED; flood++) {
       open("127.0.0.2");
       int opened = 1 + flood;
       await(() -> port.unauthenticated() + drops.count(DropReason.CROWDED) == opened);
     }
 
-    assertThat(port.unauthenticated()).isEqualTo(STRANGERS);
+    assertThat(port.unauthenticated()).isEqualTo(UNAUTHENTICATED);
     assertThat(ask(slowButHonest, "GET /small HTTP/1.1\r\n\r\n")).contains(" 200 ");
   }
 
   @Test
-  void aFullNodeSaysNotNowAndOneWhoIsTurnedAwayKeepsNoSeat() throws Exception {
+  void aFullNodeAnswers503AndARefusedLaptopFreesItsSlot() throws Exception {
     listen(NO_HURRY_MILLIS);
     for (int i = 0; i < LAPTOPS; i++) {
       laptop();
@@ -126,12 +126,12 @@ final class PortLimitsTest {
   }
 
   @Test
-  void aStrangerMayNotBeginALargeFrame() throws IOException {
+  void anUnauthenticatedClientMayNotBeginALargeFrame() throws IOException {
     listen(NO_HURRY_MILLIS);
-    Socket stranger = open("127.0.0.1");
-    ask(stranger, UPGRADE);
+    Socket client = open("127.0.0.1");
+    ask(client, UPGRADE);
 
-    sendAndAwaitHangUp(stranger, startOfFrame(900_000, 100_000));
+    sendAndAwaitHangUp(client, startOfFrame(900_000, 100_000));
 
     assertThat(drops.count(DropReason.TOO_LARGE)).isOne();
   }
@@ -174,7 +174,7 @@ final class PortLimitsTest {
   }
 
   @Test
-  void norPingsSent() throws IOException {
+  void pingsMayNotBeSentWithoutEnd() throws IOException {
     listen(NO_HURRY_MILLIS);
     var pings = ByteBuffer.allocate(6 * 300);
     while (pings.hasRemaining()) {
@@ -204,7 +204,7 @@ final class PortLimitsTest {
             },
             quotas,
             drops);
-    var limits = new PortLimits(STRANGERS, LAPTOPS, BYTES, timeoutMillis, timeoutMillis);
+    var limits = new PortLimits(UNAUTHENTICATED, LAPTOPS, BYTES, timeoutMillis, timeoutMillis);
     port = new PublicPort(core, plan, 1, limits);
     port.listen(config.address());
   }

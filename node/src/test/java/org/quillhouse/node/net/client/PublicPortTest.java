@@ -40,7 +40,8 @@ import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.quota.Quotas;
 
-/// The lanes and the core's loop on real sockets, with a test in the place of the core's decisions.
+/// The I/O loops and the core's loop on real sockets, with a test in the place of the core's
+/// decisions.
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass(name = "after {0} others")
 @ValueSource(ints = {0, PublicPort.UNAUTHENTICATED_ON_THE_CORE})
@@ -55,7 +56,7 @@ final class PublicPortTest {
   private final PublicPort port;
   private volatile Receiver receiver = ear;
 
-  /// @param others who came first, and may have filled the core's own lane
+  /// @param others who came first, and may have filled the core's own I/O loop
   PublicPortTest(int others, @TempDir Path dir) throws IOException {
     config = TestConfigs.found(dir, false).getFirst();
     var echo =
@@ -86,7 +87,7 @@ final class PublicPortTest {
   }
 
   @Test
-  void aLaptopsLastWordsAreHeardBeforeItsLeaving() throws Exception {
+  void aLaptopsLastMessagesAreDeliveredBeforeItsClose() throws Exception {
     Socket laptop = connect();
     for (int i = 0; i < 100; i++) {
       laptop.getOutputStream().write(frame(i));
@@ -171,23 +172,23 @@ final class PublicPortTest {
   void aUserWithManyConnectionsHasOneTurnLikeAnyOther() throws Exception {
     var handled = new LinkedBlockingQueue<Byte>();
     receiver = listening(message -> handled.add(message[0]));
-    var crowd = new ArrayList<Socket>();
-    while (crowd.size() < 21) {
-      crowd.add(connect());
-      crowd.getLast().getOutputStream().write(frame(0));
+    var inFlight = new ArrayList<Socket>();
+    while (inFlight.size() < 21) {
+      inFlight.add(connect());
+      inFlight.getLast().getOutputStream().write(frame(0));
       handled.take();
       Connection connection = accepted.take();
-      String user = crowd.size() < 21 ? "mallory" : "ana";
+      String user = inFlight.size() < 21 ? "mallory" : "ana";
       core.execute(() -> connection.identify(user));
     }
-    Socket typist = crowd.removeLast();
+    Socket typist = inFlight.removeLast();
     receiver =
         listening(message -> {
           LockSupport.parkNanos(message[0] == 0 ? 20_000_000 : 0);
           handled.add(message[0]);
         });
 
-    for (Socket socket : crowd) {
+    for (Socket socket : inFlight) {
       socket.getOutputStream().write(ByteBuffer.allocate(14).put(frame(0)).put(frame(0)).array());
     }
     for (int i = 0; i < 3; i++) {
@@ -199,12 +200,12 @@ final class PublicPortTest {
     while (handled.take() == 0) {
       passedHer++;
     }
-    assertThat(passedHer).isLessThan(crowd.size() / 2);
+    assertThat(passedHer).isLessThan(inFlight.size() / 2);
     receiver = ear;
   }
 
   @Test
-  void aCrowdIsNotLetInOneATurnWhenTurnsAreLong() throws Exception {
+  void manyWaitingLaptopsAreServedTogetherWhenLoopTurnsAreLong() throws Exception {
     var turns = new AtomicLong();
     var handledInTurn = new LinkedBlockingQueue<Long>();
     receiver =
@@ -212,26 +213,26 @@ final class PublicPortTest {
           LockSupport.parkNanos(1_000_000);
           handledInTurn.add(turns.get());
         });
-    var crowd = new ArrayList<Socket>();
-    while (crowd.size() < 40) {
-      crowd.add(connect());
+    var inFlight = new ArrayList<Socket>();
+    while (inFlight.size() < 40) {
+      inFlight.add(connect());
     }
     core.execute(() -> dawdle(turns));
 
-    for (Socket laptop : crowd) {
+    for (Socket laptop : inFlight) {
       laptop.getOutputStream().write(frame(0));
     }
 
     var turnsTaken = new HashSet<Long>();
-    for (int i = 0; i < crowd.size(); i++) {
+    for (int i = 0; i < inFlight.size(); i++) {
       turnsTaken.add(handledInTurn.take());
     }
     turns.set(Long.MIN_VALUE);
-    assertThat(turnsTaken).hasSizeLessThan(crowd.size() / 2);
+    assertThat(turnsTaken).hasSizeLessThan(inFlight.size() / 2);
   }
 
   @Test
-  void aMessageMayComeInPartsButNotInCrumbs() throws Exception {
+  void aMessageMayBeFragmentedButNotIntoManyTinyParts() throws Exception {
     connect().getOutputStream().write(inParts(100));
     connect().getOutputStream().write(inParts(2_000));
 
@@ -242,7 +243,7 @@ final class PublicPortTest {
   }
 
   @Test
-  void aBodyMayComeInChunksButNotInCrumbs() throws Exception {
+  void aBodyMayBeChunkedButNotIntoManyTinyParts() throws Exception {
     IntFunction<byte[]> request =
         chunks ->
             ("GET /echo/one HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"

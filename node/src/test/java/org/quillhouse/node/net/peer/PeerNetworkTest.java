@@ -101,7 +101,7 @@ final class PeerNetworkTest {
             n2.self(),
             n2.founders(),
             n2.members(),
-            n2.keepers(),
+            n2.zooKeeperHosts(),
             n2.data(),
             n2.secret(),
             nodes.get(2).tls(),
@@ -114,7 +114,7 @@ final class PeerNetworkTest {
   }
 
   @Test
-  void aCallToNobodyEndsAsACloseAndRaisesNoSuspicion() throws Exception {
+  void aRefusedDialEndsAsACloseAndIsNotCountedAsADrop() throws Exception {
     List<NodeConfig> nodes = TestConfigs.found(dir, true);
 
     assertTurnedAway(nodes.get(0), nodes.get(1).self().url());

@@ -199,7 +199,7 @@ class FeedTest {
   void aCursorThatClaimsToBeOwedAnEmbargoedItemDoesNotGetItEarly() throws Exception {
     SignOffRecord rates = release("rates", NOON.plusSeconds(60));
     new Server().feed.publish(rates);
-    var claim = new FeedCursor.Entry("rates", rates.id(), FeedCursor.Entry.FROM_DIARY);
+    var claim = new FeedCursor.Entry("rates", rates.id(), FeedCursor.Entry.FROM_SCHEDULE);
     cursor =
         new FeedCursor(
             0, Map.of(), EmbargoSchedule.Place.at(NOON.plusSeconds(600)), List.of(claim));
