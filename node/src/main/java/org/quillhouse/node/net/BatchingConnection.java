@@ -8,7 +8,7 @@ import org.quillhouse.sync.Connection;
 /// The sending half of any connection: gathers what the core sends during a turn, so that it leaves
 /// in one write. Called on the core's thread, except for [#onTaken].
 public abstract class BatchingConnection implements Connection {
-  public final CoreLoop core;
+  protected final CoreLoop core;
 
   private final AtomicLong takenBytes = new AtomicLong();
   private List<byte[]> waiting = new ArrayList<>();
@@ -18,7 +18,7 @@ public abstract class BatchingConnection implements Connection {
   private boolean deferred;
   private boolean ended;
 
-  public BatchingConnection(CoreLoop core) {
+  protected BatchingConnection(CoreLoop core) {
     this.core = core;
   }
 

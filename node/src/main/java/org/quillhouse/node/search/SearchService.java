@@ -31,15 +31,15 @@ public final class SearchService {
       NodeClient others,
       ArchivedStories archived) {
     Path folder = config.data().resolve(FOLDER);
-    changes = watched.changes;
-    indexer = new Indexer(folder, watched.disk, watched.changes, node.heapBudget());
+    changes = watched.changes();
+    indexer = new Indexer(folder, watched.disk(), watched.changes(), node.heapBudget());
     localSearch =
         new LocalSearch(
             core,
             node,
-            watched.changes,
+            watched.changes(),
             indexer,
-            new SignOffStates(watched.disk, archived::originOf));
+            new SignOffStates(watched.disk(), archived::originOf));
     routes = new SearchRoutes(config.self(), core, node, localSearch, others, archived);
   }
 

@@ -11,11 +11,19 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 /// Wraps the core's disk, and reports each durable write to [PendingChanges] after the core has
 /// heard of it. So the core knows nothing of search.
 public final class WatchedDisk implements Disk, DiskLayout.Observer {
-  public final RocksDisk disk;
-  public final PendingChanges changes = new PendingChanges();
+  private final RocksDisk disk;
+  private final PendingChanges changes = new PendingChanges();
 
   public WatchedDisk(RocksDisk disk) {
     this.disk = disk;
+  }
+
+  public RocksDisk disk() {
+    return disk;
+  }
+
+  public PendingChanges changes() {
+    return changes;
   }
 
   @Override
