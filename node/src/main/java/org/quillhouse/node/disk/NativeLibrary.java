@@ -3,7 +3,6 @@ package org.quillhouse.node.disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.quillhouse.node.config.SetupException;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
@@ -47,12 +46,7 @@ final class NativeLibrary {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
     } finally {
-      try (Stream<Path> files = Files.list(folder)) {
-        for (Path file : files.toList()) {
-          Files.delete(file);
-        }
-      }
-      Files.delete(folder);
+      FileTrees.delete(folder);
     }
   }
 }

@@ -50,6 +50,7 @@ import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
+import org.quillhouse.node.disk.FileTrees;
 import org.quillhouse.sync.Shards;
 
 /// A Lucene index with one document for each story on this node's disk. Each carries the digest of
@@ -118,9 +119,7 @@ public final class StoryIndex implements Closeable {
 
   static void erase(Path folder) throws IOException {
     if (Files.isDirectory(folder)) {
-      try (Stream<Path> files = Files.list(folder)) {
-        IOUtils.deleteFilesIfExist(files.toList());
-      }
+      FileTrees.empty(folder);
     }
   }
 
