@@ -1,15 +1,11 @@
 package org.quillhouse.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.concurrent.Callable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.config.TextHash;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
@@ -27,7 +23,7 @@ final class ReplayCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Override
-  public Integer call() throws NoSuchAlgorithmException {
+  public Integer call() {
     EditingTrace trace = EditingTrace.read(file);
     long startNanos = System.nanoTime();
     String text;
@@ -37,9 +33,7 @@ final class ReplayCommand implements Callable<Integer> {
       throw new SetupException("cannot replay " + file.getFileName(), e);
     }
     long millis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-    byte[] hash = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
-    var result =
-        new Result(text.codePointCount(0, text.length()), HexFormat.of().formatHex(hash), millis);
+    var result = new Result(text.codePointCount(0, text.length()), TextHash.sha256(text), millis);
     spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(result));
     return 0;
   }

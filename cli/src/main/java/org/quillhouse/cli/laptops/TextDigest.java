@@ -1,12 +1,9 @@
 package org.quillhouse.cli.laptops;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.node.config.TextHash;
 import org.quillhouse.text.history.Version;
 
 /// The SHA-256 of a story's text at one version. It is cached by version, since a convergence check
@@ -24,14 +21,9 @@ record TextDigest(Version version, String sha256) {
   }
 
   private static String hash(Story story) {
-    try {
-      MessageDigest hash = MessageDigest.getInstance("SHA-256");
-      for (int from = 0, length = story.length(); from < length; from += PART_CHARACTERS) {
-        hash.update(story.text(from, Math.min(length, from + PART_CHARACTERS)).getBytes(UTF_8));
-      }
-      return HexFormat.of().formatHex(hash.digest());
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    int length = story.length();
+    return TextHash.sha256(
+        IntStream.iterate(0, from -> from < length, from -> from + PART_CHARACTERS)
+            .mapToObj(from -> story.text(from, Math.min(length, from + PART_CHARACTERS))));
   }
 }

@@ -1,11 +1,7 @@
 package org.quillhouse.node.signoff.feed;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
+import org.quillhouse.node.config.TextHash;
 
 /// Says which words of a story were approved. The [SignedTextStore] holds them.
 ///
@@ -30,11 +26,6 @@ public record SignedText(
   }
 
   public static String sha256Of(String text) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    return TextHash.sha256(text);
   }
 }
