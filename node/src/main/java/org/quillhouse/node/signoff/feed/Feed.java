@@ -100,7 +100,8 @@ public final class Feed {
     // If the last node's clock was ahead of this one's, the embargo schedule is read again from
     // here.
     var present = EmbargoSchedule.Place.at(now);
-    EmbargoSchedule.Place from = cursor.schedulePlace().compareTo(present) < 0 ? cursor.schedulePlace() : present;
+    EmbargoSchedule.Place from =
+        cursor.schedulePlace().compareTo(present) < 0 ? cursor.schedulePlace() : present;
     EmbargoSchedule.Due due = embargoSchedule.between(from, present, PAGE_ITEMS);
     List<FeedCursor.Entry> noted =
         due.notes().stream()

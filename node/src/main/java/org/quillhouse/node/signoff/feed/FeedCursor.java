@@ -19,7 +19,10 @@ import org.quillhouse.text.codec.MalformedException;
 /// @param delayed what it has passed and is still owed, because that story's sign-offs could not be
 ///   read
 public record FeedCursor(
-    int volume, Map<Long, Integer> counts, EmbargoSchedule.Place schedulePlace, List<Entry> delayed) {
+    int volume,
+    Map<Long, Integer> counts,
+    EmbargoSchedule.Place schedulePlace,
+    List<Entry> delayed) {
   private static final int FORMAT = 2;
 
   /// With the counts of a full volume, this keeps a request's line under 4 KB.
