@@ -29,7 +29,7 @@ import picocli.CommandLine.ScopeType;
       "  test      Sets up what the tests need, and runs them all.",
       "  simulate  Runs whole clusters in one thread, with faults drawn from a seed.",
       "  model     Explores every state of a small model of the replication rules.",
-      "  fuzz      Searches valid edits for the most time and memory for each byte sent.",
+      "  fuzz      Searches for valid edits that cost most time and memory per byte.",
       "  faults    Breaks a real cluster under load, and checks every promise.",
       "  bench     Runs a benchmark."
     },
