@@ -14,8 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /// Keeps a second laptop, in this process or another, out of a folder. It holds one open file, and
 /// ends with the process however that ends.
 final class FolderLock implements AutoCloseable {
-  // Closing any descriptor of a file drops the whole process's lock on it, so a rival in this
-  // process must be turned away before it opens one.
+  // Closing any descriptor of a file drops the whole process's lock on it, so a second laptop in
+  // this process must be refused before it opens one.
   private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
   private final Path folder;

@@ -37,7 +37,8 @@ final class FolderStorage implements Storage {
   private final Consumer<IOException> onFailure;
   private final ArrayDeque<Call> calls = new ArrayDeque<>();
 
-  // These start apart, since the last process may have died before it synced its names.
+  // Counts of changes to the folder's entries, and of those fsynced. They start unequal, since the
+  // last process may have died before it fsynced the folder.
   private final AtomicLong namesChanged = new AtomicLong(1);
   private final AtomicLong namesSynced = new AtomicLong();
 

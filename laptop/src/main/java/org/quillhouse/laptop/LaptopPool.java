@@ -23,7 +23,7 @@ import org.quillhouse.sync.laptop.LaptopListener;
 /// Each laptop has its own connection, replicas and folder, and stays on one event loop. It holds
 /// two open files, its socket and its lock, so a limit of 20,000 allows about 9,000 laptops.
 public final class LaptopPool implements AutoCloseable {
-  /// They spend their time waiting in fsync, and a disk does many at once for the price of one.
+  /// These threads mostly wait in fsync, and a disk serves many concurrent fsyncs as fast as one.
   private static final int DISK_THREADS = 64;
 
   private static final int MAX_DEFAULT_LOOPS = 32;
@@ -34,12 +34,12 @@ public final class LaptopPool implements AutoCloseable {
   private final ThreadPoolExecutor disk;
   private final Map<Laptop, LoopBalancer<EventLoop>.Assignment> running = new ConcurrentHashMap<>();
 
-  /// A fleet that trusts the system's certificate authorities.
+  /// A pool that trusts the system's certificate authorities.
   public LaptopPool() {
     this(null);
   }
 
-  /// A fleet with an event loop for each processor, up to 32.
+  /// A pool with an event loop for each processor, up to 32.
   ///
   /// @param ca the PEM file of the only authority to trust, or null for the system's
   /// @throws IllegalArgumentException if `ca` holds no certificate
@@ -64,7 +64,7 @@ public final class LaptopPool implements AutoCloseable {
     disk.allowCoreThreadTimeOut(true);
   }
 
-  /// Starts a laptop on `folder`, which is made if need be. It takes up what the folder holds, and
+  /// Starts a laptop on `folder`, which is made if need be. It loads what the folder holds, and
   /// sends what is unsaved without being asked. It does not wait for a node.
   ///
   /// The future fails with a [LaptopException] if the folder is in use or is another user's.

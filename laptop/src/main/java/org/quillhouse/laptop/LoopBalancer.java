@@ -11,57 +11,57 @@ import java.util.Map;
 /// node writes to all of a story's readers at once, and should wake one thread here and not every
 /// one.
 ///
-/// Any thread may call it. A seat costs O(loops).
+/// Any thread may call it. An assignment costs O(loops).
 final class LoopBalancer<L> {
   /// How many more laptops than the emptiest a loop may have.
   private static final int SLACK = 2;
 
-  private final List<Table> tables;
+  private final List<LoopLoad> loads;
 
   LoopBalancer(List<L> loops) {
-    tables = loops.stream().map(Table::new).toList();
+    loads = loops.stream().map(LoopLoad::new).toList();
   }
 
-  /// A seat for a laptop that will dial `server` first.
+  /// Assigns a loop to a laptop that will dial `server` first.
   synchronized Assignment take(String server) {
-    int fewest = Collections.min(tables, comparingInt(table -> table.laptops)).laptops;
-    Table best =
-        tables.stream()
-            .filter(table -> table.laptops < fewest + SLACK)
+    int fewest = Collections.min(loads, comparingInt(load -> load.laptops)).laptops;
+    LoopLoad best =
+        loads.stream()
+            .filter(load -> load.laptops < fewest + SLACK)
             .max(
-                comparingInt((Table table) -> table.byServer.getOrDefault(server, 0))
-                    .thenComparingInt(table -> -table.laptops))
+                comparingInt((LoopLoad load) -> load.byServer.getOrDefault(server, 0))
+                    .thenComparingInt(load -> -load.laptops))
             .orElseThrow();
     best.add(server, 1);
     return new Assignment(best, server);
   }
 
   final class Assignment {
-    private final Table table;
+    private final LoopLoad load;
     private final String server;
 
-    private Assignment(Table table, String server) {
-      this.table = table;
+    private Assignment(LoopLoad load, String server) {
+      this.load = load;
       this.server = server;
     }
 
     L loop() {
-      return table.loop;
+      return load.loop;
     }
 
     void leave() {
       synchronized (LoopBalancer.this) {
-        table.add(server, -1);
+        load.add(server, -1);
       }
     }
   }
 
-  private final class Table {
+  private final class LoopLoad {
     final L loop;
     final Map<String, Integer> byServer = new HashMap<>();
     int laptops;
 
-    Table(L loop) {
+    LoopLoad(L loop) {
       this.loop = loop;
     }
 

@@ -13,7 +13,7 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.Version;
 
-/// A laptop's open copy of a story, with a caret. Positions count code points of the body, and
+/// A laptop's open replica of a story, with a caret. Positions count code points of the body, and
 /// ranges are half-open.
 ///
 /// An edit changes the text at once and returns its number, which counts from 1, goes on after a
@@ -94,9 +94,9 @@ public final class Story implements AutoCloseable {
   }
 
   /// The `headline` and the `note` are shared text, of at most 4,000 characters. Setting one
-  /// replaces the words that this copy has, so those that a colleague has written meanwhile stay. A
-  /// headline has no line breaks. Emptying what is empty makes no edit, and returns the last one's
-  /// number.
+  /// replaces the words that this replica has, so those that a colleague has written meanwhile
+  /// stay. A headline has no line breaks. Emptying what is empty makes no edit, and returns the
+  /// last one's number.
   public long setField(String name, String value) {
     return laptop.call(() -> story.setField(name, value));
   }
@@ -121,17 +121,17 @@ public final class Story implements AutoCloseable {
     return laptop.call(story::isLive);
   }
 
-  /// Why this copy will never be live again, if the story has been archived.
+  /// Why this replica will never be live again, if the story has been archived.
   public Optional<String> whyClosed() {
     return laptop.call(story::whyClosed);
   }
 
-  /// Since when this copy has had the same text and fields.
+  /// Since when this replica has had the same text and fields.
   public Instant unchangedSince() {
     return Instant.ofEpochMilli(laptop.call(story::unchangedSinceMillis));
   }
 
-  /// Which edits this copy has. Copies with equal versions have equal texts.
+  /// Which edits this replica has. Replicas with equal versions have equal texts.
   public Version version() {
     return laptop.call(() -> story.replica().history().version());
   }

@@ -1,9 +1,9 @@
 /// The Java client library. A [LaptopPool] runs any number of [Laptop]s, and each opens [Story]s.
 ///
 /// ```java
-/// try (var fleet = new Fleet()) {
+/// try (var pool = new LaptopPool()) {
 ///   var options = LaptopOptions.of(token, List.of("http://127.0.0.1:7400"));
-///   Laptop ana = fleet.start(Path.of("ana"), options, new LaptopListener() {
+///   Laptop ana = pool.start(Path.of("ana"), options, new LaptopListener() {
 ///     @Override public void onSaved(String story, long edit) { ... }
 ///   }).join();
 ///   Story budget = ana.open("budget").join();
@@ -11,6 +11,9 @@
 /// }
 /// ```
 ///
-/// An edit changes the laptop's own copy at once, with or without a network. The laptop keeps it on
-/// its disk, and offers it to the cluster until it is saved, across failures and restarts.
+/// An edit changes the laptop's own replica at once, with or without a network. The laptop keeps it
+/// on its disk, and offers it to the cluster until it is saved, across failures and restarts (R8).
+///
+/// The protocol itself is in `sync.laptop`. This package adds threads, WebSockets and files. Tests:
+/// `LaptopPoolTest`, `FolderStorageTest` and `LoopBalancerTest`.
 package org.quillhouse.laptop;

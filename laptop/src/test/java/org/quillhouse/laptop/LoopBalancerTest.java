@@ -32,7 +32,7 @@ class LoopBalancerTest {
   }
 
   @Test
-  void aLaptopThatStopsLeavesItsSeatToTheNext() {
+  void aLaptopThatStopsFreesItsPlaceForTheNext() {
     var loopBalancer = new LoopBalancer<>(List.of("left", "right"));
     loopBalancer.take("n1");
     var freed = loopBalancer.take("n2");

@@ -8,8 +8,8 @@ import org.quillhouse.text.edit.Transactions;
 
 /// Weighs lists of edits, and cuts them to fit messages.
 public final class EditLists {
-  /// Between two rounds. Faster than this, a receiver would fall behind with every story's
-  /// messages.
+  /// The pause between two [#round]s. With a shorter one, a receiver would fall behind on the
+  /// messages of every story.
   public static final int ROUND_MILLIS = 8;
 
   private static final int MESSAGE_WEIGHT = 32 << 10;

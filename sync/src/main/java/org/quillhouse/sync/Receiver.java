@@ -5,10 +5,10 @@ public interface Receiver {
   /// `message` comes from outside and may hold anything.
   void onMessage(byte[] message);
 
-  /// The machine that was dialled has picked up, though its handshakes may yet take a while.
+  /// The TCP connection is made. The TLS and WebSocket handshakes may still take a while.
   default void onPickedUp() {}
 
-  /// Bytes came that did not complete a message. On a thin line a big one can take seconds, and
+  /// Bytes came that did not complete a message. On a slow network a big one can take seconds, and
   /// must not be taken for silence.
   default void onPartOfMessage() {}
 

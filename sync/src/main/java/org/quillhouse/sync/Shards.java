@@ -4,7 +4,8 @@ package org.quillhouse.sync;
 public final class Shards {
   public static final int COUNT = 256;
 
-  /// Repair narrows a difference down to one of this many buckets of a shard before it lists any.
+  /// Anti-entropy narrows a difference down to one of this many buckets of a shard before it lists
+  /// any.
   public static final int BUCKETS = 64;
 
   private Shards() {}

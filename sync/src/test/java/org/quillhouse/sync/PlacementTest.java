@@ -8,13 +8,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
-  private final List<Member> desk =
+  private final List<Member> members =
       IntStream.range(0, 30).mapToObj(i -> new Member("n" + i, "rack" + i % 3, "")).toList();
 
   @Test
   void everyShardHasAHomeInEachRack() {
     for (int shard = 0; shard < Shards.COUNT; shard++) {
-      assertThat(Placement.preferred(shard, desk))
+      assertThat(Placement.preferred(shard, members))
           .extracting(Member::rack)
           .containsExactlyInAnyOrder("rack0", "rack1", "rack2");
     }
@@ -22,20 +22,20 @@ class PlacementTest {
 
   @Test
   void aNewNodeTakesShardsOnlyForItself() {
-    var grown = new ArrayList<>(desk);
+    var grown = new ArrayList<>(members);
     var newcomer = new Member("n30", "rack1", "");
     grown.add(newcomer);
 
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       var gained = new ArrayList<>(Placement.preferred(shard, grown));
-      gained.removeAll(Placement.preferred(shard, desk));
+      gained.removeAll(Placement.preferred(shard, members));
       assertThat(gained).isSubsetOf(newcomer);
     }
   }
 
   @Test
   void twoPlacementsWithOneNumberDoNotPassForEachOther() {
-    Placement first = Placement.first(desk).getFirst();
+    Placement first = Placement.first(members).getFirst();
     String leaving = first.names().getFirst();
 
     assertThat(first.replace(leaving, "a").fingerprint())

@@ -14,7 +14,8 @@ import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 
-/// Edits that came before something they refer to, filed under the step that each waits for (R7).
+/// Edits that came before something they refer to, indexed by the step that each waits for (R7).
+/// This is the hold-back queue of causal delivery.
 ///
 /// Every held edit is paid for from a [ByteBudget], so a sender that crashes mid-stream costs a
 /// bounded amount until its owner calls `clear`. Holding or waking an edit costs O(log held). For
@@ -23,7 +24,8 @@ public final class HoldBack {
   /// The objects that keep an edit in memory, beyond its weight.
   private static final int OVERHEAD_BYTES = 160;
 
-  /// The same for each step that a stamp names, whose author may be kept alive by nothing else.
+  /// The memory for each step that a stamp names, since the edit may be all that keeps that step's
+  /// author on the heap.
   private static final int SEEN_BYTES = 80;
 
   public enum Outcome {
@@ -79,8 +81,9 @@ public final class HoldBack {
     return wake(author, count, count);
   }
 
-  /// The same where `author`'s own edits may build on more of its steps than other authors' may.
-  /// Waking those others too soon, at each step that comes, would cost the square of their number.
+  /// As above, with two counts, because an author may build on its own unsaved steps and others may
+  /// not (R6). Waking the others' edits at every step, only to hold them again, would cost the
+  /// square of their number.
   public List<Edit> wake(Author author, int countForOwn, int countForOthers) {
     List<Edit> woken = take(author, countForOwn, countForOthers);
     woken.forEach(this::refund);

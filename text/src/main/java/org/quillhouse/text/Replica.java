@@ -25,11 +25,11 @@ import org.quillhouse.text.order.ChangeListener;
 import org.quillhouse.text.order.PieceTree;
 import org.quillhouse.text.order.TextOrder;
 
-/// One copy of a story that can be read and edited: a [History], and the order of its text.
+/// One replica of a story that can be read and edited: a [History], and the order of its text.
 ///
 /// Replicas with the same edits have the same text, whatever order those came in. Positions count
 /// code points. A bad argument gets an `IllegalArgumentException` and changes nothing. A method
-/// that takes no [Section] speaks of the body.
+/// that takes no [Section] works on the body.
 ///
 /// An edit or a look-up costs O(log n) and its own length. Edits applied with no listener are put
 /// in order by the next call that reads the text, so even reading is for one thread.
@@ -78,13 +78,14 @@ public final class Replica {
     return result;
   }
 
-  /// A hint that `edits` are about to be applied with a listener. It pays for tens of scattered
-  /// edits, or a few hundred, in a story that has left the processor's cache.
+  /// A hint that `edits` are about to be applied with a listener, so that the memory they need can
+  /// be prefetched. It helps with tens or hundreds of scattered edits in a story that has left the
+  /// processor's cache.
   public void prefetch(List<Edit> edits) {
     order.prefetch(edits);
   }
 
-  /// Does now what the next read would have to.
+  /// Puts the edits applied so far in order now, so that the next read does not pay for it.
   public void putInOrder() {
     order.catchUp();
   }

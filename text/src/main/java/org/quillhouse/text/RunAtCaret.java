@@ -6,10 +6,10 @@ import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Piece;
 
-/// The characters known to stand on either side of where the last local edit ended: consecutive
-/// steps of one author on the left, and some more of the same author on the right. Typing on,
-/// backspacing and deleting forward need nothing else, so they do not have to put the edits before
-/// them in order, and a run is placed once rather than key by key.
+/// A cache of the characters on either side of where the last local edit ended: consecutive steps
+/// of one author on the left, and some more of the same author on the right. Typing on, backspacing
+/// and deleting forward need nothing else, so they do not have to put the edits before them in
+/// order, and a run is placed once rather than key by key.
 ///
 /// It is forgotten as soon as the history grows in any other way.
 final class RunAtCaret {
@@ -17,7 +17,8 @@ final class RunAtCaret {
   private long historySteps = -1;
   private int caret;
 
-  /// An index, since storing a reference with every key would cost a write barrier.
+  /// The author's index in the history. Storing a reference at every keystroke would cost a garbage
+  /// collector's write barrier.
   private int author;
 
   private int leftFrom;

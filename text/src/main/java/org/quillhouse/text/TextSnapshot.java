@@ -44,8 +44,8 @@ public final class TextSnapshot {
   private final Supplier<List<Edit.Field>> fieldChanges;
   private final IntUnaryOperator transactionSteps;
 
-  /// The headline and the note by their names. Every read of the body passes them, and gives the
-  /// same.
+  /// The headline and the note by their names. Any read of the body walks them too, and caches them
+  /// here. Racing reads store equal values.
   private volatile @Nullable Map<String, String> shortTexts;
 
   /// @param transactionSteps the size of the transaction that a burst begins
@@ -60,7 +60,7 @@ public final class TextSnapshot {
     this.fieldChanges = fieldChanges;
   }
 
-  /// The story as it stands, for any thread to read. O(authors and notes).
+  /// The story as it stands, for any thread to read. O(authors and non-text edits).
   public static TextSnapshot of(History history) {
     return new TextSnapshot(
         history.logs.frozenAt(AuthorLog::count),
@@ -80,8 +80,8 @@ public final class TextSnapshot {
         .toList();
   }
 
-  /// The story as it was at `earlier`, which this must cover. Empty if that lacks a character that
-  /// its edits refer to, or ends inside a transaction, as no version does that a replica has had.
+  /// The story as it was at `earlier`, which this must cover. Empty if no replica can have had that
+  /// version, because it lacks a character that its edits refer to, or ends inside a transaction.
   /// O(spans).
   public Optional<TextSnapshot> at(Version earlier) {
     Checks.checkArgument(version.covers(earlier), "that version has not arrived");

@@ -28,7 +28,7 @@ class ConvergenceTest {
   }
 
   @Test
-  void soItDoesInStoriesThatNeedSeveralLevelsOfBranches() {
+  void anyArrivalOrderGivesTheSameTextInStoriesThatNeedSeveralLevelsOfBranches() {
     Seeds.forEach(4, random -> checkEveryDelivery(random, 30_000));
   }
 

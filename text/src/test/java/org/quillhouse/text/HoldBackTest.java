@@ -41,14 +41,14 @@ class HoldBackTest {
   }
 
   @Test
-  void aKeystrokeThatNamesManyStrangersPaysForTheirNames() {
-    var strangers =
+  void aKeystrokeThatNamesManyUnknownAuthorsPaysForTheirNames() {
+    var unknown =
         IntStream.range(0, CausalStamp.MAX_SAW)
             .mapToObj(nonce -> new Id(new Author("n".repeat(Author.MAX_USER_BYTES), nonce), 0))
             .toList();
-    var key = new Edit.Insert(ANA, 0, new CausalStamp(0, strangers), null, Side.RIGHT, "x");
+    var key = new Edit.Insert(ANA, 0, new CausalStamp(0, unknown), null, Side.RIGHT, "x");
 
-    assertThat(connection.hold(key, strangers.getFirst())).isEqualTo(HoldBack.Outcome.FULL);
+    assertThat(connection.hold(key, unknown.getFirst())).isEqualTo(HoldBack.Outcome.FULL);
   }
 
   @Test

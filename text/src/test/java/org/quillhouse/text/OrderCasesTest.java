@@ -9,8 +9,9 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// 300 histories recorded from an independent, naive implementation of the tie rule. The twin
-/// replays them too. In each, the `authors` start empty, with ids in the order of their indexes.
+/// 300 histories recorded from an independent, naive implementation of the tie rule. The TypeScript
+/// version replays them too. In each, the `authors` start empty, with ids in the order of their
+/// indexes.
 class OrderCasesTest {
   @Test
   void anIndependentImplementationGetsTheSameTexts() throws IOException {

@@ -46,7 +46,7 @@ class TextSnapshotTest {
   }
 
   @Test
-  void soIsOneAsDeep() {
+  void aTreeAsDeepAsItHasSpansIsReadInTheMemoryThatItAsksFor() {
     assertReadWithinItsEstimate(
         step -> new Edit.Insert(ANA, step, null, new Id(ANA, step - 1), Side.LEFT, "x"));
   }

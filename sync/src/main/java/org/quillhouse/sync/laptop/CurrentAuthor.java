@@ -5,11 +5,12 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 
-/// The author under which this run of a laptop edits one story. It is drawn at the first edit and
-/// never read from disk (R8).
+/// The author under which a laptop edits one story until it stops. It is drawn at the first edit
+/// and never read from disk (R8).
 ///
-/// A machine that was cloned with its memory has the same author as its twin, and draws the same
-/// ones. So an author is given up as soon as the story has steps of it that were not made here.
+/// A machine that was cloned with its memory has the same author as its clone, and may draw the
+/// same next one. So an author is given up as soon as the story has steps of it that were not made
+/// here.
 final class CurrentAuthor {
   private final String user;
   private final RandomGenerator random;

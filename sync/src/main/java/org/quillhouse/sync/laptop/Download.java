@@ -22,19 +22,19 @@ final class Download {
   private static final int LONG_TURN_MILLIS = 20;
 
   private final Clock clock;
-  private final NodeConnection session;
+  private final NodeConnection connection;
   private final int subscriptionId;
   private final LocalStory localStory;
   private final ArrayDeque<byte[]> waiting = new ArrayDeque<>(0);
 
   /// What is left of the first waiting chunk, once that has been begun.
-  private List<Edit> rest = List.of();
+  private List<Edit> unapplied = List.of();
 
   private long bytes;
 
-  Download(Clock clock, NodeConnection session, int subscriptionId, LocalStory localStory) {
+  Download(Clock clock, NodeConnection connection, int subscriptionId, LocalStory localStory) {
     this.clock = clock;
-    this.session = session;
+    this.connection = connection;
     this.subscriptionId = subscriptionId;
     this.localStory = localStory;
   }
@@ -53,7 +53,7 @@ final class Download {
     }
     waiting.add(chunk.batch());
     if (waiting.size() == 1) {
-      goOn();
+      applyNextSlice();
     } else if (waiting.size() > MAX_WAITING_CHUNKS) {
       finish();
     }
@@ -66,43 +66,48 @@ final class Download {
     }
   }
 
-  /// The next link will ask for whatever has not been applied.
+  /// The next subscription will ask for whatever has not been applied.
   void abandon() {
     waiting.clear();
-    rest = List.of();
+    unapplied = List.of();
   }
 
-  private void goOn() {
+  private void applyNextSlice() {
     if (!waiting.isEmpty()) {
       applySlice();
     }
     if (!waiting.isEmpty()) {
-      long restedAtMillis = clock.nowMillis();
-      clock.schedule(1, () -> session.guard(() -> goOnAfter(clock.nowMillis() - restedAtMillis)));
+      long pausedAtMillis = clock.nowMillis();
+      clock.schedule(
+          1, () -> connection.guard(() -> resumeAfter(clock.nowMillis() - pausedAtMillis)));
     }
   }
 
-  /// A slice for each turn of a thread whose turns are long would starve the download.
-  private void goOnAfter(long delayMillis) {
+  /// If the thread is so busy that a 1 ms pause took over 20 ms, one slice for each pause would
+  /// starve the download, so the rest is applied at once.
+  private void resumeAfter(long delayMillis) {
     if (delayMillis > LONG_TURN_MILLIS) {
       finish();
     } else {
-      goOn();
+      applyNextSlice();
     }
   }
 
   private void applySlice() {
     byte[] batch = waiting.element();
-    if (rest.isEmpty()) {
+    if (unapplied.isEmpty()) {
       askForMore();
-      rest = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
+      unapplied = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
     }
-    if (localStory.rebaseIfForked(rest)) {
+    if (localStory.rebaseIfForked(unapplied)) {
       return;
     }
-    List<Edit> slice = rest.subList(0, Math.min(rest.size(), SLICE_EDITS));
-    rest = slice.size() == rest.size() ? List.of() : rest.subList(slice.size(), rest.size());
-    if (rest.isEmpty()) {
+    List<Edit> slice = unapplied.subList(0, Math.min(unapplied.size(), SLICE_EDITS));
+    unapplied =
+        slice.size() == unapplied.size()
+            ? List.of()
+            : unapplied.subList(slice.size(), unapplied.size());
+    if (unapplied.isEmpty()) {
       waiting.remove();
     }
     localStory.stored().recordPage(batch);
@@ -111,6 +116,6 @@ final class Download {
 
   /// Before a chunk is applied, so that the next one travels meanwhile.
   private void askForMore() {
-    session.askToCatchUp(new Request.More(subscriptionId));
+    connection.askToCatchUp(new Request.More(subscriptionId));
   }
 }

@@ -5,7 +5,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.laptop.store.FolderIndex;
 import org.quillhouse.sync.laptop.store.Storage;
 
-/// What all the copies on one laptop share.
+/// What all the [LocalStory]s on one laptop share.
 record LaptopContext(
     LaptopSettings settings,
     Clock clock,

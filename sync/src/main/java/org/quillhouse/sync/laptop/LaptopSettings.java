@@ -11,7 +11,7 @@ import org.quillhouse.sync.protocol.Protocol;
 /// @param only whether to keep to `servers`, and not go on to the nodes that they tell of
 /// @param offline whether to stay unconnected until [LaptopMachine#online]
 /// @param looseBytes a story's file is not compacted before it holds this much that would shrink
-/// @param offerWeight the most for one offer
+/// @param offerWeight the most that the edits of one offer may weigh
 public record LaptopSettings(
     String user,
     String token,

@@ -23,13 +23,13 @@ import org.quillhouse.text.order.ChangeListener;
 /// This is where the user's edits, the node's and the disk's answers meet. It outlives its
 /// [Subscription]s, and so does its author: see [CurrentAuthor].
 final class LocalStory {
-  /// What a copy needs from its laptop.
+  /// What a story needs from its laptop.
   interface Owner {
-    /// The copy may now be ready to be opened, or to leave memory.
+    /// The story may now be ready to be opened, or to leave memory.
     void onChange(LocalStory localStory);
 
-    /// It has something to send, and no link.
-    void onLinkWanted(LocalStory localStory);
+    /// The story has something to send, and no subscription.
+    void onSubscriptionWanted(LocalStory localStory);
 
     /// Throws a [LaptopException] if the laptop takes no edits.
     void checkWorking();
@@ -148,14 +148,14 @@ final class LocalStory {
     if (subscription != null) {
       subscription.offerSoon(parts.getFirst().author(), parts.getFirst().number());
     } else {
-      owner.onLinkWanted(this);
+      owner.onSubscriptionWanted(this);
     }
     context.folderIndex().markUnsaved(story);
     return stored.recordTyped(parts);
   }
 
-  void subscribe(NodeConnection session) {
-    subscription = new Subscription(context, session, this);
+  void subscribe(NodeConnection connection) {
+    subscription = new Subscription(context, connection, this);
     if (presenceBytes != null) {
       subscription.announce(presenceBytes);
     }
@@ -190,7 +190,8 @@ final class LocalStory {
   }
 
   /// Says whether saved `edits` have other content than this laptop's own under the same ids. Then
-  /// they must not be applied: the link has been replaced, and the next one will bring them again.
+  /// they must not be applied: the subscription has been replaced, and the next one will bring them
+  /// again.
   boolean rebaseIfForked(List<Edit> edits) {
     Id fork = stored.findFork(edits);
     return fork != null && rebase(fork);
@@ -203,14 +204,14 @@ final class LocalStory {
         || !unsavedEdits.isUnacknowledged(step.author(), step.number(), step.number() + 1)) {
       return false;
     }
-    NodeConnection session = subscription.session();
+    NodeConnection connection = subscription.connection();
     unsubscribe(true);
     CurrentAuthor current = owner.authorOf(story);
     current.giveUp();
     Author author = current.forNextEdit(stored::stepsOf);
     stored.rebase(step, author, this::offerNow);
     current.onMade(stored.stepsOf(author));
-    subscribe(session);
+    subscribe(connection);
     return true;
   }
 
@@ -243,7 +244,7 @@ final class LocalStory {
     settle();
   }
 
-  /// Quicker than [#apply], for a copy that nobody watches.
+  /// Quicker than [#apply], for a story that nobody watches.
   void applyPage(byte[] batch) {
     if (unsavedEdits.unsavedCount() > 0
         && rebaseIfForked(Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT))) {
@@ -272,18 +273,18 @@ final class LocalStory {
   private boolean applyWhole(List<Edit> parts) {
     Replica replica = stored.replica();
     StoryWatcher listener = watcher;
-    ChangeCoalescer joiner =
+    ChangeCoalescer coalescer =
         listener != null && !parts.isEmpty() && parts.getFirst().transactionSteps() > 0
             ? new ChangeCoalescer(listener)
             : null;
-    ChangeListener changes = joiner != null ? joiner : listener;
+    ChangeListener changes = coalescer != null ? coalescer : listener;
     boolean changed = false;
     for (int i = 0; i < parts.size(); i++) {
       prefetch(parts, i);
       Edit edit = parts.get(i);
       ApplyResult result = changes == null ? replica.apply(edit) : replica.apply(edit, changes);
-      if (joiner != null && i == parts.size() - 1) {
-        joiner.finish();
+      if (coalescer != null && i == parts.size() - 1) {
+        coalescer.finish();
       }
       if (result instanceof ApplyResult.Applied(Edit part)) {
         changed |= !(part instanceof Edit.SignOff || part instanceof Edit.Annotation);

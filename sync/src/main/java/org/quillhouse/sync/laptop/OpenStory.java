@@ -81,12 +81,12 @@ public final class OpenStory {
     return open().isLive();
   }
 
-  /// Why this copy will never be live again, if the story has been archived.
+  /// Why this replica will never be live again, if the story has been archived.
   public Optional<String> whyClosed() {
     return Optional.ofNullable(open().whyClosed());
   }
 
-  /// A time of day since which this copy has had the same text and fields.
+  /// A time of day since which this replica has had the same text and fields.
   public long unchangedSinceMillis() {
     return open().unchangedSinceMillis();
   }
@@ -99,7 +99,7 @@ public final class OpenStory {
   /// Tells the others where the user is, and asks to hear where they are.
   public void here(byte[] presenceBytes) {
     if (presenceBytes.length == 0 || presenceBytes.length > Protocol.MAX_PRESENCE_BYTES) {
-      throw new IllegalArgumentException("whereabouts are 1 to 400 bytes");
+      throw new IllegalArgumentException("presence must be 1 to 400 bytes");
     }
     open().here(presenceBytes.clone());
   }

@@ -15,10 +15,10 @@ public interface StoryWatcher extends ChangeListener {
     changed(at, deleted, inserted);
   }
 
-  /// Who made the changes being reported. It may have changed a field, or nothing.
+  /// Gives each edit that was applied, and so its author. It may have changed a field, or nothing.
   default void onApplied(Edit edit) {}
 
-  /// The copy has caught up with a node. Those who were present before are told of anew.
+  /// The replica has caught up with a node. Users who were present before are reported again.
   default void onLive() {}
 
   /// Who has come, moved or gone, once [OpenStory#here] has been called.

@@ -21,7 +21,9 @@ import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
-/// One story on one connection: what has been offered to this node, and what it has answered.
+/// A laptop's subscription to one story on one connection. It catches the replica up, applies the
+/// saved edits that the node streams, and offers the laptop's own (R8). It records what has been
+/// offered to this node, and what it has answered.
 ///
 /// Offers are cut from the replica's history when the window has room, so nothing queues here, and
 /// all of this may be thrown away with the connection.
@@ -30,7 +32,7 @@ final class Subscription implements NodeConnection.Stream {
   /// A catch-up may wait behind hundreds of others.
   private static final long CATCH_UP_MILLIS = 3_000;
 
-  /// A node repeats Elsewhere each second for as long as it means it.
+  /// A node repeats Elsewhere each second while it cannot reach a quorum.
   private static final long ELSEWHERE_MILLIS = 1_500;
 
   /// After this many refusals in a row, about five seconds' worth, another node gets a try.
@@ -48,7 +50,7 @@ final class Subscription implements NodeConnection.Stream {
 
   private final LaptopContext context;
   private final Clock clock;
-  private final NodeConnection session;
+  private final NodeConnection connection;
   private final LocalStory localStory;
   private final History history;
   private final int number;
@@ -58,12 +60,12 @@ final class Subscription implements NodeConnection.Stream {
 
   // These four maps are only ever looked up or sorted, so their order does not matter.
   /// How far the user's authors were believed to be saved at opening.
-  private final Map<Author, Integer> believed = new HashMap<>();
+  private final Map<Author, Integer> believedSaved = new HashMap<>();
 
-  /// How far this node has said that they are.
+  /// How far this node has acknowledged them as saved.
   private final Map<Author, Integer> acknowledged = new HashMap<>();
 
-  /// The authors that this link sends, and how far it has.
+  /// The authors that this subscription sends, and how many steps of each it has sent.
   private final Map<Author, Integer> offered = new HashMap<>();
 
   /// Where each author's latest transaction of several edits ends.
@@ -85,19 +87,21 @@ final class Subscription implements NodeConnection.Stream {
   private boolean offerScheduled;
   private boolean ended;
 
-  Subscription(LaptopContext context, NodeConnection session, LocalStory localStory) {
+  Subscription(LaptopContext context, NodeConnection connection, LocalStory localStory) {
     this.context = context;
-    this.session = session;
+    this.connection = connection;
     this.localStory = localStory;
     clock = context.clock();
     history = localStory.stored().replica().history();
-    number = session.add(this);
-    download = new Download(clock, session, number, localStory);
+    number = connection.add(this);
+    download = new Download(clock, connection, number, localStory);
     progressAtMillis = clock.nowMillis();
     catchUpAtMillis = progressAtMillis;
-    history.authorsOf(context.settings().user()).forEach(a -> believed.put(a, history.count(a)));
+    history
+        .authorsOf(context.settings().user())
+        .forEach(a -> believedSaved.put(a, history.count(a)));
     offered.putAll(localStory.stored().unsavedEdits().firstUnacknowledged());
-    believed.putAll(offered);
+    believedSaved.putAll(offered);
     // A download that broke off inside a transaction goes on from there.
     var has =
         new HashMap<>(history.version().union(localStory.stored().assembler().reach()).counts());
@@ -105,7 +109,7 @@ final class Subscription implements NodeConnection.Stream {
     has.putAll(offered);
     Version told =
         Version.of(has).within(Protocol.MAX_OPEN_VERSION_BYTES, context.settings().user());
-    session.askToCatchUp(new Request.Open(number, localStory.story(), told));
+    connection.askToCatchUp(new Request.Open(number, localStory.story(), told));
     offer();
   }
 
@@ -114,8 +118,8 @@ final class Subscription implements NodeConnection.Stream {
     return number;
   }
 
-  NodeConnection session() {
-    return session;
+  NodeConnection connection() {
+    return connection;
   }
 
   @Override
@@ -144,7 +148,7 @@ final class Subscription implements NodeConnection.Stream {
       return NOT_WAITING;
     }
     if (clock.nowMillis() < elsewhereUntilMillis || refusals >= MAX_REFUSALS) {
-      return session.welcomedAtMillis();
+      return connection.welcomedAtMillis();
     }
     long since = isLive() ? NOT_WAITING : catchUpAtMillis + CATCH_UP_MILLIS;
     return inFlight.isEmpty()
@@ -155,14 +159,14 @@ final class Subscription implements NodeConnection.Stream {
   void end(boolean tellNode) {
     ended = true;
     download.abandon();
-    session.remove(number);
+    connection.remove(number);
     if (tellNode) {
-      session.send(new Request.Close(number));
+      connection.send(new Request.Close(number));
     }
   }
 
   void announce(byte[] presenceBytes) {
-    session.send(new Request.Here(number, presenceBytes));
+    connection.send(new Request.Here(number, presenceBytes));
   }
 
   /// Offers `author`'s new steps, together with any more that are made in this turn.
@@ -179,7 +183,7 @@ final class Subscription implements NodeConnection.Stream {
     refused = false;
     forgetOffers();
     offered.replaceAll((author, _) ->
-        Math.max(acknowledged(author), isLive() ? 0 : believed.getOrDefault(author, 0)));
+        Math.max(acknowledged(author), isLive() ? 0 : believedSaved.getOrDefault(author, 0)));
     offer();
   }
 
@@ -229,15 +233,15 @@ final class Subscription implements NodeConnection.Stream {
           localStory.rebase(new Id(new Author(context.settings().user(), nonce), step));
       case Reply.Reopen _ -> {
         localStory.unsubscribe(false);
-        localStory.subscribe(session);
+        localStory.subscribe(connection);
       }
       case Reply.Elsewhere _ -> {
         elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
-        session.failover().reviewBy(clock.nowMillis());
+        connection.failover().reviewBy(clock.nowMillis());
       }
       case Reply.SignedOff _ -> {}
       case Reply.Archived archived -> onArchived(archived);
-      case Reply.Nearer(_, String node) -> session.onNearer(node);
+      case Reply.Nearer(_, String node) -> connection.onNearer(node);
       case Reply.Presences(_, var presences) -> localStory.onPresences(presences);
       case Reply.Report _,
           Reply.Durable _,
@@ -264,18 +268,18 @@ final class Subscription implements NodeConnection.Stream {
     boolean isPart = last.end() < transactionEnds.getOrDefault(last.author(), 0);
     boolean opens = isPart && first.needsSequel();
     if (opens) {
-      session.send(new Request.Upload(number, fingerprintOfTransaction(first)));
+      connection.send(new Request.Upload(number, fingerprintOfTransaction(first)));
     }
-    int bytes = session.send(new Request.Offer(number, standalone, batch));
+    int bytes = connection.send(new Request.Offer(number, standalone, batch));
     inFlightWeight += weight;
     inFlightBytes += bytes;
     long now = clock.nowMillis();
-    long dueAtMillis = now + session.uploadMillis();
+    long dueAtMillis = now + connection.uploadMillis();
     inFlight.add(new Offer(Version.EMPTY.with(edits), weight, bytes, now, dueAtMillis, isPart));
     if (opens) {
       opening = inFlight.getLast();
     }
-    session.failover().reviewBy(dueAtMillis + session.failover().timeoutMillis());
+    connection.failover().reviewBy(dueAtMillis + connection.failover().timeoutMillis());
   }
 
   private long fingerprintOfTransaction(Edit first) {
@@ -300,7 +304,7 @@ final class Subscription implements NodeConnection.Stream {
     while (!inFlight.isEmpty() && isAcknowledged(inFlight.getFirst())) {
       Offer offer = inFlight.removeFirst();
       if (isLive() && inFlightWeight < BULK_WEIGHT) {
-        session.sample(now - offer.sentAtMillis());
+        connection.sample(now - offer.sentAtMillis());
       }
       onAnswered(offer);
       progressAtMillis = inFlight.isEmpty() ? now : Math.max(progressAtMillis, now);
@@ -308,7 +312,7 @@ final class Subscription implements NodeConnection.Stream {
       elsewhereUntilMillis = Long.MIN_VALUE;
     }
     offer();
-    session.failover().onProgress();
+    connection.failover().onProgress();
     localStory.settle();
   }
 
@@ -338,9 +342,9 @@ final class Subscription implements NodeConnection.Stream {
     }
     progressAtMillis = Math.max(progressAtMillis, now + receipt.graceMillis());
     refusals = count < end ? 0 : refusals;
-    session.onReceipt(count < end);
+    connection.onReceipt(count < end);
     offer();
-    session.failover().onProgress();
+    connection.failover().onProgress();
   }
 
   private void onAnswered(Offer offer) {
@@ -363,12 +367,12 @@ final class Subscription implements NodeConnection.Stream {
     }
     elsewhereUntilMillis = Long.MIN_VALUE;
     // R8: whatever of this user's the cluster lacks is sent, even if it was once acknowledged.
-    believed.entrySet().removeIf(entry -> entry.getValue() <= acknowledged(entry.getKey()));
-    if (!believed.isEmpty()) {
-      offered.putAll(believed);
+    believedSaved.entrySet().removeIf(entry -> entry.getValue() <= acknowledged(entry.getKey()));
+    if (!believedSaved.isEmpty()) {
+      offered.putAll(believedSaved);
       offerAgain();
     }
-    session.failover().onProgress();
+    connection.failover().onProgress();
     localStory.onLive(download.bytes());
   }
 
@@ -379,7 +383,7 @@ final class Subscription implements NodeConnection.Stream {
     localStory.settle();
   }
 
-  /// The node is not asked, since it may have ended the link.
+  /// The node is not asked, since it may have ended the subscription.
   private void refuseUnsaved(Reply.Archived notice) {
     if (localStory.hasEditsToSend()) {
       onRefused(false, describe(notice));

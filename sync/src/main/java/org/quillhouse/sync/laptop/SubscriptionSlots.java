@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
 
-/// Gives each copy a link on the current connection.
+/// Gives each story in memory a [Subscription] on the current connection.
 ///
-/// A connection carries only so many. A robot with more stories than that is still served: those
-/// without a link take turns with those that are idle, so each is at most a few seconds old.
+/// A connection carries at most 1,024. A robot with more stories than that is still served: every
+/// 500 ms, up to 256 that have no subscription swap with idle ones, so each is at most a few
+/// seconds old. A story that has edits to send, or is being opened, swaps at once.
 final class SubscriptionSlots {
   private static final long TURN_MILLIS = 500;
   private static final int SWAPS_PER_TURN = 256;
@@ -24,12 +25,12 @@ final class SubscriptionSlots {
   private final SequencedSet<LocalStory> subscribed = new LinkedHashSet<>();
   private final SequencedSet<LocalStory> queued = new LinkedHashSet<>();
 
-  private @Nullable NodeConnection session;
+  private @Nullable NodeConnection connection;
   private boolean turnScheduled;
-  private boolean hurrying;
+  private boolean urgentSwapScheduled;
 
   /// @param localStories a view of all that are in memory
-  /// @param isAwaited whether somebody is waiting for a copy to open
+  /// @param isAwaited whether somebody is waiting for a story to open
   SubscriptionSlots(
       Clock clock, Collection<LocalStory> localStories, Predicate<LocalStory> isAwaited) {
     this.clock = clock;
@@ -42,7 +43,7 @@ final class SubscriptionSlots {
     subscribed.forEach(localStory -> localStory.unsubscribe(false));
     subscribed.clear();
     queued.clear();
-    session = next;
+    connection = next;
     localStories.stream()
         .filter(LocalStory::isLoaded)
         .sorted(Comparator.comparing(localStory -> !isUrgent(localStory)))
@@ -50,15 +51,15 @@ final class SubscriptionSlots {
   }
 
   void subscribe(LocalStory localStory) {
-    if (session == null) {
+    if (connection == null) {
       return;
     }
-    if (session.isFull()) {
+    if (connection.isFull()) {
       queued.add(localStory);
-      hurry();
+      swapInUrgent();
     } else {
       subscribed.add(localStory);
-      localStory.subscribe(session);
+      localStory.subscribe(connection);
     }
   }
 
@@ -71,14 +72,14 @@ final class SubscriptionSlots {
     }
   }
 
-  /// A copy without a link may have become urgent.
-  void hurry() {
-    if (!queued.isEmpty() && !hurrying) {
-      hurrying = true;
+  /// A story without a subscription may now have edits to send, or a user waiting for it.
+  void swapInUrgent() {
+    if (!queued.isEmpty() && !urgentSwapScheduled) {
+      urgentSwapScheduled = true;
       clock.schedule(
           0,
           () -> {
-            hurrying = false;
+            urgentSwapScheduled = false;
             swap(this::isUrgent);
           });
     }

@@ -1,3 +1,7 @@
-/// A laptop as a single-threaded state machine: its copies of stories, its disk and its way to the
-/// cluster (R8, R9). [LaptopMachine] is the way in.
+/// The client's half of the protocol, as a single-threaded state machine (R8, R9).
+///
+/// Start at [LaptopMachine]. An edit goes from [OpenStory] to [LocalStory], which has the `store`
+/// package fsync it, and a [Subscription] offer it to a node until it is saved.
+///
+/// Tests: `LaptopKeepsEditsTest`, `LargeEditTest`, `LaptopFailsOverTest`, and the simulator.
 package org.quillhouse.sync.laptop;

@@ -2,10 +2,11 @@ package org.quillhouse.sync.protocol;
 
 import java.util.Comparator;
 
-/// How far a node's disk has got. Peers remember it, and so notice a disk that has gone back (R11).
+/// How far a node's disk has got. Peers remember it, and so notice a disk that was rolled back
+/// (R11).
 ///
 /// @param incarnation rises with each start of the node
-/// @param writes the durable writes of stories in that run
+/// @param writes the durable writes of stories in that incarnation
 public record DiskProgress(long incarnation, long writes) implements Comparable<DiskProgress> {
   public static final DiskProgress NONE = new DiskProgress(0, 0);
 

@@ -16,11 +16,10 @@ public final class Protocol {
   /// The largest message from a node.
   public static final int MAX_NODE_MESSAGE_BYTES = 16 << 20;
 
-  /// What a sender asks of its history for one offer, so that no offer holds up other people's
-  /// keys.
+  /// The most that one offer's edits weigh, so that no offer delays other people's keystrokes.
   public static final int OFFER_WEIGHT = 16 << 10;
 
-  /// How much a laptop may have offered on one link and not yet seen acknowledged.
+  /// How much a laptop may have offered on one subscription and not yet seen acknowledged.
   public static final int WINDOW_WEIGHT = 256 << 10;
 
   /// A node that takes an offer in slices is not late with the next until this much has passed.

@@ -9,7 +9,7 @@ import org.quillhouse.text.history.Version;
 
 /// What the node that was dialled says. A field named `placement` is a [Placement#fingerprint].
 public sealed interface Reply {
-  /// A reply about one open story. One for a link that has been closed is ignored.
+  /// A reply about one open story. One for a subscription that has been closed is ignored.
   sealed interface OnSubscription extends Reply {
     int subscriptionId();
   }
@@ -17,6 +17,7 @@ public sealed interface Reply {
   /// A reply that a laptop never gets.
   sealed interface ToNode extends Reply {}
 
+  /// Answers a [Request.Hello] whose token is good.
   record Welcome(String node, String user, UserRole role, List<Member> members) implements Reply {}
 
   /// The members are no longer those that the laptop was last told.
@@ -28,7 +29,7 @@ public sealed interface Reply {
   /// Answers a [Request.Ping]. With id 0 it answers nothing, and only shows that the node is alive.
   record Pong(long id) implements Reply {}
 
-  /// Where a laptop had best go if this node fails it.
+  /// The story's homes, which a laptop prefers if it has to leave this node.
   record Homes(int subscriptionId, List<String> names) implements OnSubscription {}
 
   /// Saved edits that the asker lacked, as a standalone batch. Each is answered with
@@ -48,6 +49,7 @@ public sealed interface Reply {
   /// The acknowledgement: how far authors of the laptop's own user are saved.
   record Saved(int subscriptionId, List<Ack> acks) implements OnSubscription {}
 
+  /// The first `count` steps of the user's author with this `nonce` are saved.
   record Ack(long nonce, int count) {}
 
   /// The node has an author's steps up to `count`, as parts of a transaction that is too large for
@@ -60,10 +62,11 @@ public sealed interface Reply {
   /// Some offered edits were not taken. The sender still has them.
   record Refused(int subscriptionId, boolean retryable, String reason) implements OnSubscription {}
 
-  /// The node has closed the link, and the asker should open another.
+  /// The node has closed the subscription, and the asker should open another.
   record Reopen(int subscriptionId) implements OnSubscription {}
 
-  /// The node cannot reach two homes of the story. The link stays, but another node may do better.
+  /// The node cannot reach two homes of the story. The subscription stays, but another node may do
+  /// better.
   record Elsewhere(int subscriptionId) implements OnSubscription {}
 
   /// The story's sign-offs have changed. It is only a hint: HTTP says what they are.
@@ -73,7 +76,7 @@ public sealed interface Reply {
   record Nearer(int subscriptionId, String node) implements OnSubscription {}
 
   /// An operator has archived the story, and it takes no more edits. Unless it is `readable`, as it
-  /// is to admins, the link is gone.
+  /// is to admins, the subscription is gone.
   record Archived(int subscriptionId, String successor, boolean readable)
       implements OnSubscription {}
 
@@ -93,16 +96,18 @@ public sealed interface Reply {
   /// Answers a node's [Request.Ping], unless this node's disk is stuck.
   record Heartbeat(DiskProgress progress) implements ToNode {}
 
+  /// Passes on placements (R13).
   record Moved(List<Placement> placements) implements ToNode {}
 
-  /// The sender's disk says that `node` has started this run (R15). It goes to every node, `node`
-  /// included, ahead of any reply that may rest on what the new run has done.
+  /// The sender's disk says that `node` has started this incarnation (R15). It goes to every node,
+  /// `node` included, ahead of any reply that may depend on what the new incarnation has done.
   record Started(String node, long incarnation) implements ToNode {}
 
-  /// All that this node has saved or has on its disk of a story, and what its word is worth.
+  /// All that this node has saved or has on its disk of a story, and whether that counts towards a
+  /// read quorum (R10).
   ///
-  /// @param probe the latest [Request.Probe] on the link. A report is also sent unasked when the
-  ///   node starts or stops vouching.
+  /// @param probe the latest [Request.Probe] on the subscription. A report is also sent unasked
+  ///   when the node comes into sync or falls out of it.
   /// @param laptops how many have the story open on this node
   /// @param unsaved the authors that it has further on its disk than it knows to be saved
   /// @param disputed the same, for authors whose edits may never be saved
@@ -120,26 +125,29 @@ public sealed interface Reply {
       List<Vote> pledged)
       implements OnSubscription, ToNode {}
 
-  /// A vouching home's word that its disk has these authors' edits (R5).
+  /// The votes or pledges of a home that is in sync: its disk has these authors' edits (R5).
   ///
-  /// @param pledged whether it will give them up for none but saved ones, or only votes for them
+  /// @param pledged true for pledges, which it gives up only for saved steps; false for votes
   record Durable(int subscriptionId, long placement, boolean pledged, List<Vote> votes)
       implements OnSubscription, ToNode {}
 
-  /// A vouching home's answer to [Request.Quarantine]: it has `count` steps of the author, all
+  /// Answers a [Request.Quarantine]: this home is in sync, has `count` steps of the author, all
   /// saved, and will vote for no more.
   record Quarantined(int subscriptionId, Author author, int count)
       implements OnSubscription, ToNode {}
 
+  /// The first `count` steps of `author`, and their checksum.
   record Vote(Author author, int count, long checksum) {}
 
-  /// This node has other content than was offered for the step `number` of `author`, or bars it.
+  /// This node has other content than was offered for the step `number` of `author`, or has
+  /// quarantined the author.
   record Differs(int subscriptionId, Author author, int number) implements OnSubscription, ToNode {}
 
   /// The steps of `author` from `number` on do not fit in their user's share of the story.
   record OverLimit(int subscriptionId, Author author, int number, String reason)
       implements OnSubscription, ToNode {}
 
+  /// Answers a [Request.Compare] (R12).
   record Summaries(List<Summary> shards) implements ToNode {}
 
   /// How one shard stands.
@@ -147,10 +155,11 @@ public sealed interface Reply {
   /// @param buckets the digest of each bucket, or none if the whole shard matches the asker's
   record Summary(int shard, long placement, Completeness completeness, List<Long> buckets) {}
 
+  /// Answers a [Request.ListBucket] with the digest of each story in the bucket (R12).
   record Listing(int shard, int bucket, List<StoryDigest> stories) implements ToNode {}
 
   record StoryDigest(String story, long digest) {}
 
-  /// This fit home has on its disk all that the asker has of the shard.
+  /// This complete home has on its disk all that the asker has of the shard.
   record Holds(int shard, long placement) implements ToNode {}
 }

@@ -50,14 +50,15 @@ import org.quillhouse.text.history.Version;
 
 /// The bytes of a [Reply]: one for its kind, then its fields in the order of its record.
 public final class ReplyCodec {
-  /// By their numbers. A wire token is never welcomed.
+  /// The roles in the order of their encoding. A `WIRE` token is never welcomed, so it has none.
   private static final UserRole[] WELCOME_ROLES = {
     UserRole.READER, UserRole.REPORTER, UserRole.EDITOR, UserRole.ADMIN
   };
 
   private ReplyCodec() {}
 
-  /// The bytes of a reply that was encoded for link 0, for another link.
+  /// Readdresses a reply that was encoded for subscription 0, so that a broadcast is encoded only
+  /// once.
   public static byte[] forSubscription(int subscriptionId, byte[] reply) {
     var out = new ByteWriter();
     begin(out, reply[0], subscriptionId);

@@ -7,8 +7,8 @@ import org.quillhouse.text.history.Version;
 
 /// What the side that dialled says: a laptop to a node, or a node to a node.
 public sealed interface Request {
-  /// A request about one open story. The asker numbers its links, and never reuses a number on a
-  /// connection.
+  /// A request about one open story. The asker numbers its subscriptions, and never reuses a number
+  /// on a connection.
   sealed interface OnSubscription extends Request {
     int subscriptionId();
   }
@@ -31,13 +31,13 @@ public sealed interface Request {
 
   /// A laptop's edits, to be saved.
   ///
-  /// @param standalone whether `batch` names its own authors, or adds to the link's table
+  /// @param standalone whether `batch` names its own authors, or adds to the subscription's table
   record Offer(int subscriptionId, boolean standalone, byte[] batch) implements OnSubscription {}
 
   /// Comes before the first of the offers that a large transaction takes.
   ///
   /// @param fingerprint of all of it, made in any way that the laptop keeps to. An unfinished
-  ///   upload is taken up only with the same one, since its parts are then not sent again to be
+  ///   upload is resumed only with the same one, since its parts are then not sent again to be
   ///   compared.
   record Upload(int subscriptionId, long fingerprint) implements OnSubscription {}
 
@@ -70,11 +70,12 @@ public sealed interface Request {
 
   /// Asks for a [Reply.Report].
   ///
-  /// @param urgent whether a person is waiting, so that a home that does not vouch for the story
-  ///   yet should catch up on it before the rest of its shard
+  /// @param urgent whether a person is waiting, so that a home that is not yet in sync for the
+  ///   story should catch up on it before the rest of its shard
   record Probe(int subscriptionId, long id, boolean urgent) implements OnSubscription, FromNode {}
 
-  /// Says whether anybody is waiting at the asker. Until it says so, votes and edits may come late.
+  /// Says whether a user is waiting at the asker. Until one is, the receiver may defer votes and
+  /// edits to its next heartbeat.
   record Pace(int subscriptionId, boolean awaited) implements OnSubscription, FromNode {}
 
   /// A guest says that `user`, whose edits it is about to offer, has an editor's token.

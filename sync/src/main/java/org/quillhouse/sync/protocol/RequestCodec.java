@@ -88,9 +88,9 @@ public final class RequestCodec {
         out.writeVarint(id);
         out.writeBoolean(urgent);
       }
-      case Pace(int subscriptionId, boolean hurried) -> {
+      case Pace(int subscriptionId, boolean awaited) -> {
         begin(out, 38, subscriptionId);
-        out.writeBoolean(hurried);
+        out.writeBoolean(awaited);
       }
       case Editor(int subscriptionId, String user) -> {
         begin(out, 49, subscriptionId);

@@ -7,6 +7,7 @@ import java.util.Locale;
 /// `docs/node.md` says what each counts.
 public enum Limit {
   CONNECTIONS("this user has too many connections to this node"),
+  /// Subscriptions. The name is a key in the configuration and the metrics.
   LINKS("this user has too many stories open on this node"),
   STORY_BYTES("this user's open stories take too much of this node's memory"),
   KEPT_BYTES("this user is opening too much at once"),

@@ -138,7 +138,7 @@ class LaptopFailsOverTest {
   }
 
   @Test
-  void oneStrayMessageAfterACutDoesNotBuyANodeItsWholePatienceAgain() {
+  void oneStrayMessageAfterACutDoesNotRestartTheTimeout() {
     getUsedToABusyCluster();
 
     fixture.pass(3_000);
@@ -161,7 +161,7 @@ class LaptopFailsOverTest {
   }
 
   @Test
-  void aBigMessageOnAThinLineIsNotSilence() {
+  void aBigMessageOnASlowNetworkIsNotSilence() {
     story.insert(0, "Hello");
     for (int packets = 0; packets < 300; packets++) {
       fixture.pass(12);
@@ -172,7 +172,7 @@ class LaptopFailsOverTest {
   }
 
   @Test
-  void aSlowLineTeachesItPatience() {
+  void aSlowNetworkLengthensItsTimeout() {
     for (int keys = 0; keys < 20; keys++) {
       story.insert(0, "x");
       fixture.pass(320);
@@ -283,7 +283,7 @@ class LaptopFailsOverTest {
     assertThat(fixture.calls).hasSize(1);
   }
 
-  /// Three saves take 1.2 s each, which makes the laptop as patient as it gets.
+  /// Three saves take 1.2 s each, which raises the laptop's timeout to its maximum.
   private void getUsedToABusyCluster() {
     for (int i = 0; i < 3; i++) {
       story.insert(0, "x");

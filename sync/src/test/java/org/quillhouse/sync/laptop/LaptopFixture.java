@@ -28,8 +28,8 @@ import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 
-/// Ana's laptop, with a clock, a disk and six nodes whose every word the test decides. The
-/// simulator runs it against real nodes; this is for holding one moment still.
+/// Ana's laptop, with a clock, a disk and six nodes whose every message the test decides. The
+/// simulator runs it against real nodes; this fixture is for testing one exact order of events.
 final class LaptopFixture implements Clock, Storage, LaptopListener {
   /// The first letter is the rack.
   static final List<Member> MEMBERS =

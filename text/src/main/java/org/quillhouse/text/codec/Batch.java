@@ -8,7 +8,7 @@ import java.util.zip.Deflater;
 import java.util.zip.Inflater;
 import org.quillhouse.text.edit.Edit;
 
-/// A list of edits as bytes, on the wire and on disk. `docs/encoding.md` is the specification.
+/// A list of edits as bytes, on the network and on disk. `docs/encoding.md` is the specification.
 ///
 /// The *row* form is for live typing, where a keystroke takes about seven bytes. The *packed* form
 /// is for pages and snapshots. Decoding gives back exactly the list that was encoded.
@@ -54,7 +54,7 @@ public final class Batch {
     edits.forEach(new EditWriter(columns, new AuthorTable())::write);
     long inflatedBytes = columns.inOrder().stream().mapToLong(ByteWriter::size).sum();
     if (inflatedBytes > INFLATED_BYTES_PER_WEIGHT * weight) {
-      // Mostly long names. A reader would take it for a bomb.
+      // The batch is mostly long user names. A reader would refuse it as a decompression bomb.
       return encode(edits);
     }
     var out = new ByteWriter();
@@ -89,6 +89,7 @@ public final class Batch {
     return edits;
   }
 
+  /// Consumes a batch's edits one at a time, and need not make an object of each.
   public interface Taker {
     /// Takes the edit that `in` has advanced to, and returns its weight.
     int take(EditReader in);
@@ -186,7 +187,7 @@ public final class Batch {
     if (total > (long) BEST_DEFLATE_RATIO * deflated.remaining()) {
       throw new MalformedException("the columns are shorter than stated");
     }
-    // The spare byte shows a stream that runs on, and lets one that does not reach its end.
+    // One spare byte reveals a stream that is too long, and lets a correct one reach its end.
     var inflated = new byte[(int) total + 1];
     try (var inflater = new Inflater(true)) {
       inflater.setInput(deflated);

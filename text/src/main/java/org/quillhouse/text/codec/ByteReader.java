@@ -130,7 +130,8 @@ public final class ByteReader {
     return utf8At(skip(length), length);
   }
 
-  /// It looks ahead as far as the ASCII goes, so a column of it is read only once.
+  /// Whether the next `length` bytes are ASCII. It remembers how far the ASCII goes, so a column is
+  /// scanned only once.
   boolean isAsciiFor(int length) {
     if (length > asciiEnd - at) {
       int to = Math.max(at, asciiEnd);
@@ -178,7 +179,8 @@ public final class ByteReader {
     return text;
   }
 
-  /// One keystroke in most scripts of Asia, for which the JDK's decoder would make three arrays.
+  /// Decodes one three-byte character, which is a keystroke in most Asian scripts. The JDK's
+  /// decoder would allocate three arrays for it.
   private String wideKeyAt(int from) {
     int second = (bytes[from + 1] & 0xFF) ^ 0x80;
     int third = (bytes[from + 2] & 0xFF) ^ 0x80;

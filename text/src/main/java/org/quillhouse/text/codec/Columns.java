@@ -18,7 +18,7 @@ record Columns<T>(
     T sizes,
     T text) {
 
-  /// Calls `next` once for each column, in their order on the wire.
+  /// Calls `next` once for each column, in their order in the encoding.
   static <T> Columns<T> from(Supplier<T> next) {
     return new Columns<>(
         next.get(),

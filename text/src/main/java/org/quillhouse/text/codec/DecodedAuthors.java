@@ -3,16 +3,16 @@ package org.quillhouse.text.codec;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 
-/// Makes an author who is read again and again one object, so that reading allocates nothing, and
-/// comparing is mostly a matter of two addresses.
+/// A process-wide cache of decoded authors, so that decoding a known author allocates nothing, and
+/// most comparisons are by identity.
 ///
-/// It is only a cache of values: a newcomer takes the place of whoever had its slot, and nothing
-/// depends on a hit. Any thread may call it, without a lock, since authors are immutable.
+/// It is direct-mapped: a new author evicts the one in its slot, and nothing depends on a hit. Any
+/// thread may call it, without a lock, since authors are immutable.
 final class DecodedAuthors {
   private static final int SLOTS = 1 << 14;
   private static final @Nullable Author[] BY_NONCE = new Author[SLOTS];
 
-  /// A hint that saves a stranger the visit to whoever has its slot.
+  /// The nonce in each slot, so that a miss does not have to load the author that is there.
   private static final long[] NONCES = new long[SLOTS];
 
   private DecodedAuthors() {}

@@ -23,7 +23,7 @@ public final class EditHeader {
 
   static final int SIZE_ONE = 0x80;
 
-  // The same two bits, in the head of a field.
+  // The same two bits, in the header of a field change.
   static final int ANNOTATION = 0x40;
   static final int PRIVILEGED = 0x80;
 

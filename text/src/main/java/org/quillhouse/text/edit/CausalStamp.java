@@ -10,7 +10,7 @@ import java.util.List;
 /// @param saw the latest bursts of other authors that this one follows, each named by one of its
 ///   steps. The stamped edit is held until they have arrived.
 /// @param transactionSteps how many steps, from the stamped one, are a *transaction*: one action,
-///   which every copy applies whole or not at all. 0 if the stamped step stands alone.
+///   which every replica applies whole or not at all. 0 if the stamped step stands alone.
 public record CausalStamp(long epochSeconds, List<Id> saw, int transactionSteps) {
   public static final int MAX_SAW = 16;
   private static final long MAX_SECONDS = 1L << 40;

@@ -39,7 +39,7 @@ public sealed interface Edit {
     return stamp == null ? 0 : stamp.transactionSteps();
   }
 
-  /// Whether this begins a transaction that goes on in the author's next edits.
+  /// Whether this begins a transaction that continues in the author's next edits, its *sequel*.
   default boolean needsSequel() {
     int steps = transactionSteps();
     return steps > 0 && steps > length();
@@ -118,7 +118,7 @@ public sealed interface Edit {
     }
   }
 
-  /// Turns the characters of `target` into markers, a step each: lowest number first, or highest
+  /// Turns the characters of `target` into tombstones, a step each: lowest number first, or highest
   /// first if `backward`, as backspacing does. A delete of one character is never backward.
   record Delete(
       Author author, int number, @Nullable CausalStamp stamp, IdRange target, boolean backward)

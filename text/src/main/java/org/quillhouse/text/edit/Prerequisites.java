@@ -3,8 +3,8 @@ package org.quillhouse.text.edit;
 import org.jspecify.annotations.Nullable;
 
 /// Rule R3: an edit applies after its author's earlier steps and all that it refers to, and it is
-/// valid if what it takes for characters are characters. Nothing else counts, so all replicas
-/// agree.
+/// valid if every step that it uses as a parent or deletes did insert a character. Nothing else
+/// counts, so all replicas agree.
 public final class Prerequisites {
   private static final ApplyResult DUPLICATE = new ApplyResult.Duplicate();
 

@@ -19,7 +19,7 @@ public final class AuthorLog {
     DELETE_FORWARD,
     DELETE_BACKWARD,
     /// An edit that is not text. Its target step is its place in the history's [NonTextEdits].
-    NOTE
+    NON_TEXT
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -43,7 +43,7 @@ public final class AuthorLog {
   private int[] spans = new int[STRIDE];
   private int spanCount;
 
-  /// What this author's stamps and notes take, which are kept elsewhere.
+  /// What this author's stamps and non-text edits take in memory. They are kept elsewhere.
   private long bytesElsewhere;
 
   AuthorLog(Author author, int index) {

@@ -21,12 +21,14 @@ public final class AuthorLogs {
   private AuthorLog[] byIndex = new AuthorLog[1];
   private int size;
 
-  /// An open hash table, at most half full, of a nonce's hash above the index plus one. It holds no
-  /// references, so a stranger costs one cache miss, and the collector nothing.
+  /// An open hash table, at most half full, whose entries have a nonce's hash in the high half and
+  /// the log's index plus one in the low half. It holds no references, so looking up an unknown
+  /// author costs one cache miss, and the garbage collector has nothing to trace.
   private long[] byNonce = new long[2];
 
-  /// Those who found no slot. A map is still O(log n) when nonces are chosen to collide.
-  private final Map<Author, AuthorLog> crowdedOut = new HashMap<>();
+  /// Authors that found no free slot in `byNonce`. A map is still O(log n) when nonces are chosen
+  /// to collide.
+  private final Map<Author, AuthorLog> overflow = new HashMap<>();
 
   /// Brought up to date only when asked for, and shared by the versions handed out.
   private Author[] sorted = NO_AUTHORS;
@@ -68,7 +70,7 @@ public final class AuthorLogs {
         return byIndex[(int) entry - 1];
       }
     }
-    return crowdedOut.isEmpty() ? null : crowdedOut.get(author);
+    return overflow.isEmpty() ? null : overflow.get(author);
   }
 
   /// The log of an author who must have one.
@@ -138,7 +140,7 @@ public final class AuthorLogs {
       }
     }
     AuthorLog log = byIndex[(int) entry - 1];
-    crowdedOut.put(log.author, log);
+    overflow.put(log.author, log);
   }
 
   private static int hash(Author author) {

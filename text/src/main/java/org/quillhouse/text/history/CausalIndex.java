@@ -30,14 +30,15 @@ public final class CausalIndex {
   /// After this long, an edit in a new place is worth a new time even if nobody else has typed.
   private static final int PAUSE_SECONDS = 3;
 
-  /// A frontier that is too long for a stamp cannot be told exactly, so it is told cheaply.
+  /// How many authors a stamp names if the frontier has more than [CausalStamp#MAX_SAW]. The stamp
+  /// cannot be exact then, so it is kept small.
   private static final int SAW_IN_A_CROWD = 4;
 
   /// A stamp looks for steps that none has named among this many of the newest authors.
   private static final int AUTHORS_SEARCHED = 1024;
 
-  // What is kept for each author: the latest burst, the links of the frontier, and how many steps
-  // stamps have named.
+  // What is kept for each author: the latest burst, its neighbours in the frontier's list, and how
+  // many steps stamps have named.
   private static final int START = 0;
   private static final int LAMPORT = 1;
   private static final int OLDER = 2;
@@ -144,8 +145,8 @@ public final class CausalIndex {
     return continuesLastEdit ? age >= LONGEST_SECONDS : !nothingSince || age >= PAUSE_SECONDS;
   }
 
-  /// A stamp that names `rival`'s latest burst, if there is a rival, then the frontier, and then
-  /// the ends of bursts that were named only in part.
+  /// A stamp that names the latest burst of `rival`, the author whose field value is being
+  /// replaced, if any; then the frontier, and then the ends of bursts that were named only in part.
   public CausalStamp newStamp(Author author, long epochSeconds, @Nullable Author rival) {
     var saw = new ArrayList<Id>(2);
     if (rival != null && !rival.equals(author)) {
@@ -166,8 +167,9 @@ public final class CausalIndex {
     return new CausalStamp(epochSeconds, saw);
   }
 
-  /// A burst leaves the frontier once any of it is named, and may go on. Unless its end is named
-  /// too, the editor's review takes it for unseen. In a crowd that waits until the burst is over.
+  /// A burst leaves the frontier once any of its steps is named, but its author may go on typing.
+  /// Unless its last step is named too, the editor marks the rest as unseen. With many typists,
+  /// that is put off until the burst is over, to keep stamps small.
   private void addUnnamedSteps(List<Id> saw, Author author, long epochSeconds) {
     var recent = new ArrayList<Id>(0);
     int end = Math.min(logs.size(), latestSeconds.length);

@@ -25,7 +25,8 @@ public final class Characters {
   private byte[] last = NONE;
   private int lastWidth = 1;
 
-  /// Until one is, a read need not ask which chunk it is in, a branch that cannot be predicted.
+  /// Whether any chunk takes more than a byte a character. Until one does, reads skip a branch that
+  /// the processor cannot predict.
   private boolean isAnyWide;
 
   Characters() {}
@@ -111,7 +112,7 @@ public final class Characters {
     return fullBytes + last.length;
   }
 
-  /// Whether all of the chunk of `slot` is.
+  /// Whether the chunk that holds `slot` has only Latin-1 characters.
   boolean isLatin1(int slot) {
     return width(slot) == 1;
   }

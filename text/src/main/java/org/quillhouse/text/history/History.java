@@ -24,7 +24,7 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.edit.Side;
 import org.quillhouse.text.history.AuthorLog.Kind;
 
-/// Every edit of one story, without the order of its text. This is all that a server keeps.
+/// Every edit of one story, without the order of its text. This is all that a node keeps.
 ///
 /// Steps are stored in spans (see [AuthorLog]), numbered in the order of their arrival, and a span
 /// refers only to spans that arrived before it. A keystroke that continues its author's last span
@@ -94,8 +94,9 @@ public final class History implements KnownSteps {
   }
 
   /// A hint that about `comingWeight` more is on its way, in the same proportions as what is here.
-  /// Growing each log a quarter at a time would leave four times the story as garbage. It believes
-  /// at most four times what it has, and 0 gives back what was not needed.
+  /// Growing each log a quarter at a time would leave four times the story as garbage. It reserves
+  /// at most four times the present size, since the hint comes from outside. A hint of 0 releases
+  /// what was not used.
   public void expect(long comingWeight) {
     if (comingWeight == 0 && reservedWeight > 0) {
       reservedWeight = 0;
@@ -323,11 +324,11 @@ public final class History implements KnownSteps {
       case Edit.Insert insert -> append(log, insert);
       case Edit.Delete delete -> append(log, delete);
       case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> {
-        open(log, edit, Kind.NOTE, AuthorLog.NOBODY, nonTextEdits.size());
+        open(log, edit, Kind.NON_TEXT, AuthorLog.NOBODY, nonTextEdits.size());
         log.extendWithHoles(1);
         log.countBytesElsewhere(NonTextEdits.bytesToKeep(edit));
         nonTextEdits.add(edit, causalIndex.lamport(log.lastBurst()));
-        grown(log, edit);
+        recordGrowth(log, edit);
       }
     }
   }
@@ -344,14 +345,14 @@ public final class History implements KnownSteps {
       }
     }
     log.extendWithText(insert.text(), insert.length());
-    grown(log, insert);
+    recordGrowth(log, insert);
   }
 
   public void append(AuthorLog log, Edit.Delete delete) {
     IdRange target = delete.target();
     AuthorLog owner = logOf(target.author(), log);
     appendDelete(log, burstOf(log, delete), owner, target.from(), target.to(), delete.backward());
-    grown(log, delete.number(), delete.weight() - Edit.BASE_WEIGHT - Edit.DELETE_WEIGHT);
+    recordGrowth(log, delete.number(), delete.weight() - Edit.BASE_WEIGHT - Edit.DELETE_WEIGHT);
   }
 
   /// Adds steps to `log` that delete `owner`'s from `from` up to `to`.
@@ -377,12 +378,12 @@ public final class History implements KnownSteps {
     return author == likely.author ? likely : logs.of(author);
   }
 
-  private void grown(AuthorLog log, Edit edit) {
-    grown(log, edit.number(), edit.weight() - Edit.BASE_WEIGHT);
+  private void recordGrowth(AuthorLog log, Edit edit) {
+    recordGrowth(log, edit.number(), edit.weight() - Edit.BASE_WEIGHT);
   }
 
   /// @param by leaves out the weight that is counted once for a span, when it opens
-  void grown(AuthorLog log, int countBefore, int by) {
+  void recordGrowth(AuthorLog log, int countBefore, int by) {
     steps += log.count() - countBefore;
     weight += by;
     onGrowth.accept(log, countBefore);
@@ -416,7 +417,7 @@ public final class History implements KnownSteps {
     open(log, kind, targetAuthor, targetStep, burstOf(log, edit));
   }
 
-  /// Opens a new one if `edit` has a stamp.
+  /// The burst that `edit` belongs to, which is opened here if `edit` has a stamp.
   private int burstOf(AuthorLog log, Edit edit) {
     CausalStamp stamp = edit.stamp();
     return stamp == null ? log.lastBurst() : causalIndex.open(log, stamp);
@@ -449,7 +450,7 @@ public final class History implements KnownSteps {
         var target = new IdRange(logs.get(owner).author, lowest, lowest + to - from);
         yield new Edit.Delete(log.author, from, stamp, target, kind == Kind.DELETE_BACKWARD);
       }
-      case NOTE -> nonTextEdits.get(log.targetStep(span));
+      case NON_TEXT -> nonTextEdits.get(log.targetStep(span));
     };
   }
 

@@ -17,17 +17,17 @@ import org.quillhouse.text.edit.Id;
 /// One story's edits that are not text: field changes, sign-offs and annotations, kept whole. Of
 /// two, the later is the one with the higher Lamport time, and then the higher id.
 public final class NonTextEdits {
-  private record Note(Edit edit, int lamport) {}
+  private record TimedEdit(Edit edit, int lamport) {}
 
-  private static final Comparator<Note> EARLIEST_FIRST =
-      Comparator.comparingInt(Note::lamport)
-          .thenComparing(note -> new Id(note.edit().author(), note.edit().number()));
+  private static final Comparator<TimedEdit> EARLIEST_FIRST =
+      Comparator.comparingInt(TimedEdit::lamport)
+          .thenComparing(timed -> new Id(timed.edit().author(), timed.edit().number()));
 
   private static final int OBJECTS_BYTES = 240;
   private static final int SEEN_BYTES = 80;
 
-  private final List<Note> all = new ArrayList<>();
-  private final Map<String, Note> winners = new TreeMap<>();
+  private final List<TimedEdit> all = new ArrayList<>();
+  private final Map<String, TimedEdit> winners = new TreeMap<>();
 
   /// About the memory that keeping `edit` takes. It may be all that keeps the names in it alive.
   static int bytesToKeep(Edit edit) {
@@ -48,26 +48,26 @@ public final class NonTextEdits {
   }
 
   void add(Edit edit, int lamport) {
-    var note = new Note(edit, lamport);
-    all.add(note);
+    var timed = new TimedEdit(edit, lamport);
+    all.add(timed);
     if (edit instanceof Edit.Field field) {
-      winners.merge(field.name(), note, BinaryOperator.maxBy(EARLIEST_FIRST));
+      winners.merge(field.name(), timed, BinaryOperator.maxBy(EARLIEST_FIRST));
     }
   }
 
   Edit.@Nullable Field winner(String name) {
-    Note note = winners.get(name);
-    return note == null ? null : (Edit.Field) note.edit();
+    TimedEdit timed = winners.get(name);
+    return timed == null ? null : (Edit.Field) timed.edit();
   }
 
   SortedMap<String, String> fields() {
     var fields = new TreeMap<String, String>();
-    winners.forEach((name, note) -> fields.put(name, ((Edit.Field) note.edit()).value()));
+    winners.forEach((name, timed) -> fields.put(name, ((Edit.Field) timed.edit()).value()));
     return Collections.unmodifiableSortedMap(fields);
   }
 
   List<Edit> signOffs() {
-    return all.stream().map(Note::edit).filter(Edit.SignOff.class::isInstance).toList();
+    return all.stream().map(TimedEdit::edit).filter(Edit.SignOff.class::isInstance).toList();
   }
 
   List<Edit.Field> fieldChanges() {
@@ -80,11 +80,11 @@ public final class NonTextEdits {
     return () -> fieldChangesAmong(now);
   }
 
-  private static List<Edit.Field> fieldChangesAmong(List<Note> notes) {
-    return notes.stream()
-        .filter(note -> note.edit() instanceof Edit.Field)
+  private static List<Edit.Field> fieldChangesAmong(List<TimedEdit> edits) {
+    return edits.stream()
+        .filter(timed -> timed.edit() instanceof Edit.Field)
         .sorted(EARLIEST_FIRST)
-        .map(note -> (Edit.Field) note.edit())
+        .map(timed -> (Edit.Field) timed.edit())
         .toList();
   }
 }

@@ -15,9 +15,8 @@ import org.quillhouse.text.history.AuthorLog.Kind;
 ///
 /// Nearly all of a typed story's edits are plain: a known author's next ASCII text or delete, at
 /// characters that are here. Those go from the bytes into the logs with no object made, which
-/// halves the cost of opening a story. This class only ever says yes. Any edit that it has a doubt
-/// about is built and goes to `Prerequisites`, which stays the one judge of what is missing or
-/// wrong.
+/// halves the cost of opening a story. This fast path never refuses an edit. Any other edit is
+/// built and goes to `Prerequisites`, which alone decides what is missing or invalid.
 final class PageLoader implements Batch.Taker {
   private final History history;
   private final TransactionAssembler assembler;
@@ -84,7 +83,7 @@ final class PageLoader implements Batch.Taker {
       log.extendWithAscii(text, in.size);
     }
     int weight = (in.stamped ? CausalStamp.weigh(in.sawCount) : 0) + (deletes ? 0 : in.size);
-    history.grown(log, in.number, weight);
+    history.recordGrowth(log, in.number, weight);
     return Edit.BASE_WEIGHT + weight + (deletes ? Edit.DELETE_WEIGHT : 0);
   }
 
@@ -93,7 +92,8 @@ final class PageLoader implements Batch.Taker {
     return in.size <= to && owner.areCharacters(to - in.size, to);
   }
 
-  /// If it has, `saw` is left naming what the stamp does, by the indexes of the logs.
+  /// Whether the stamp suits the fast path. If so, `saw` now holds the steps that it names, with
+  /// authors as the indexes of their logs.
   private boolean hasPlainStamp(EditReader in) {
     if (!CausalStamp.isInRange(in.epochSeconds)
         || in.sawCount > CausalStamp.MAX_SAW

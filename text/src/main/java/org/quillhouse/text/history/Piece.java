@@ -3,11 +3,11 @@ package org.quillhouse.text.history;
 import org.quillhouse.text.edit.Section;
 
 /// A piece of a run, packed in a `long`: consecutive characters of one author that stand together
-/// in the text, each the right child of the one before, and all visible or all markers.
+/// in the text, each the right child of the one before, and all visible or all tombstones.
 ///
-/// A character is named by a *key*: its author's index above its 28-bit slot (see
-/// [CharacterSlots]). A piece never crosses a multiple of 256 slots. That keeps its length to a
-/// byte, and lets `LeafIndex` be a plain array.
+/// A character is named by a *key*: its author's index in the high bits, and its slot in the low 28
+/// (see [CharacterSlots]). A piece never crosses a multiple of 256 slots. That keeps its length to
+/// a byte, and lets `LeafIndex` be a plain array.
 public final class Piece {
   public static final int BLOCK_BITS = 8;
   private static final int BLOCK = 1 << BLOCK_BITS;
@@ -28,7 +28,7 @@ public final class Piece {
     return key >= FIRST_ROOT;
   }
 
-  /// The marker that stands for the root of `section`.
+  /// The tombstone that stands for the root of `section`.
   public static long ofRoot(Section section) {
     return of(root(section), 1, true);
   }
@@ -79,7 +79,7 @@ public final class Piece {
     return (piece & 1) != 0;
   }
 
-  /// The length, or zero for markers, without a branch: leaves are scanned with this.
+  /// The length, or zero for tombstones, without a branch: leaves are scanned with this.
   public static int visible(long piece) {
     return length(piece) & (((int) piece & 1) - 1);
   }

@@ -8,8 +8,8 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.KnownSteps;
 
-/// Stands between saved edits and the history that they are for, and keeps each transaction back
-/// until its last step has come. So a download that breaks off leaves no part of one in the text.
+/// Buffers each saved transaction until its last step has come, and only then lets it be applied.
+/// So a download that breaks off leaves no part of one in the text.
 ///
 /// Several sources may feed it at once, each in an order in which its edits apply, and may repeat
 /// each other. It trusts them, and so has no bound of its own: nodes save no transaction that is

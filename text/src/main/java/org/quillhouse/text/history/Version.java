@@ -20,7 +20,7 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Unicode;
 
-/// For each author, how many steps a replica has, with no gap. Immutable.
+/// A version vector: for each author, how many steps a replica has, with no gap. Immutable.
 ///
 /// Authors are sorted and no count is zero, so equal versions have equal bytes. A look-up costs
 /// O(log authors); everything else is linear.

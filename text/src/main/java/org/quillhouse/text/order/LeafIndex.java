@@ -8,7 +8,7 @@ import org.quillhouse.text.history.Piece;
 ///
 /// Each block of 256 slots has a short sorted list with an entry for each of its pieces. So every
 /// operation is O(1), however often a long paste has been cut, at about six bytes a piece. The
-/// lists lie in a few large arrays, for the reasons that [TreeNodes] do.
+/// lists lie in a few large arrays, to save cache misses and garbage collection, as in [TreeNodes].
 final class LeafIndex {
   private static final int[] NO_BLOCKS = {};
   private static final int NO_LIST = 0;
@@ -19,12 +19,13 @@ final class LeafIndex {
   /// By author and block, the address of its list.
   private int[][] lists = {};
 
-  /// By author, the leaf of slot 0 again. A crowd that floods one gap has little else, and reaching
-  /// each one's list costs two more cache misses.
+  /// By author, a copy of the leaf of slot 0. When thousands of authors each type one character
+  /// into the same gap, nearly every look-up is for slot 0, and this saves two cache misses.
   private int[] firstLeaves = {};
 
-  /// A list takes a power of two ints. The first is that power above the number of entries, and
-  /// each entry is a leaf above an offset in the block. Only the first slab is ever short.
+  /// A list takes a power of two ints. The first has that power in its high bits and the number of
+  /// entries in its low bits. Each entry likewise packs a leaf and an offset in the block. Only the
+  /// first slab is ever short.
   private int[][] slabs = {new int[8]};
 
   private int used = NO_LIST + 1;

@@ -14,7 +14,8 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.AuthorLogs;
 import org.quillhouse.text.history.Piece;
 
-/// All of a story's [Piece]s, markers included, in the order of the text: a B+ tree of [TreeNodes].
+/// All of a story's [Piece]s, tombstones included, in the order of the text: a B+ tree of
+/// [TreeNodes].
 ///
 /// Each piece carries two *depths*: the numbers of right and of left edges between the root of the
 /// Fugue tree and its first character. Along a piece the first rises by one and the second stays.
@@ -25,7 +26,7 @@ import org.quillhouse.text.history.Piece;
 /// A piece is addressed by its *place*, an int made of a leaf's number and a slot. Places last only
 /// until the next change. Nothing is ever removed, so nodes split and never merge.
 ///
-/// The three [Section]s follow each other, each after a marker that stands for its root, and
+/// The three [Section]s follow each other, each after a tombstone that stands for its root, and
 /// positions run on from one into the next. The body is first, so its positions need no offset.
 public final class PieceTree {
   static final int NOWHERE = -1;
@@ -114,7 +115,7 @@ public final class PieceTree {
   }
 
   /// The first visible piece after `place`, of which there must be one. O(1) as a rule, and O(log
-  /// pieces) across any number of markers.
+  /// pieces) across any number of tombstones.
   public int nextVisible(int place) {
     int at = next(place);
     for (int steps = 0; Piece.isDeleted(piece(at)); steps++) {
@@ -247,7 +248,7 @@ public final class PieceTree {
     recentPlace = at;
   }
 
-  /// Turns the visible piece at `place` into markers.
+  /// Turns the visible piece at `place` into tombstones.
   void delete(int place) {
     // It may join the piece before, if that is in the same leaf.
     changing(slot(place) == 0 ? place : place - 1);
@@ -263,7 +264,7 @@ public final class PieceTree {
   }
 
   /// Brings into the cache what finding the first `count` of `keys` and their positions will read.
-  /// No read in a pass depends on another, so the processor waits for many at once. It spoils
+  /// No read in a pass depends on another, so the processor waits for many at once. It overwrites
   /// `keys`.
   void prefetch(long[] keys, int count) {
     long sum = 0;
@@ -283,7 +284,7 @@ public final class PieceTree {
     keys[0] = sum;
   }
 
-  /// Checks every summary, link and index entry against the pieces. O(pieces).
+  /// Checks every summary, pointer and index entry against the pieces. O(pieces).
   public void checkInvariants() {
     checkNode(top);
     var visible = new int[Section.COUNT];

@@ -8,7 +8,8 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.history.AuthorLogs;
 import org.quillhouse.text.history.Piece;
 
-/// The characters of one tie in the order of their ids: a sorted set of keys, in pages.
+/// The characters that were inserted on the same side of the same parent (a *tie*), in the order of
+/// their ids (R2): a sorted set of keys, in pages.
 ///
 /// Comparing two ids means following pointers to two names, so each entry carries the first sixteen
 /// bytes of its user's name, which nearly always decide. Adding costs O(log size).

@@ -29,8 +29,8 @@ import org.quillhouse.text.history.SpanWalk;
 /// That tree is never built. Its walk is kept in a [PieceTree], whose depths give the bounds of any
 /// subtree: it ends before the first later character that is no more right edges deep, and starts
 /// after the last earlier one that is no more left edges deep. So a run is placed in O(log n),
-/// however deep the tree. A long tie gets a sorted set of its siblings, so it is never scanned
-/// twice.
+/// however deep the tree. A long *tie*, which is many children on one side of one parent, gets a
+/// sorted set of [Siblings], so it is never scanned twice.
 ///
 /// The order lags behind the history until somebody reads it, and then places whole spans rather
 /// than keystrokes. For a listener, who must hear of each keystroke, [PendingRuns] does the same.
@@ -228,7 +228,7 @@ public final class TextOrder {
       }
       case DELETE_FORWARD, DELETE_BACKWARD ->
           delete(logs.get(owner).key(log.lowestDeleted(span, from, to)), to - from, listener);
-      case NOTE -> {}
+      case NON_TEXT -> {}
     }
   }
 

@@ -10,8 +10,8 @@ import org.quillhouse.text.history.Piece;
 /// nothing to trace or copy.
 ///
 /// A node is a row of slots, each an *item* and two depths. A leaf's items are [Piece]s. A branch's
-/// are a child above its visible length. A slot is addressed by its *place*, which is its node's
-/// number above its own.
+/// items pack a child's number and its visible length. A slot is addressed by its *place*, which
+/// packs its node's number and its own. In each pair, the first is in the high bits.
 final class TreeNodes {
   static final int NONE = -1;
 
@@ -115,7 +115,7 @@ final class TreeNodes {
     slab(node(place))[offset(place) + ITEMS] = item;
   }
 
-  /// The left depth above the right one.
+  /// The left depth in the high half, and the right depth in the low half.
   long depths(int place) {
     return slab(node(place))[offset(place) + DEPTHS];
   }

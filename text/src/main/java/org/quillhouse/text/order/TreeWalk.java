@@ -16,7 +16,7 @@ import org.quillhouse.text.history.Piece;
 /// and its author's later right children; then others' right children, of the last character first.
 ///
 /// A writer can make the tree as wide or as deep as it has spans. So the walk keeps no stack, and
-/// takes 24 bytes a span whatever the shape: going down to a child overwrites the link to it with
+/// takes 24 bytes a span whatever the shape: going down to a child overwrites the edge to it with
 /// one to its parent, as in Schorr and Waite's marking.
 public final class TreeWalk {
   // A child is a long: its parent's step, its group under that parent, its place in the group.
@@ -52,7 +52,7 @@ public final class TreeWalk {
     /// Comes before the pieces of each section, even if it has none.
     void begin(Section section);
 
-    /// Takes the next [Piece] of the text, which may be markers, and its depths.
+    /// Takes the next [Piece] of the text, which may be tombstones, and its depths.
     void visit(long piece, int rightDepth, int leftDepth);
   }
 
@@ -73,7 +73,7 @@ public final class TreeWalk {
   }
 
   /// Files each insert with the others whose parent has the same author, and returns where each
-  /// such heap ends. The roots' is at 0, and an author's at its index plus one.
+  /// such bucket ends. The roots' is at 0, and an author's at its index plus one.
   private int[] fileChildren() {
     var next = new int[logs.size() + 1];
     for (int index : inOrder) {
@@ -81,9 +81,9 @@ public final class TreeWalk {
     }
     int filed = 0;
     for (int rank = 0; rank <= inOrder.length; rank++) {
-      int heap = rank < inOrder.length ? inOrder[rank] + 1 : 0;
-      int size = next[heap];
-      next[heap] = filed;
+      int bucket = rank < inOrder.length ? inOrder[rank] + 1 : 0;
+      int size = next[bucket];
+      next[bucket] = filed;
       filed += size;
     }
     int number = 0;
@@ -94,9 +94,9 @@ public final class TreeWalk {
     return next;
   }
 
-  private static void countInserts(AuthorLog log, int[] heapSizes) {
+  private static void countInserts(AuthorLog log, int[] bucketSizes) {
     for (int span = 0; span < log.spanCount(); span++) {
-      heapSizes[log.targetAuthor(span) + 1] += log.isInsert(span) ? 1 : 0;
+      bucketSizes[log.targetAuthor(span) + 1] += log.isInsert(span) ? 1 : 0;
     }
   }
 
@@ -118,28 +118,28 @@ public final class TreeWalk {
         | (group == OWN_CHILD ? Integer.MAX_VALUE - number : number);
   }
 
-  private void sortChildren(int[] heapEnds) {
+  private void sortChildren(int[] bucketEnds) {
     int child = 0;
     int at = 0;
     for (int index : inOrder) {
-      describeSpans(logs.get(index), at, child, heapEnds[index + 1]);
+      describeSpans(logs.get(index), at, child, bucketEnds[index + 1]);
       at += logs.get(index).spanCount() * STRIDE;
-      child = heapEnds[index + 1];
+      child = bucketEnds[index + 1];
     }
-    Arrays.sort(children, child, heapEnds[0]);
+    Arrays.sort(children, child, bucketEnds[0]);
     spans[at + FIRST_CHILD] = child;
-    spans[at + STRIDE + FIRST_CHILD] = heapEnds[0];
+    spans[at + STRIDE + FIRST_CHILD] = bucketEnds[0];
   }
 
-  /// Sorts the heap of `log`'s children, and shares it out among the spans from `firstAt` on.
-  private void describeSpans(AuthorLog log, int firstAt, int heapStart, int heapEnd) {
-    Arrays.sort(children, heapStart, heapEnd);
-    int child = heapStart;
+  /// Sorts the bucket of `log`'s children, and shares it out among the spans from `firstAt` on.
+  private void describeSpans(AuthorLog log, int firstAt, int bucketStart, int bucketEnd) {
+    Arrays.sort(children, bucketStart, bucketEnd);
+    int child = bucketStart;
     for (int span = 0, at = firstAt; span < log.spanCount(); span++, at += STRIDE) {
       spans[at + AUTHOR] = log.index;
       spans[at + END] = log.end(span);
       spans[at + FIRST_CHILD] = child;
-      while (child < heapEnd && parentStep(children[child]) < log.end(span)) {
+      while (child < bucketEnd && parentStep(children[child]) < log.end(span)) {
         child++;
       }
     }
@@ -164,27 +164,27 @@ public final class TreeWalk {
 
   /// Enters `child` of the current span, and returns the first of its own to enter.
   private int goDown(int child) {
-    long link = children[child];
-    children[child] = (link >>> GROUP_SHIFT << GROUP_SHIFT) | current;
-    current = spanOf(link);
+    long edge = children[child];
+    children[child] = (edge >>> GROUP_SHIFT << GROUP_SHIFT) | current;
+    current = spanOf(edge);
     spans[current * STRIDE + REACHED_BY_CHILD] = child;
     int start = start(current);
-    depthAtZero += cut(link) - start;
-    leftDepth += group(link) == LEFT_CHILD ? 1 : 0;
+    depthAtZero += cut(edge) - start;
+    leftDepth += group(edge) == LEFT_CHILD ? 1 : 0;
     return emitUpToChild(start, firstChild(current));
   }
 
   /// Returns to the parent of the current span, and returns the next of its children to enter.
   private int goUp() {
     int child = spans[current * STRIDE + REACHED_BY_CHILD];
-    long link = children[child];
-    depthAtZero -= cut(link) - start(current);
-    leftDepth -= group(link) == LEFT_CHILD ? 1 : 0;
-    current = (int) link;
+    long edge = children[child];
+    depthAtZero -= cut(edge) - start(current);
+    leftDepth -= group(edge) == LEFT_CHILD ? 1 : 0;
+    current = (int) edge;
     if (current == spanCount) {
       return NO_CHILD;
-    } else if (group(link) != OTHERS_CHILD) {
-      return emitUpToChild(cut(link), child + 1);
+    } else if (group(edge) != OTHERS_CHILD) {
+      return emitUpToChild(cut(edge), child + 1);
     } else if (child + 1 < firstChild(current + 1) && shareGroup(child, child + 1)) {
       return child + 1;
     }

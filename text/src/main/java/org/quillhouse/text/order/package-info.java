@@ -1,2 +1,7 @@
-/// Where each character stands in the text: own-first Fugue, on a B+ tree. Start at [TextOrder].
+/// Where each character stands in the text: a variant of the Fugue algorithm (R1, R2).
+///
+/// Start at [TextOrder], which places one edit at a time in the B+ tree [PieceTree]. [TreeWalk]
+/// puts a whole history in order at once, and must give the same result.
+///
+/// Tests: `ConvergenceTest`, `NoInterleavingTest`, `OrderCasesTest` and `PendingRunsTest`.
 package org.quillhouse.text.order;

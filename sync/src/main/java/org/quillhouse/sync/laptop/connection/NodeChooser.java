@@ -17,8 +17,8 @@ import org.quillhouse.sync.Member;
 /// doubted longest ago, then to the node doubted longest ago, then to a home, and then to chance,
 /// which spreads a crowd. Choosing costs O(nodes).
 ///
-/// A given URL that is no node's own is a *front door*, such as a load balancer. It may be the only
-/// way in, and may lead to another node each time, so the doors get every second dial.
+/// A given URL that is no node's own is taken for a load balancer. It may be the only way in, and
+/// may lead to another node each time, so load balancers get every second dial.
 public final class NodeChooser {
   private static final long MEMORY_MILLIS = 30_000;
   private static final long NEVER = Long.MIN_VALUE;
@@ -81,14 +81,14 @@ public final class NodeChooser {
 
   /// The best URL, leaving out the node at `except`; null if there is no other.
   @Nullable String choose(List<String> homes, @Nullable String except, long nowMillis) {
-    List<String> doors = urls.stream().filter(this::isLoadBalancer).toList();
+    List<String> loadBalancers = urls.stream().filter(this::isLoadBalancer).toList();
     List<String> nodes =
         urls.stream().filter(url -> !isLoadBalancer(url) && !url.equals(except)).toList();
-    boolean byDoor = nodes.isEmpty() || (isLoadBalancersTurn && !doors.isEmpty());
-    isLoadBalancersTurn = !byDoor;
+    boolean byLoadBalancer = nodes.isEmpty() || (isLoadBalancersTurn && !loadBalancers.isEmpty());
+    isLoadBalancersTurn = !byLoadBalancer;
     var best = new ArrayList<String>();
     Rank bestRank = null;
-    for (String url : byDoor ? doors : nodes) {
+    for (String url : byLoadBalancer ? loadBalancers : nodes) {
       Member member = memberAt.get(url);
       var rank =
           new Rank(

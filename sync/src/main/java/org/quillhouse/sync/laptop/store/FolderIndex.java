@@ -35,7 +35,7 @@ public final class FolderIndex {
   }
 
   /// Returns whether this user may use a folder with these files.
-  public boolean takeUp(List<String> files) {
+  public boolean load(List<String> files) {
     boolean anothers = false;
     for (String file : files) {
       int storyLength = file.length() - UNSAVED.length() - HASH_CHARACTERS - 1;

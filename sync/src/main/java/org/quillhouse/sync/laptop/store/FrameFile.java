@@ -62,8 +62,8 @@ final class FrameFile {
     byte[] rest = Arrays.copyOfRange(bytes, end, size);
     var zeros = new byte[rest.length];
     if (!Arrays.equals(rest, zeros)) {
-      // Nearly always a write that a power cut tore. But if it is rot, what follows may be the only
-      // copy of somebody's words, so it is kept for them.
+      // Nearly always a write that a power cut tore. But if it is disk corruption, what follows may
+      // be the only copy of somebody's words, so it is kept for them.
       storage.write(name + ".unreadable-" + Integer.toHexString(checksum(rest)), 0, rest);
       storage.write(name, end, zeros);
     }

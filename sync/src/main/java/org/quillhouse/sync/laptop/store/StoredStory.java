@@ -21,20 +21,23 @@ import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.TransactionAssembler;
 import org.quillhouse.text.history.Version;
 
-/// A story's replica and ledger, together with the file that gives them back after a restart.
+/// A story's replica and [UnsavedEdits], together with the file that gives them back after a
+/// restart.
 ///
 /// Whatever changes either is recorded here. Loading and compacting cost as much as the story is
 /// long, so both go in slices of a few milliseconds, between which the thread serves others.
 public final class StoredStory {
-  /// Others' edits can be fetched again, so they wait for a big append.
+  /// How long others' edits may wait to be written. They can be fetched again.
   private static final long LAZY_MILLIS = 5_000;
 
-  /// Losing a note of what is saved costs only one more offer.
+  /// How long a downloaded page, or a record of what is saved, may wait to be written. Losing
+  /// either costs only a repeat.
   private static final long SOON_MILLIS = 250;
 
   private static final int SLICE_WEIGHT = 32 << 10;
 
-  /// Long, since a backlog sets every reader of a story compacting just when all are busiest.
+  /// The pause between two slices of a compaction. It is long, because a large upload makes every
+  /// reader of a story compact just when all are busiest.
   private static final long COMPACTION_PAUSE_MILLIS = 100;
 
   /// A page smaller than this would shrink if it were packed with others.
@@ -48,7 +51,7 @@ public final class StoredStory {
   private final Runnable onCompacted;
 
   /// From 1 to 3, so that a thousand watchers of one story do not all compact it at once.
-  private final double slack;
+  private final double compactionJitter;
 
   // A rebase replaces these two.
   private Replica replica = new Replica();
@@ -80,7 +83,7 @@ public final class StoredStory {
     this.maxLooseBytes = maxLooseBytes;
     this.onCompacted = onCompacted;
     storyFile = new StoryFile(clock, storage, folderIndex, story, onDurable);
-    slack = random.nextDouble(1, 3);
+    compactionJitter = random.nextDouble(1, 3);
   }
 
   public Replica replica() {
@@ -96,7 +99,8 @@ public final class StoredStory {
     return unsavedEdits;
   }
 
-  /// Whether there is a copy, and not nothing or the first part of a download.
+  /// Whether the replica has ever been usable. It is not while it is empty, or has only the first
+  /// part of its first download.
   public boolean isWhole() {
     return whole;
   }
@@ -219,7 +223,7 @@ public final class StoredStory {
   private void record(StoryFileEntry entry, long withinMillis) {
     storyFile.add(entry, withinMillis);
     long looseBytes = storyFile.sizeBytes() - packedBytes;
-    if (!compacting && looseBytes > slack * (maxLooseBytes + packedBytes)) {
+    if (!compacting && looseBytes > compactionJitter * (maxLooseBytes + packedBytes)) {
       compacting = true;
       startCompacting();
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.text.codec.ByteWriter;
 
-/// Gets a story's [StoryFileEntry]s onto the disk, in order, each as soon as it needs to be.
+/// A story's write-ahead log on a laptop. It appends [StoryFileEntry]s in order, with group commit.
 ///
 /// The laptop's own edits are written at once, and one fsync serves all that came during the last.
 /// Other people's wait for a big append, or for the next own edit, whose fsync so covers all that

@@ -7,8 +7,8 @@ import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 
-/// One thing that happened to a laptop's copy of a story. Replaying a file's entries in order gives
-/// the copy back, and so does replaying any prefix, as it then was.
+/// One thing that happened to a laptop's replica of a story. Replaying a file's entries in order
+/// gives the replica back, and so does replaying any prefix, as it then was.
 ///
 /// Batches are kept as they came, so that receiving costs a copy of a few bytes and no encoding.
 sealed interface StoryFileEntry {
@@ -20,12 +20,13 @@ sealed interface StoryFileEntry {
   /// A standalone batch: a chunk from a node, or a page of a compacted file.
   record Page(byte[] batch) implements StoryFileEntry {}
 
-  /// The copy has once been whole, and is no longer just part of a download.
+  /// The replica has once been whole, and is no longer just part of a download.
   record Whole() implements StoryFileEntry {}
 
   /// Starts the table that the [Streamed] entries after it use and add to.
   record Table(List<Author> authors) implements StoryFileEntry {}
 
+  /// A batch of live edits from a node, encoded with the last [Table].
   record Streamed(byte[] batch) implements StoryFileEntry {}
 
   /// The laptop's own next edit, as a standalone batch.

@@ -18,11 +18,11 @@ public final class UnsavedEdits {
   record Steps(Author author, int from, int to) {}
 
   /// How many of an author's steps have been made here, and how many acknowledged.
-  private static final class Account {
+  private static final class StepCounts {
     int made;
     int acknowledged;
 
-    Account(int acknowledged) {
+    StepCounts(int acknowledged) {
       this.acknowledged = acknowledged;
     }
   }
@@ -30,7 +30,7 @@ public final class UnsavedEdits {
   private final ArrayDeque<Steps> unsaved = new ArrayDeque<>();
 
   /// The authors with unsaved edits, oldest first.
-  private final Map<Author, Account> accounts = new LinkedHashMap<>();
+  private final Map<Author, StepCounts> countsByAuthor = new LinkedHashMap<>();
 
   private long saved;
   private long durable;
@@ -57,31 +57,31 @@ public final class UnsavedEdits {
   /// For each author with an unsaved edit, the step from which a node may lack it.
   public Map<Author, Integer> firstUnacknowledged() {
     var first = new LinkedHashMap<Author, Integer>();
-    accounts.forEach((author, account) -> first.put(author, account.acknowledged));
+    countsByAuthor.forEach((author, counts) -> first.put(author, counts.acknowledged));
     return first;
   }
 
   /// Whether any step from `from` up to `to` was made here and has yet to be acknowledged.
   public boolean isUnacknowledged(Author author, int from, int to) {
-    Account account = accounts.get(author);
-    return account != null && Math.max(from, account.acknowledged) < Math.min(to, account.made);
+    StepCounts counts = countsByAuthor.get(author);
+    return counts != null && Math.max(from, counts.acknowledged) < Math.min(to, counts.made);
   }
 
   /// Whether an earlier author has steps that are not acknowledged. This one's may refer to those,
   /// and a node would take that for a reference to whatever a clone has saved under the same ids.
   boolean mustWait(Author author) {
-    if (accounts.size() < 2 || !accounts.containsKey(author)) {
+    if (countsByAuthor.size() < 2 || !countsByAuthor.containsKey(author)) {
       return false;
     }
-    return accounts.entrySet().stream()
+    return countsByAuthor.entrySet().stream()
         .takeWhile(earlier -> !earlier.getKey().equals(author))
         .anyMatch(earlier -> earlier.getValue().acknowledged < earlier.getValue().made);
   }
 
   public void onAcknowledged(Author author, int count) {
-    Account account = accounts.get(author);
-    if (account != null) {
-      account.acknowledged = Math.max(account.acknowledged, count);
+    StepCounts counts = countsByAuthor.get(author);
+    if (counts != null) {
+      counts.acknowledged = Math.max(counts.acknowledged, count);
     }
   }
 
@@ -103,7 +103,7 @@ public final class UnsavedEdits {
       Steps steps = unsaved.removeFirst();
       // One author's edits are all together, since an author ends before the next begins.
       if (unsaved.isEmpty() || !unsaved.getFirst().author().equals(steps.author())) {
-        accounts.remove(steps.author());
+        countsByAuthor.remove(steps.author());
       } else {
         onAcknowledged(steps.author(), steps.to());
       }
@@ -134,9 +134,9 @@ public final class UnsavedEdits {
     for (long i = 0; i < count; i++) {
       Steps withdrawn = unsaved.removeLast();
       if (unsaved.isEmpty() || !unsaved.getLast().author().equals(withdrawn.author())) {
-        accounts.remove(withdrawn.author());
+        countsByAuthor.remove(withdrawn.author());
       } else {
-        accountOf(withdrawn).made = withdrawn.from();
+        countsOf(withdrawn).made = withdrawn.from();
       }
     }
     for (long i = 0; i < count; i++) {
@@ -156,14 +156,14 @@ public final class UnsavedEdits {
 
   private void add(Steps steps) {
     unsaved.add(steps);
-    accountOf(steps).made = steps.to();
+    countsOf(steps).made = steps.to();
   }
 
-  private Account accountOf(Steps steps) {
-    return accounts.computeIfAbsent(steps.author(), _ -> new Account(steps.from()));
+  private StepCounts countsOf(Steps steps) {
+    return countsByAuthor.computeIfAbsent(steps.author(), _ -> new StepCounts(steps.from()));
   }
 
   private boolean isAcknowledged(Steps steps) {
-    return accountOf(steps).acknowledged >= steps.to();
+    return countsOf(steps).acknowledged >= steps.to();
   }
 }

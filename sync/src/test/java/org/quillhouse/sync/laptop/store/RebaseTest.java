@@ -32,7 +32,7 @@ class RebaseTest {
   }
 
   @Test
-  void theWordsThatATwinTypedUnderTheSameIdsAreNotDeleted() {
+  void theWordsThatACloneTypedUnderTheSameIdsAreNotDeleted() {
     Replica cluster = new Replica();
     laptop.insert(CLONED, 0, "exempt", 0);
     laptop.delete(CLONED, 0, 3, 0);
