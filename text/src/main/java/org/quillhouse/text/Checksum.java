@@ -8,7 +8,6 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.edit.Side;
-import org.quillhouse.text.history.History;
 
 /// Tells whether two replicas hold the same contents under the same ids (R5).
 ///
@@ -59,15 +58,6 @@ public record Checksum(long key) {
   /// Stands for the author itself, in a sum of steps.
   public long of(Author author) {
     return absorb(NAME, author);
-  }
-
-  /// The checksum of the first `upTo` steps of `author`, at a cost that follows their weight.
-  public long of(History history, Author author, int upTo) {
-    long sum = 0;
-    for (Edit edit : history.editsOf(author, 0, upTo)) {
-      sum += of(edit);
-    }
-    return sum;
   }
 
   @Override

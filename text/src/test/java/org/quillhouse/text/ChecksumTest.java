@@ -31,7 +31,8 @@ class ChecksumTest {
 
           long joined =
               history.version().counts().entrySet().stream()
-                  .mapToLong(entry -> checksum.of(history, entry.getKey(), entry.getValue()))
+                  .flatMap(entry -> history.editsOf(entry.getKey(), 0, entry.getValue()).stream())
+                  .mapToLong(checksum::of)
                   .sum();
           assertThat(joined)
               .isEqualTo(edits.stream().mapToLong(checksum::of).sum())

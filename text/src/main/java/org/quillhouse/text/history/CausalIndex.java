@@ -1,6 +1,5 @@
 package org.quillhouse.text.history;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +11,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Id;
 
-/// One story's stamps, and what follows from them: Lamport times, and who had seen what.
+/// One story's stamps, and what follows from them: Lamport times, and what the next stamp names.
 ///
 /// A burst is named by the offset of its stamp, which is kept as about ten bytes of varints. Its
 /// Lamport time is one more than the highest among the bursts that it saw and its author's previous
@@ -187,33 +186,6 @@ public final class CausalIndex {
     if (saw.size() + recent.size() <= SAW_IN_A_CROWD) {
       saw.addAll(recent);
     }
-  }
-
-  /// Whether stamps lead from the burst of `later` back to the burst of `earlier`. It costs O(spans
-  /// between the two), because nothing with a lower Lamport time can lead there.
-  boolean leadsTo(Id later, Id earlier) {
-    AuthorLog goal = logs.of(earlier.author());
-    int goalBurst = goal.burst(goal.spanOf(earlier.number()));
-    int floor = lamport(goalBurst);
-    var spansVisited = new int[logs.size()];
-    var pending = new ArrayDeque<>(List.of(later));
-    while (!pending.isEmpty()) {
-      Id id = pending.remove();
-      AuthorLog log = logs.of(id.author());
-      int top = log.spanOf(id.number());
-      if (log == goal && log.burst(top) >= goalBurst) {
-        return true;
-      }
-      for (int span = top;
-          span >= spansVisited[log.index] && lamport(log.burst(span)) > floor;
-          span--) {
-        if (log.opensBurst(span)) {
-          pending.addAll(stamp(log.burst(span)).saw());
-        }
-      }
-      spansVisited[log.index] = Math.max(spansVisited[log.index], top + 1);
-    }
-    return false;
   }
 
   /// A new stamp names `author`'s `step`. Returns the Lamport time of its burst.

@@ -299,15 +299,6 @@ public final class History implements KnownSteps {
     return new Edit.Field(author, count(author), stamp, name, value);
   }
 
-  /// Whether `later`'s author had seen the burst of `earlier` begin, on beginning `later`'s burst.
-  public boolean hadSeen(Id later, Id earlier) {
-    checkKnown(later);
-    checkKnown(earlier);
-    return later.author().equals(earlier.author())
-        ? later.number() > earlier.number()
-        : causalIndex.leadsTo(later, earlier);
-  }
-
   public int spanCount() {
     return arrivals;
   }
@@ -463,9 +454,5 @@ public final class History implements KnownSteps {
       part = part.slice(part.number(), (int) Math.max(part.number() + 1, part.end() - surplus));
     }
     return part;
-  }
-
-  private void checkKnown(Id step) {
-    checkArgument(step.number() < count(step.author()), "that step has not arrived");
   }
 }

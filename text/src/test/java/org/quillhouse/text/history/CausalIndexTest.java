@@ -3,6 +3,7 @@ package org.quillhouse.text.history;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,10 +32,10 @@ class CausalIndexTest {
     History history = ana.receive(ben).receive(cy).replica.history();
 
     for (Id other : List.of(anasFix, cysFix)) {
-      assertThat(history.hadSeen(bensFix, other)).isFalse();
-      assertThat(history.hadSeen(other, bensFix)).isFalse();
+      assertThat(hadSeen(history, bensFix, other)).isFalse();
+      assertThat(hadSeen(history, other, bensFix)).isFalse();
     }
-    assertThat(history.hadSeen(cysFix, anasFix)).isTrue();
+    assertThat(hadSeen(history, cysFix, anasFix)).isTrue();
   }
 
   @Test
@@ -126,7 +127,7 @@ class CausalIndexTest {
           History history = story.person(bursts.getFirst().author().user()).replica.history();
 
           for (Id later : bursts) {
-            List<Id> seen = bursts.stream().filter(id -> history.hadSeen(later, id)).toList();
+            List<Id> seen = bursts.stream().filter(id -> hadSeen(history, later, id)).toList();
             assertThat(Set.copyOf(seen)).isEqualTo(Objects.requireNonNull(had.get(later)));
           }
         });
@@ -134,5 +135,25 @@ class CausalIndexTest {
 
   private static Id first(Edit edit) {
     return new Id(edit.author(), edit.number());
+  }
+
+  /// Whether stamps lead from the step `later` back to `earlier`, which must open a burst.
+  private static boolean hadSeen(History history, Id later, Id earlier) {
+    var reached = new HashSet<>(Set.of(later));
+    for (var pending = new ArrayDeque<>(reached); !pending.isEmpty(); ) {
+      Id step = pending.remove();
+      for (Edit edit : history.editsOf(step.author(), 0, step.number() + 1)) {
+        CausalStamp stamp = edit.stamp();
+        for (Id seen : stamp == null ? List.<Id>of() : stamp.saw()) {
+          if (reached.add(seen)) {
+            pending.add(seen);
+          }
+        }
+      }
+    }
+    return !later.equals(earlier)
+        && reached.stream()
+            .anyMatch(
+                id -> id.author().equals(earlier.author()) && id.number() >= earlier.number());
   }
 }
