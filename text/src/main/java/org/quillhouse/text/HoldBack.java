@@ -1,14 +1,11 @@
 package org.quillhouse.text;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -85,33 +82,15 @@ public final class HoldBack {
   /// not (R6). Waking the others' edits at every step, only to hold them again, would cost the
   /// square of their number.
   public List<Edit> wake(Author author, int countForOwn, int countForOthers) {
-    List<Edit> woken = take(author, countForOwn, countForOthers);
+    var woken = new ArrayList<Edit>();
+    take(forOwn, author, countForOwn, woken);
+    take(forOthers, author, countForOthers, woken);
     woken.forEach(this::refund);
     return woken;
   }
 
-  /// Offers to `apply` all that waited for the edit just `applied`, and all that waited for those.
-  /// An edit that still misses something stays held.
-  public void release(Edit applied, Function<Edit, ApplyResult> apply) {
-    if (isEmpty()) {
-      return;
-    }
-    var ready = new ArrayDeque<>(take(applied.author(), applied.end(), applied.end()));
-    while (!ready.isEmpty()) {
-      Edit edit = ready.remove();
-      switch (apply.apply(edit)) {
-        case ApplyResult.Missing(Id missing) -> file(edit, missing);
-        case ApplyResult.Duplicate _, ApplyResult.Invalid _ -> refund(edit);
-        case ApplyResult.Applied _ -> {
-          refund(edit);
-          ready.addAll(take(edit.author(), edit.end(), edit.end()));
-        }
-      }
-    }
-  }
-
-  /// For each author that is waited for, the earliest step that it waits for, and that others do.
-  public List<Id> missing() {
+  /// For tests: the earliest step that each queue of held edits waits for.
+  List<Id> missing() {
     return Stream.concat(forOwn.values().stream(), forOthers.values().stream())
         .map(queue -> queue.element().missing())
         .toList();
@@ -137,13 +116,6 @@ public final class HoldBack {
     (missing.author().equals(edit.author()) ? forOwn : forOthers)
         .computeIfAbsent(missing.author(), _ -> new PriorityQueue<>(2))
         .add(new Held(edit, missing, arrivals++));
-  }
-
-  private List<Edit> take(Author author, int countForOwn, int countForOthers) {
-    var taken = new ArrayList<Edit>();
-    take(forOwn, author, countForOwn, taken);
-    take(forOthers, author, countForOthers, taken);
-    return taken;
   }
 
   private static void take(

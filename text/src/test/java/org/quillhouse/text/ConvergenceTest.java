@@ -179,7 +179,7 @@ class ConvergenceTest {
       if (apply.apply(edit) instanceof ApplyResult.Missing missing) {
         holdBack.hold(edit, missing.id());
       } else {
-        holdBack.release(edit, apply);
+        HoldBackTest.release(holdBack, edit, apply);
       }
     }
     assertThat(holdBack.heldBytes()).isZero();

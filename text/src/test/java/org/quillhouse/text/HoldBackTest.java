@@ -2,8 +2,11 @@ package org.quillhouse.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -78,7 +81,7 @@ class HoldBackTest {
     int held = fill(connection);
 
     history.apply(key(0));
-    connection.release(key(0), history::apply);
+    release(connection, key(0), history::apply);
 
     assertThat(history.count(ANA)).isEqualTo(held + 1);
     assertThat(node.usedBytes()).isZero();
@@ -95,5 +98,18 @@ class HoldBackTest {
 
   private static Edit key(int number) {
     return TYPED.slice(number, number + 1);
+  }
+
+  /// Applies the edits that waited for the one just `applied`, and those that waited for them.
+  static void release(HoldBack holdBack, Edit applied, Function<Edit, ApplyResult> apply) {
+    var ready = new ArrayDeque<>(holdBack.wake(applied.author(), applied.end()));
+    while (!ready.isEmpty()) {
+      Edit edit = ready.remove();
+      if (apply.apply(edit) instanceof ApplyResult.Missing missing) {
+        holdBack.hold(edit, missing.id());
+      } else {
+        ready.addAll(holdBack.wake(edit.author(), edit.end()));
+      }
+    }
   }
 }

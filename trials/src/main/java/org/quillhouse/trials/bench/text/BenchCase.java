@@ -2,6 +2,7 @@ package org.quillhouse.trials.bench.text;
 
 import java.io.Serializable;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -92,13 +93,26 @@ sealed interface BenchCase extends Serializable {
             ApplyResult result = show(replica, edit);
             if (result instanceof ApplyResult.Missing missing) {
               holdBack.hold(edit, missing.id());
-            } else {
-              holdBack.release(edit, woken -> show(replica, woken));
+            } else if (!holdBack.isEmpty()) {
+              release(holdBack, edit, replica);
             }
           }
         }
         return read(replica);
       };
+    }
+
+    /// Applies the edits that waited for the one just `applied`, and those that waited for them.
+    private static void release(HoldBack holdBack, Edit applied, Replica replica) {
+      var ready = new ArrayDeque<>(holdBack.wake(applied.author(), applied.end()));
+      while (!ready.isEmpty()) {
+        Edit edit = ready.remove();
+        if (show(replica, edit) instanceof ApplyResult.Missing missing) {
+          holdBack.hold(edit, missing.id());
+        } else {
+          ready.addAll(holdBack.wake(edit.author(), edit.end()));
+        }
+      }
     }
 
     private static ApplyResult show(Replica replica, Edit edit) {
