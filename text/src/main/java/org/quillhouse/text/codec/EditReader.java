@@ -27,16 +27,16 @@ public final class EditReader {
   private int head;
 
   // The present edit.
-  public int author = -1;
-  public int number;
-  public int kind;
-  public boolean stamped;
-  public long epochSeconds;
+  private int author = -1;
+  private int number;
+  private int kind;
+  private boolean stamped;
+  private long epochSeconds;
 
   /// Pairs of an author and a step, as many as `sawCount`.
-  public int[] saw = NOTHING_SEEN;
+  private int[] saw = NOTHING_SEEN;
 
-  public int sawCount;
+  private int sawCount;
 
   /// The stamp's first byte, and the size of its transaction if that is spelled out.
   private int shape;
@@ -45,12 +45,12 @@ public final class EditReader {
 
   /// An insert's parent, or the highest step that a delete aims at. At a root, `targetStep` is the
   /// number of the section.
-  public int targetAuthor;
+  private int targetAuthor;
 
-  public int targetStep;
+  private int targetStep;
 
   /// The bytes of an insert's text, or the length of a delete.
-  public int size;
+  private int size;
 
   EditReader(Columns<ByteReader> in, AuthorTable table) {
     this.in = in;
@@ -59,6 +59,51 @@ public final class EditReader {
 
   public AuthorTable table() {
     return table;
+  }
+
+  public int author() {
+    return author;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public int kind() {
+    return kind;
+  }
+
+  public boolean stamped() {
+    return stamped;
+  }
+
+  public long epochSeconds() {
+    return epochSeconds;
+  }
+
+  public int sawCount() {
+    return sawCount;
+  }
+
+  public int targetAuthor() {
+    return targetAuthor;
+  }
+
+  public int targetStep() {
+    return targetStep;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /// The author of the `index`th step that the stamp names.
+  public int sawAuthor(int index) {
+    return saw[2 * index];
+  }
+
+  public int sawStep(int index) {
+    return saw[2 * index + 1];
   }
 
   /// Moves to the next edit. The caller then takes either its `edit`, or its `plainText`.

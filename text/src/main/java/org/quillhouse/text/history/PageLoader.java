@@ -44,76 +44,77 @@ final class PageLoader implements Batch.Taker {
 
   /// Returns the edit's weight, or 0 having changed nothing.
   private int takeIfPlain(EditReader in) {
-    if (in.kind == EditHeader.AT_ROOT
-        || in.kind == EditHeader.FIELD
-        || in.kind == EditHeader.SIGN_OFF) {
+    if (in.kind() == EditHeader.AT_ROOT
+        || in.kind() == EditHeader.FIELD
+        || in.kind() == EditHeader.SIGN_OFF) {
       return 0;
     }
-    boolean deletes = in.kind == EditHeader.DELETE_FORWARD || in.kind == EditHeader.DELETE_BACKWARD;
-    AuthorLog log = logOf(in, in.author);
-    AuthorLog owner = logOf(in, in.targetAuthor);
+    boolean deletes =
+        in.kind() == EditHeader.DELETE_FORWARD || in.kind() == EditHeader.DELETE_BACKWARD;
+    AuthorLog log = logOf(in, in.author());
+    AuthorLog owner = logOf(in, in.targetAuthor());
     if (log == null
         || owner == null
-        || in.number != log.count()
-        || in.size == 0
-        || in.size > Id.MAX_STEPS - in.number
-        || !owner.isCharacter(in.targetStep)
-        || (in.stamped && !hasPlainStamp(in))
+        || in.number() != log.count()
+        || in.size() == 0
+        || in.size() > Id.MAX_STEPS - in.number()
+        || !owner.isCharacter(in.targetStep())
+        || (in.stamped() && !hasPlainStamp(in))
         || !(deletes ? deletesCharacters(in, owner) : in.hasAsciiText())) {
       return 0;
     }
     int burst =
-        in.stamped
+        in.stamped()
             ? history.causalIndex.open(
-                log, in.epochSeconds, saw, in.sawCount, in.transactionSteps(in.size))
+                log, in.epochSeconds(), saw, in.sawCount(), in.transactionSteps(in.size()))
             : log.lastBurst();
     ByteReader text = in.plainText();
     if (deletes) {
-      int to = in.targetStep + 1;
-      boolean backward = in.kind == EditHeader.DELETE_BACKWARD && in.size > 1;
-      history.appendDelete(log, burst, owner, to - in.size, to, backward);
+      int to = in.targetStep() + 1;
+      boolean backward = in.kind() == EditHeader.DELETE_BACKWARD && in.size() > 1;
+      history.appendDelete(log, burst, owner, to - in.size(), to, backward);
     } else {
-      Kind kind = in.kind == EditHeader.LEFT_OF ? Kind.INSERT_LEFT : Kind.INSERT_RIGHT;
-      if (in.stamped
+      Kind kind = in.kind() == EditHeader.LEFT_OF ? Kind.INSERT_LEFT : Kind.INSERT_RIGHT;
+      if (in.stamped()
           || kind == Kind.INSERT_LEFT
           || owner != log
-          || in.targetStep != in.number - 1) {
-        history.open(log, kind, owner.index, in.targetStep, burst);
+          || in.targetStep() != in.number() - 1) {
+        history.open(log, kind, owner.index, in.targetStep(), burst);
       }
-      log.extendWithAscii(text, in.size);
+      log.extendWithAscii(text, in.size());
     }
-    int weight = (in.stamped ? CausalStamp.weigh(in.sawCount) : 0) + (deletes ? 0 : in.size);
-    history.recordGrowth(log, in.number, weight);
+    int weight = (in.stamped() ? CausalStamp.weigh(in.sawCount()) : 0) + (deletes ? 0 : in.size());
+    history.recordGrowth(log, in.number(), weight);
     return Edit.BASE_WEIGHT + weight + (deletes ? Edit.DELETE_WEIGHT : 0);
   }
 
   private static boolean deletesCharacters(EditReader in, AuthorLog owner) {
-    int to = in.targetStep + 1;
-    return in.size <= to && owner.areCharacters(to - in.size, to);
+    int to = in.targetStep() + 1;
+    return in.size() <= to && owner.areCharacters(to - in.size(), to);
   }
 
   /// Whether the stamp suits the fast path. If so, `saw` now holds the steps that it names, with
   /// authors as the indexes of their logs.
   private boolean hasPlainStamp(EditReader in) {
-    if (!CausalStamp.isInRange(in.epochSeconds)
-        || in.sawCount > CausalStamp.MAX_SAW
+    if (!CausalStamp.isInRange(in.epochSeconds())
+        || in.sawCount() > CausalStamp.MAX_SAW
         || !holdsItsTransaction(in)) {
       return false;
     }
-    for (int i = 0; i < 2 * in.sawCount; i += 2) {
-      AuthorLog other = logOf(in, in.saw[i]);
-      if (other == null || in.saw[i] == in.author || in.saw[i + 1] >= other.count()) {
+    for (int i = 0; i < in.sawCount(); i++) {
+      AuthorLog other = logOf(in, in.sawAuthor(i));
+      if (other == null || in.sawAuthor(i) == in.author() || in.sawStep(i) >= other.count()) {
         return false;
       }
-      saw[i] = other.index;
-      saw[i + 1] = in.saw[i + 1];
+      saw[2 * i] = other.index;
+      saw[2 * i + 1] = in.sawStep(i);
     }
     return true;
   }
 
   private static boolean holdsItsTransaction(EditReader in) {
-    int steps = in.transactionSteps(in.size);
-    return steps != 1 && steps <= in.size;
+    int steps = in.transactionSteps(in.size());
+    return steps != 1 && steps <= in.size();
   }
 
   private @Nullable AuthorLog logOf(EditReader in, int place) {
