@@ -135,3 +135,14 @@ although only A's disk was gone. C still has all that it had when it left, and D
 request to join, which is on its disk, that it has all its own votes. So D calls itself *partial*,
 and C may count it as a source. C does not keep this across a restart. `InterruptedMovesTest` stages
 it, and checks that the shard refuses to answer if either has lost its disk.
+
+## R11 and R14: deleting a shard forgot a request to join it
+
+This one was a regression in the code, and not a hole in a rule. D replaces C. C asks for its slot
+back, and before that is granted it finishes handing over and deletes the shard. The deletion also
+removed C's request to join, which is what shows that C has cast no vote since. So when the grant
+came, C looked like a home that had lost its disk, and could not copy from D. With one more disk
+lost it had a single source, and the shard stopped. No answer was wrong.
+
+Seed 188003106 found it. Since 676ad4f, deleting a shard keeps a request that may still be granted.
+`InterruptedMovesTest` stages it.
