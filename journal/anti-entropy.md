@@ -64,4 +64,4 @@ R14).
   its connection: see [stale votes](stale-words.md).
 - **The simulator hardly needed anti-entropy at first.** With it switched off after start-up, 2,000
   seeds passed, because open stories repaired themselves. `IdleAntiEntropyTest` now catches that
-  planted bug (`repair-only-at-start`).
+  planted bug (`anti-entropy-only-at-start`).

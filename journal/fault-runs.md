@@ -85,8 +85,8 @@ and also reports STAYS_UP, which is left out here.
 | `drop-held-edit` | At first NO_SILENT_LOSS, SAME_TEXT, EXACT_DELETES. In a later run only 2 of 79,733 edits showed it, since laptops send again what is overdue. `back-to-front` never does, and catches it by NO_SILENT_LOSS at its first try. |
 | `delete-shard-early` | HEALS |
 | `answer-on-one-home`, `copy-from-one-home` | FRESH_READS |
-| `trust-old-disk` | **Missed at first.** `old-disk` left two good homes, so no answer could be wrong. `old-witness` was added for it, and catches it by FRESH_READS. |
-| `repair-only-at-start` | SAME_TEXT |
+| `trust-rolled-back-disk` | **Missed at first.** `old-disk` left two good homes, so no answer could be wrong. `old-witness` was added for it, and catches it by FRESH_READS. |
+| `anti-entropy-only-at-start` | SAME_TEXT |
 | `delete-the-neighbour` | SAME_TEXT, NO_SILENT_LOSS |
 | `laptop-reuses-author` | NOTHING_LOST and three more |
 | `laptop-skips-fsync` | **Missed at first.** LAPTOP_DISK, 12 times, and OWN_EDITS, in `laptops-power-cut`. That round stalls the laptop's disk, so that the nodes' acknowledgement gets ahead of it. |

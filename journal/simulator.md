@@ -140,13 +140,13 @@ Each is a file in `trials/planted`, and the suite now runs them all
 | `drop-held-edit` | 34 | a laptop is unsaved after five seconds |
 | `delete-shard-early` | 69 | a move never ends (on an earlier commit, seed 37: a saved step is on one disk) |
 | `delete-the-neighbour` | 0 | the text is wrong for its edits |
-| `copy-from-one-home`, `trust-old-disk` | 1 | a read is answered with two disks lost |
+| `copy-from-one-home`, `trust-rolled-back-disk` | 1 | a read is answered with two disks lost |
 | `count-any-content` | 12 | an id is given out with two contents |
 | `hold-without-bound` | 61 | 45 MB are held |
 | `laptop-reuses-author` | 20 | an id is used twice |
 | `laptop-skips-fsync` | 41 | a laptop has lost an edit that it reported saved |
 | `vote-again` | 2, at e4cfaf6 | an id is given out with two contents |
-| `repair-only-at-start` | 150 | copies differ after five seconds |
+| `anti-entropy-only-at-start` | 150 | copies differ after five seconds |
 
 Two of them passed 2,000 seeds at first, and each showed a gap in the simulator. Laptops' disks were
 as fast as nodes', so an acknowledgement never overtook the laptop's own fsync. And laptops that

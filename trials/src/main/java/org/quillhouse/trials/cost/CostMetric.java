@@ -1,6 +1,6 @@
 package org.quillhouse.trials.cost;
 
-/// One side of what some edits cost.
+/// One measure of what some edits cost.
 enum CostMetric {
   CPU_NANOS("ns of CPU"),
   ALLOCATED_BYTES("bytes allocated"),

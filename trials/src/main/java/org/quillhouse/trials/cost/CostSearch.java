@@ -20,7 +20,7 @@ final class CostSearch {
 
   /// What a cost is divided by.
   enum Size {
-    /// Deflate can make this a thousandth of the next.
+    /// The bytes on the network. Deflate can make them a thousandth of [#PLAIN].
     SENT("byte sent", 1_000),
 
     /// The edits in the row form. A ratio to this shows work that grows faster than its input.
@@ -28,7 +28,7 @@ final class CostSearch {
 
     final String unit;
 
-    /// Less counts as this much, or the noise in a tiny case would win.
+    /// Smaller inputs count as this size, or the noise in a tiny case would win.
     final int leastBytes;
 
     Size(String unit, int leastBytes) {

@@ -17,7 +17,7 @@ import org.quillhouse.trials.cost.EditRecipe.Aim;
 import org.quillhouse.trials.cost.EditRecipe.Loop;
 import org.quillhouse.trials.cost.EditRecipe.Move;
 
-/// Runs a [EditRecipe]. Its edits are all valid, all by one user, and in an order in which they
+/// Runs an [EditRecipe]. Its edits are all valid, all by one user, and in an order in which they
 /// apply.
 final class EditGenerator {
   static final String USER = "mallory";

@@ -18,7 +18,7 @@ import org.quillhouse.text.history.Version;
 /// One story on one connection to an [InProcessCluster]. It offers whatever it is given, and keeps
 /// no replica, so it adds little to what is measured.
 final class ScriptedLaptop implements Receiver {
-  private static final int LINK = 1;
+  private static final int SUBSCRIPTION_ID = 1;
   private static final int RETRY_MILLIS = 20;
   private static final int MAX_TRIES = 2_000;
 
@@ -33,7 +33,7 @@ final class ScriptedLaptop implements Receiver {
     this.cluster = cluster;
     connection = cluster.connectLaptop(node, this);
     send(new Request.Hello(Protocol.PROTOCOL, user));
-    send(new Request.Open(LINK, story, Version.EMPTY));
+    send(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY));
   }
 
   ScriptedLaptop awaitLive() {
@@ -42,7 +42,7 @@ final class ScriptedLaptop implements Receiver {
   }
 
   void offer(EncodedEdits offer) {
-    send(new Request.Offer(LINK, true, offer.bytes()));
+    send(new Request.Offer(SUBSCRIPTION_ID, true, offer.bytes()));
   }
 
   /// Offers until all is saved, and returns true, or until it is refused for good.
@@ -65,7 +65,7 @@ final class ScriptedLaptop implements Receiver {
     throw new IllegalStateException("an offer is put off for ever: " + refusals);
   }
 
-  /// The reasons of those since the last `save` began that waiting will not help with.
+  /// The reasons for the refusals since the last `save` began that are not retryable.
   List<String> lastingRefusals() {
     return refusals.stream().filter(it -> !it.retryable()).map(Reply.Refused::reason).toList();
   }
@@ -73,7 +73,7 @@ final class ScriptedLaptop implements Receiver {
   @Override
   public void onMessage(byte[] message) {
     switch (ReplyCodec.decode(message)) {
-      case Reply.Chunk _ -> send(new Request.More(LINK));
+      case Reply.Chunk _ -> send(new Request.More(SUBSCRIPTION_ID));
       case Reply.Live _ -> live = true;
       case Reply.Saved(_, var acks) ->
           acks.forEach(ack -> savedByNonce.put(ack.nonce(), ack.count()));

@@ -18,7 +18,7 @@ final class ModelNode {
 
   boolean complete;
 
-  /// Whether its fit mark came in a copied folder, which has yet to catch up (R16).
+  /// Whether its completeness mark came in a copied folder, which has yet to catch up (R16).
   boolean copied;
 
   /// Whether this is the disk with which it asked to join (R11).
@@ -51,7 +51,7 @@ final class ModelNode {
     out.put(askedToJoin).put(knowsSaved).put(inSync).put(caughtUpWith, 4);
   }
 
-  /// Whether it may stand in for a disk that has been lost, and so must take no side in a fork.
+  /// Whether it may be replacing a lost disk, and so must not choose between two contents.
   boolean isCopying() {
     return !complete || copied;
   }
@@ -72,7 +72,7 @@ final class ModelNode {
     pledged = true;
   }
 
-  /// One that does not vouch yet may stand in for a lost pledge, so it pledges what is saved.
+  /// A node that is not yet in sync may be replacing a lost pledge, so it pledges what is saved.
   void learnSaved(int savedContent) {
     pledged = (pledged && content == savedContent) || !inSync;
     replaceContent(savedContent);

@@ -66,7 +66,7 @@ final class ModelState {
     knowOfRestart = in.take(4);
   }
 
-  /// A new cluster, whose three homes vouch.
+  /// A new cluster, whose three homes are in sync.
   static ModelState first() {
     var state = new ModelState(0, 0);
     for (int home = A; home <= C; home++) {

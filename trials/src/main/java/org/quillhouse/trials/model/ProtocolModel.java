@@ -40,29 +40,30 @@ import java.util.function.Predicate;
 /// ahead without a silent one is simply one that has not caught up with it yet. A home counts the
 /// other homes' votes in one step; only the guest keeps votes that may have gone stale.
 final class ProtocolModel {
-  /// Is told of each step. In its `words`, a first `%s` stands for `node`, and a second for
-  /// `other`.
+  /// Receives each possible step. In its `description`, a first `%s` stands for `node`, and a
+  /// second for `other`.
   interface Steps {
     /// @param isAutomatic whether the cluster does this by itself, with no fault and no new offer
-    void add(String words, int node, int other, boolean isAutomatic, Consumer<ModelState> change);
+    void add(
+        String description, int node, int other, boolean isAutomatic, Consumer<ModelState> change);
 
-    default void automatic(String words, int node, int other, Consumer<ModelState> change) {
-      add(words, node, other, true, change);
+    default void automatic(String description, int node, int other, Consumer<ModelState> change) {
+      add(description, node, other, true, change);
     }
 
-    default void automatic(String words, int node, Consumer<ModelState> change) {
-      add(words, node, node, true, change);
+    default void automatic(String description, int node, Consumer<ModelState> change) {
+      add(description, node, node, true, change);
     }
 
-    default void external(String words, int node, Consumer<ModelState> change) {
-      add(words, node, node, false, change);
+    default void external(String description, int node, Consumer<ModelState> change) {
+      add(description, node, node, false, change);
     }
   }
 
   static final String TWO_CONTENTS = "two contents were shown for one id";
   static final String OLD_READ = "a read lacks what was saved before it began";
   static final String LOST = "what was shown is on no disk";
-  static final String ONE_COPY = "what was shown is on one disk, though three homes vouch";
+  static final String ONE_COPY = "what was shown is on one disk, though three homes are in sync";
 
   private final Scenario scenario;
   private final int lastNode;
@@ -87,16 +88,17 @@ final class ProtocolModel {
     if (copies == 0) {
       return Optional.of(LOST);
     }
-    // After a fork a home may hold other content until it hears what was saved, and pledges protect
-    // the id meanwhile.
-    boolean isShort = copies == 1 && isWhole(state) && !scenario.has(FORGER);
+    // After an equivocation a home may hold other content until it hears what was saved, and
+    // pledges protect the id meanwhile.
+    boolean isShort = copies == 1 && hasThreeHomesInSync(state) && !scenario.has(FORGER);
     return isShort ? Optional.of(ONE_COPY) : Optional.empty();
   }
 
   /// Whether there is nothing left to repair. It must be possible to get here by automatic steps.
   boolean isHealed(ModelState state) {
     Predicate<ModelNode> hasIt = it -> it.knowsSaved && it.content == state.shown;
-    return isWhole(state) && (state.shown == NOTHING || count(state, state.placement, hasIt) == 3);
+    return hasThreeHomesInSync(state)
+        && (state.shown == NOTHING || count(state, state.placement, hasIt) == 3);
   }
 
   void steps(ModelState state, Steps steps) {
@@ -199,7 +201,7 @@ final class ProtocolModel {
     return content << (2 * placement);
   }
 
-  /// A home drops content that it has not pledged, if two homes that vouch will not take it.
+  /// A home drops content that it has not pledged, if two homes that are in sync will not take it.
   private void yieldToTwoHomes(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
     Predicate<ModelNode> objects =
@@ -212,7 +214,7 @@ final class ProtocolModel {
     }
   }
 
-  /// What a home takes over its link to another home, or to the former one.
+  /// What a home learns from its subscription to another home, or to the former one.
   private void follow(ModelState state, int home, int peer, Steps steps) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
@@ -231,7 +233,7 @@ final class ProtocolModel {
     if ((self.content | other.content) == (X | Y) && !self.knowsSaved && !self.quarantined) {
       boolean takesNoSide = self.isCopying() && !self.pledged && !scenario.has(TAKE_SIDES);
       steps.automatic(
-          "%s bars the author, since %s has other content",
+          "%s quarantines the author, since %s has other content",
           home,
           peer,
           next -> {
@@ -296,8 +298,8 @@ final class ProtocolModel {
 
   // Reading (R10).
 
-  /// A read is answered on the word of two homes, so it is old if two can say that they have
-  /// nothing.
+  /// A read is answered on the reports of two homes, so it is stale if two can report that they
+  /// have nothing.
   private void read(ModelState state, Steps steps) {
     if (state.shown != NOTHING && !state.reading) {
       for (int each = 0; each <= state.placement; each++) {
@@ -322,7 +324,8 @@ final class ProtocolModel {
 
   // Catching up (R11, R15 and R16).
 
-  /// Whose word speaks for a seat: another home's, and the former home's to a true newcomer.
+  /// Whom a home may catch up from: another home, or the former home if this is a newcomer that
+  /// still has the disk with which it asked to join.
   private static boolean isSource(ModelState state, int home, int peer) {
     return state.isHome(peer) || (!state.nodes[home].complete && state.nodes[home].askedToJoin);
   }
@@ -358,14 +361,16 @@ final class ProtocolModel {
     }
   }
 
-  /// What the other has saved must be saved here. Its vote must be here too, or the author barred.
+  /// What the other has saved must be saved here. What it has voted for must be here too, unless
+  /// the author is quarantined.
   private static boolean holdsAll(ModelNode self, ModelNode other) {
     return self.knowsSaved
         || (!other.knowsSaved
             && (other.content == NOTHING || other.content == self.content || self.quarantined));
   }
 
-  /// Whether a word from `node` comes after the news that the victim has started again.
+  /// Whether a message from `node` follows the news that the node which lost its disk has
+  /// restarted.
   private boolean passesOnRestart(ModelState state, int node) {
     return !scenario.has(NO_NEWS_OF_RESTART)
         && (node == state.victim || contains(state.knowOfRestart, node));
@@ -381,7 +386,7 @@ final class ProtocolModel {
             : sources >= (scenario.has(COPY_FROM_ONE) ? 1 : 2);
     if (!self.inSync && isEnough) {
       steps.automatic(
-          self.complete && homes == 1 ? "%s VOUCHES, without the silent home" : "%s VOUCHES",
+          self.complete && homes == 1 ? "%s is IN SYNC, without the silent home" : "%s is IN SYNC",
           home,
           next -> {
             ModelNode node = next.nodes[home];
@@ -436,8 +441,8 @@ final class ProtocolModel {
   // Faults.
 
   private void restart(ModelState state, int node, Steps steps) {
-    // To keep moves small, a home that vouched does so again at once. That only allows more
-    // answers.
+    // To keep the state space of a move small, a home that was in sync is so again at once. That
+    // only allows more answers.
     boolean isInSyncAtOnce = scenario.has(MOVE) && state.nodes[node].inSync;
     steps.external(
         "%s restarts",
@@ -452,7 +457,8 @@ final class ProtocolModel {
 
   /// A further disk is lost only once the cluster says that it is whole again.
   private void loseDisk(ModelState state, int node, Steps steps) {
-    if (state.losses == (scenario.has(TWICE) ? 2 : 1) || (state.losses > 0 && !isWhole(state))) {
+    if (state.losses == (scenario.has(TWICE) ? 2 : 1)
+        || (state.losses > 0 && !hasThreeHomesInSync(state))) {
       return;
     }
     if (scenario.has(WIPE)) {
@@ -478,8 +484,8 @@ final class ProtocolModel {
           old.askedToJoin = next.nodes[node].askedToJoin && scenario.has(REFILL_FROM_PREDECESSOR);
           replaceDisk(next, node, old);
         };
-    // It is from before the node was fit, or a peer has found it out and it has lost its mark.
-    steps.external("%s comes back with an OLD disk, which is not fit", node, withoutMark);
+    // The disk is from before the node was complete, or a peer has detected the rollback.
+    steps.external("%s comes back with an OLD disk, which is not complete", node, withoutMark);
     if (contains(homesAt(placement), node) || node == C) {
       boolean isSeen = !scenario.has(NO_SEAL) || scenario.has(RESTORES_SNAPSHOTS);
       steps.external(
@@ -495,7 +501,8 @@ final class ProtocolModel {
   private static void replaceDisk(ModelState state, int node, ModelNode disk) {
     state.nodes[node] = disk;
     for (ModelNode other : state.nodes) {
-      // A copy begins again when it reaches the new run, so it cannot add that to an earlier word.
+      // A copied folder starts its catch-up again when it reaches the new incarnation, so it cannot
+      // add that to an earlier catch-up with the other home.
       other.caughtUpWith &= other.copied ? setOf(node) : ~0;
     }
     state.losses++;
@@ -505,9 +512,9 @@ final class ProtocolModel {
     state.staleAtD = true;
   }
 
-  // Whose word counts.
+  // Whose votes and reports count.
 
-  private boolean isWhole(ModelState state) {
+  private boolean hasThreeHomesInSync(ModelState state) {
     return count(state, state.placement, _ -> true) == 3;
   }
 

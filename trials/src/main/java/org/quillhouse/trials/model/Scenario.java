@@ -21,11 +21,11 @@ record Scenario(Set<Feature> features) {
     FORGER,
     /// A disk comes back empty.
     WIPE,
-    /// A disk comes back old.
+    /// A disk comes back rolled back.
     ROLLBACK,
     /// A second disk is lost, once the shard is whole again.
     TWICE,
-    /// The setting by which every start counts as a copy.
+    /// The `restoresSnapshots` setting, by which every start counts as one in a copied folder.
     RESTORES_SNAPSHOTS,
 
     // The rest each break one rule.
@@ -42,7 +42,7 @@ record Scenario(Set<Feature> features) {
     FORGET_PLEDGES,
     /// A home that is being filled keeps the first of two contents (R5).
     TAKE_SIDES,
-    /// A home is fit once it has copied one other (R11).
+    /// A home is complete once it has copied one other (R11).
     COPY_FROM_ONE,
     /// A newcomer whose folder is restored still copies from the home that it replaces (R11).
     REFILL_FROM_PREDECESSOR,

@@ -29,7 +29,7 @@ final class StateSet {
     return parents[number];
   }
 
-  /// Or -1.
+  /// The state's number, or -1 if it has not been found.
   int numberOf(ModelState state) {
     return table[slotOf(state.packNodes(), state.packRest())] - 1;
   }

@@ -30,7 +30,7 @@ import org.quillhouse.trials.simulator.world.SimNetwork;
 import org.quillhouse.trials.simulator.world.SimProcess;
 import org.quillhouse.trials.simulator.world.SimSocket;
 
-/// Causes the troubles that the `RunShape` allows, any number at once, and in the end undoes them
+/// Injects the faults that the `RunShape` allows, any number at once, and in the end heals them
 /// all. It aims mostly at the homes of the stories that people are working on.
 final class FaultInjector {
   private static final int MAX_NODES = 30;
@@ -41,28 +41,28 @@ final class FaultInjector {
   private final EventQueue time;
   private final SimCluster cluster;
   private final SeededRandom random;
-  private final List<SimUser> desk;
+  private final List<SimUser> users;
   private final HostileClient hostileClient;
   private final DiskLosses losses;
   private final Set<Runnable> repairs = new LinkedHashSet<>();
-  private final boolean pesters;
+  private final boolean readsAfterRepairs;
   private int addedNodes;
   private boolean over;
 
-  FaultInjector(World world, List<SimUser> desk, HostileClient hostileClient) {
+  FaultInjector(World world, List<SimUser> users, HostileClient hostileClient) {
     this.world = world;
-    this.desk = desk;
+    this.users = users;
     this.hostileClient = hostileClient;
     time = world.time;
     cluster = world.cluster;
     random = world.random.fork();
     losses = new DiskLosses(world);
-    pesters = world.shape.pasteCharacters() < 1_000 && random.nextBoolean();
+    readsAfterRepairs = world.shape.pasteCharacters() < 1_000 && random.nextBoolean();
   }
 
   void start() {
-    // Troubles come in clusters, since the second is most telling while the first is being handled.
-    int mostMicros = random.oneIn(3) ? 50_000 : world.shape.troubleGapMillis() * 3_000;
+    // A third of faults come within 50 ms of the last, while that one is still being handled.
+    int mostMicros = random.oneIn(3) ? 50_000 : world.shape.faultGapMillis() * 3_000;
     time.after(
         random.nextInt(mostMicros),
         () -> {
@@ -73,8 +73,8 @@ final class FaultInjector {
         });
   }
 
-  /// Causes no more, and leaves those that are under way as they are until [#heal].
-  void linger() {
+  /// Injects no more faults, and leaves those that are under way until [#heal].
+  void stopInjecting() {
     over = true;
   }
 
@@ -87,10 +87,10 @@ final class FaultInjector {
   private void cause(FaultKind fault) {
     String story = random.pick(world.shape.stories());
     SimServer server = aimAt(story);
-    SimUser person = random.pick(desk);
+    SimUser person = random.pick(users);
     SimHost laptop = person.host;
     String rack = server.member.rack();
-    time.note(() -> "TROUBLE " + fault + ", with " + story + ", " + server + " or " + laptop);
+    time.note(() -> "FAULT " + fault + ", with " + story + ", " + server + " or " + laptop);
     world.coverage.count("trouble: " + fault.name().toLowerCase(Locale.ROOT));
     switch (fault) {
       case PACKET_LOSS -> {
@@ -157,7 +157,7 @@ final class FaultInjector {
         if (losses.claim(server)) {
           server.diskIsCorrupt = true;
           later(() -> {
-            // Another trouble may have replaced the disk meanwhile.
+            // Another fault may have replaced the disk meanwhile.
             if (server.diskIsCorrupt) {
               losses.wipe(server);
               server.start();
@@ -242,7 +242,7 @@ final class FaultInjector {
         later(() -> person.tell(LaptopMachine::online));
       }
       case LAPTOP_LOST -> {
-        if (desk.stream().filter(each -> !each.isGone()).count() > 1) {
+        if (users.stream().filter(each -> !each.isGone()).count() > 1) {
           person.leaveForGood();
         }
       }
@@ -273,7 +273,8 @@ final class FaultInjector {
       }
       case FLOOD -> hostileClient.flood(story, server);
       case COSTLY_EDITS ->
-          hostileClient.waste(story, List.of(server, aimAt(story), random.pick(cluster.servers())));
+          hostileClient.offerCostlyEdits(
+              story, List.of(server, aimAt(story), random.pick(cluster.servers())));
       case DEAF_READER -> hostileClient.neverRead(story, server);
     }
   }
@@ -289,8 +290,8 @@ final class FaultInjector {
         : Stream.generate(() -> aimAt(story)).limit(random.nextInt(2, 5)).toList();
   }
 
-  /// Gives a forgery one content on a home that is cut off, and another on the other two. Then one
-  /// of those two forgets that it was saved, and the other loses its disk or its seat.
+  /// Gives one id one content on a home that is cut off, and another on the other two. Then one of
+  /// those two crashes and forgets that it was saved, and the other loses its disk or its slot.
   private void splitVote(String story) {
     var homes =
         new ArrayList<>(cluster.placementOf(story).names().stream().map(cluster::server).toList());
@@ -395,7 +396,7 @@ final class FaultInjector {
     return true;
   }
 
-  /// Begins each step when the one before has been undone, by what that returned.
+  /// Runs the steps one at a time. Each returns its own undo, which runs before the next begins.
   private void inTurn(List<Supplier<Runnable>> steps, Runnable atTheEnd) {
     if (steps.isEmpty() || over) {
       atTheEnd.run();
@@ -468,7 +469,7 @@ final class FaultInjector {
   }
 
   /// A wrong answer is likeliest just after something has come back.
-  private void pester() {
+  private void readSoon() {
     String story = random.pick(world.shape.stories());
     time.after(
         random.scaled(5, 2_000) * EventQueue.MILLI,
@@ -492,7 +493,7 @@ final class FaultInjector {
     cluster.servers().forEach(server -> server.node().ifPresent(Node::recheckTokens));
     later(() -> {
       cluster.revoked.remove(user);
-      desk.stream().filter(each -> each.user.equals(user)).forEach(SimUser::renewToken);
+      users.stream().filter(each -> each.user.equals(user)).forEach(SimUser::renewToken);
     });
   }
 
@@ -529,11 +530,11 @@ final class FaultInjector {
   }
 
   private List<SimHost> everyone() {
-    return Stream.concat(nodes().stream(), desk.stream().map(person -> person.host)).toList();
+    return Stream.concat(nodes().stream(), users.stream().map(person -> person.host)).toList();
   }
 
   private void later(Runnable repair) {
-    int longest = world.shape.longestTroubleMillis();
+    int longest = world.shape.longestFaultMillis();
     after(random.oneIn(3) ? random.scaled(1, longest) : random.nextInt(longest), repair);
   }
 
@@ -556,8 +557,8 @@ final class FaultInjector {
   private void repair(Runnable repair) {
     if (repairs.remove(repair)) {
       repair.run();
-      if (pesters) {
-        IntStream.range(0, 3).forEach(_ -> pester());
+      if (readsAfterRepairs) {
+        IntStream.range(0, 3).forEach(_ -> readSoon());
       }
     }
   }

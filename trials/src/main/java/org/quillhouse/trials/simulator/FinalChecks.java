@@ -29,7 +29,8 @@ import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 import org.quillhouse.trials.simulator.world.Violation;
 
-/// What must be true once all is healed and nobody types.
+/// The checks that run once every fault is healed and nobody types: convergence within five
+/// seconds, shards in their places, and every story readable.
 final class FinalChecks {
   private static final long CONVERGE_MICROS = 5 * EventQueue.SECOND;
   private static final long MOVE_MICROS = 60 * EventQueue.SECOND;
@@ -51,11 +52,11 @@ final class FinalChecks {
   private final EventQueue time;
   private final SimCluster cluster;
   private final SeededRandom random;
-  private final List<SimUser> desk;
+  private final List<SimUser> users;
 
-  FinalChecks(World world, List<SimUser> desk) {
+  FinalChecks(World world, List<SimUser> users) {
     this.world = world;
-    this.desk = desk;
+    this.users = users;
     time = world.time;
     cluster = world.cluster;
     random = world.random.fork();
@@ -80,23 +81,22 @@ final class FinalChecks {
       Violation.unless(
           Set.copyOf(versions.values()).size() == 1,
           () -> "after five seconds the copies of " + story + " differ: " + differences(versions));
-      Version published = Version.of(world.oracle.script(story).published);
+      Version published = Version.of(world.oracle.reference(story).published);
       Violation.unless(
           versions.values().iterator().next().covers(published),
           () -> "saved edits of " + story + " are lost: " + versions + " of " + published);
     });
   }
 
-  /// Each shard gets to where it is assigned, with three homes that vouch, and is deleted
-  /// elsewhere.
+  /// Each shard gets to where it is assigned, with three homes in sync, and is deleted elsewhere.
   void shardsSettle() {
-    time.runUntil(() -> cluster.unrest().isEmpty(), MOVE_MICROS);
+    time.runUntil(() -> cluster.unsettledReason().isEmpty(), MOVE_MICROS);
     cluster
-        .unrest()
-        .ifPresent(unrest -> {
-          throw new Violation("the shards do not settle: " + unrest);
+        .unsettledReason()
+        .ifPresent(unsettledReason -> {
+          throw new Violation("the shards do not settle: " + unsettledReason);
         });
-    world.oracle.onDiskMadeGood();
+    world.oracle.onAllRecovered();
   }
 
   /// Stories that were closed have had their edits sent too, and everything opens and reads.
@@ -135,8 +135,8 @@ final class FinalChecks {
   /// With everyone gone, nothing stays in memory, and only homes have a story on disk.
   void nodesFallIdle() {
     world.coverage.count("checked: nodes fall idle");
-    time.runUntil(() -> busyness().isEmpty(), IDLE_MICROS);
-    Violation.unless(busyness().isEmpty(), () -> "idle nodes still have " + busyness());
+    time.runUntil(() -> busyMeters().isEmpty(), IDLE_MICROS);
+    Violation.unless(busyMeters().isEmpty(), () -> "idle nodes still have " + busyMeters());
     for (String story : world.shape.stories()) {
       for (SimServer server : cluster.servers()) {
         Violation.unless(
@@ -146,7 +146,8 @@ final class FinalChecks {
     }
   }
 
-  /// With two of a story's disks wiped, it is "not now" until the operator's word, and then whole.
+  /// With two of a story's disks wiped, reads are refused until an operator runs `cluster recover`.
+  /// After that the story has all that the third disk had.
   void twoLostDisksNeedTheOperator() {
     world.coverage.count("checked: two lost disks");
     String story = random.pick(world.shape.stories());
@@ -247,10 +248,10 @@ final class FinalChecks {
   }
 
   private Version onDisk(SimServer server, String story) {
-    return server.durableState().holding(world.oracle.script(story).prefix).version();
+    return server.durableState().contentsOf(world.oracle.reference(story).prefix).version();
   }
 
-  private List<String> busyness() {
+  private List<String> busyMeters() {
     var busy = new ArrayList<String>();
     for (SimServer server : cluster.servers()) {
       Node node = server.node().orElseThrow();
@@ -263,6 +264,6 @@ final class FinalChecks {
   }
 
   private List<SimUser> present() {
-    return desk.stream().filter(person -> !person.isGone()).toList();
+    return users.stream().filter(person -> !person.isGone()).toList();
   }
 }

@@ -9,16 +9,17 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
-/// Runs a range of seeds on several threads, and adds up what they came across.
+/// Runs a range of seeds on several threads, and adds up their failures and coverage.
 final class SeedRunner {
-  /// A run that is excused shows less. So all excuses together may be used once in this many seeds,
-  /// and a few times more, which lets a short campaign be unlucky.
+  /// An excuse waives a check in a case that the design does not cover, so that run shows less. All
+  /// excuses together may be used once in this many seeds, plus [#SPARE_EXCUSES] times so that a
+  /// short range may be unlucky.
   private static final int SEEDS_PER_EXCUSE = 500;
 
   private static final int SPARE_EXCUSES = 5;
   private static final String EXCUSED = "excused: ";
 
-  /// How often the oracle was lenient in one way, and how often it may be.
+  /// How often excuses were used, and how often they may be.
   record Cap(String what, long used, long most) {
     boolean isExceeded() {
       return used > most;
@@ -78,16 +79,16 @@ final class SeedRunner {
     return List.copyOf(failures.values());
   }
 
-  /// For each thing that was sighted, in how many seeds.
+  /// For each coverage key, the number of seeds that reached it.
   synchronized Map<String, Long> seedsWith() {
     return new TreeMap<>(seedsWith);
   }
 
   /// For each excuse that was used, in how many seeds.
-  synchronized Map<String, Long> leniencies() {
-    Map<String, Long> leniencies = seedsWith();
-    leniencies.keySet().removeIf(what -> !what.startsWith(EXCUSED));
-    return leniencies;
+  synchronized Map<String, Long> excuses() {
+    Map<String, Long> excuses = seedsWith();
+    excuses.keySet().removeIf(what -> !what.startsWith(EXCUSED));
+    return excuses;
   }
 
   synchronized List<Cap> caps() {
@@ -121,7 +122,7 @@ final class SeedRunner {
     steps += outcome.steps();
     micros += outcome.micros();
     fingerprint += outcome.fingerprint();
-    outcome.sightings().keySet().forEach(what -> seedsWith.merge(what, 1L, Long::sum));
+    outcome.coverage().keySet().forEach(what -> seedsWith.merge(what, 1L, Long::sum));
     if (outcome.failure() != null) {
       failures.put(outcome.seed(), outcome);
     }

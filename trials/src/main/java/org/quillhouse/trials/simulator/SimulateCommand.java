@@ -28,8 +28,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Option(
       names = "--with",
-      paramLabel = "TROUBLE",
-      description = "Skips the seeds that lack this trouble, such as wiped_disk.")
+      paramLabel = "FAULT",
+      description = "Skips the seeds that lack this fault, such as wiped_disk.")
   private @Nullable FaultKind with;
 
   @Option(names = "--endless", description = "Goes on until a seed fails.")
@@ -74,8 +74,8 @@ public final class SimulateCommand implements Callable<Integer> {
         first,
         endless ? Long.MAX_VALUE : seeds,
         threads,
-        each -> wanted == null || Simulation.mixOf(each).allows(wanted));
-    (sightings ? seedRunner.seedsWith() : seedRunner.leniencies())
+        each -> wanted == null || Simulation.shapeOf(each).allows(wanted));
+    (sightings ? seedRunner.seedsWith() : seedRunner.excuses())
         .forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
     for (SeedRunner.Cap cap : seedRunner.caps()) {
       System.out.printf(

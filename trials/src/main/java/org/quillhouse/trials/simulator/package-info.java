@@ -1,12 +1,8 @@
-/// Runs the shipped nodes and laptops in a world made from one seed, and checks the promises.
+/// Deterministic simulation: runs the shipped nodes and laptops on a simulated clock, network and
+/// disks, injects faults drawn from one seed, and checks every answer. Each run has one thread and
+/// shares nothing, so its seed replays it exactly.
 ///
-/// [Simulation] is the place to start reading. Each run is one thread, and shares nothing.
-///
-/// | Part | Classes |
-/// | --- | --- |
-/// | Time and chance | `EventQueue`, `SimProcess`, `SeededRandom`, `RunShape` |
-/// | Hardware | `SimNetwork`, `SimSocket`, `DurableState`, `SimDisk`, `SimLaptopFolder` |
-/// | The cluster | `SimCluster`, `SimServer`, `SimPlacementStore` |
-/// | People | `SimUser`, `LaptopOracle`, `HostileClient`, [FaultInjector] |
-/// | Checks | `Oracle`, `ReferenceText`, `DiskContents`, `MessageTap`, [FinalChecks] |
+/// Read [Simulation] first. It uses `actors` (servers and users), `oracle` (the right answers) and
+/// `world` (time, randomness and the network). `SimulationTest` runs a range of seeds. The other
+/// tests of this package script rare faults by hand, for R5, R8 and R11 to R16.
 package org.quillhouse.trials.simulator;

@@ -133,10 +133,10 @@ class HostileWriterTest {
   private static void fork(InProcessCluster cluster, int fromNonce, int toNonce) {
     List<ScriptedLaptop> laptops =
         cluster.homesOf(STORY).stream().map(home -> open(cluster, home, "mallory", STORY)).toList();
-    for (int seat = 0; seat < laptops.size(); seat++) {
-      String content = Integer.toString(seat);
+    for (int slot = 0; slot < laptops.size(); slot++) {
+      String content = Integer.toString(slot);
       for (int nonce = fromNonce; nonce < toNonce; nonce++) {
-        laptops.get(seat).offer(typed(new Author("mallory", nonce), 0, content));
+        laptops.get(slot).offer(typed(new Author("mallory", nonce), 0, content));
       }
     }
     cluster.runFor(2_000);

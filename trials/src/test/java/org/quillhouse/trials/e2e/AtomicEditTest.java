@@ -19,7 +19,8 @@ import org.quillhouse.trials.cluster.LocalCluster;
 import org.quillhouse.trials.faults.history.Sha256;
 import tools.jackson.databind.JsonNode;
 
-/// A laptop on a train's line dies in the middle of sending one large edit, and later comes back.
+/// A laptop on a slow connection dies in the middle of sending one large edit, and later comes
+/// back.
 final class AtomicEditTest {
   @SuppressWarnings("NullAway.Init")
   private static LocalCluster cluster;

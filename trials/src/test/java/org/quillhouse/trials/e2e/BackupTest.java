@@ -77,8 +77,8 @@ class BackupTest {
           .forEach(
               it -> assertThat(fresh.metric(it, "quillhouse_stories_repaired_total")).isZero());
 
-      users.seat("ana", node, "verdict");
-      users.seat("ben", node, "live");
+      users.startLaptop("ana", node, "verdict");
+      users.startLaptop("ben", node, "live");
       assertThat(users.agreedText("verdict", List.of("ana"))).isEqualTo("Found not guilty.");
       assertThat(users.agreedText("live", List.of("ben"))).isEqualTo(typed);
     }
@@ -101,8 +101,8 @@ class BackupTest {
   /// The briefs are saved while n1 is away, and it is back when n3 goes.
   private void writeStories(LocalCluster cluster, LaptopUsers users) throws InterruptedException {
     Node node = cluster.node("n2");
-    users.seat("ana", node, "verdict");
-    users.seat("ben", node, "long", "live");
+    users.startLaptop("ana", node, "verdict");
+    users.startLaptop("ben", node, "long", "live");
     users.appendAndSave("ana", "verdict", "Found guilty.");
     users.laptops.call("ana", "offline");
     users.laptops.call("ana", "type", "story", "verdict", "after", "Found ", "text", "not ");

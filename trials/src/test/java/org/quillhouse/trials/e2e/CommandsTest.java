@@ -176,7 +176,7 @@ final class CommandsTest {
     try (var cluster = LocalCluster.brief(3).start();
         var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
       Node n2 = cluster.node("n2");
-      users.seat("ana", n2, "budget");
+      users.startLaptop("ana", n2, "budget");
       users.appendAndSave("ana", "budget", text);
       users.agreedText("budget", List.of("ana"));
       eventually(() -> assertThat(cluster.metric(n2, "quillhouse_unwritten_bytes")).isZero());

@@ -101,7 +101,7 @@ final class CopiedFolderTest {
       assertThat(operate(cluster, "recover", "--trust-copy", "n1", "n2"))
           .isEqualTo("n1 trusts its copy of 256 shards.\nn2 trusts its copy of 256 shards.\n");
       file(cluster, first, "ana", "Guilty.");
-      // ZooKeeper's members are copies too, and have not been vouched for.
+      // ZooKeeper's members have copied folders too, and may not rejoin yet.
       assertThat(cluster.metric(first, "quillhouse_joined")).isZero();
 
       start(cluster, cluster.node("n3"));
@@ -130,7 +130,7 @@ final class CopiedFolderTest {
   private void file(LocalCluster cluster, Node node, String user, String words) throws Exception {
     LaptopUsers.firstAnswer(cluster, node, STORY);
     try (var users = new LaptopUsers(cluster, dir.resolve(user))) {
-      users.seat(user, node, STORY);
+      users.startLaptop(user, node, STORY);
       users.appendAndSave(user, STORY, words);
     }
   }

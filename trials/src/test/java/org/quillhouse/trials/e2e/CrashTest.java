@@ -82,7 +82,7 @@ final class CrashTest {
     try (var cluster = LocalCluster.brief(3).start();
         var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
       Node alone = cluster.node("n1");
-      users.seat("ana", alone, STORY);
+      users.startLaptop("ana", alone, STORY);
       users.appendAndSave("ana", STORY, "The jury is out.");
       cluster.kill(cluster.node("n2"));
       cluster.pause(cluster.node("n3"));
@@ -108,7 +108,7 @@ final class CrashTest {
     try (var cluster = LocalCluster.brief(3).start()) {
       Node victim = cluster.node("n3");
       try (var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
-        users.seat("ana", cluster.node("n1"), STORY, "unread");
+        users.startLaptop("ana", cluster.node("n1"), STORY, "unread");
         users.appendAndSave("ana", STORY, "Not");
         users.agreedText(STORY, List.of("ana"));
         cluster.kill(victim);
@@ -156,10 +156,10 @@ final class CrashTest {
               .orElseThrow();
       cluster.kill(keepers);
 
-      users.seat("ana", cluster.node("n4"), story);
+      users.startLaptop("ana", cluster.node("n4"), story);
       users.appendAndSave("ana", story, "Polls close");
       cluster.restart(cluster.node("n5"));
-      users.seat("ben", cluster.node("n5"), story);
+      users.startLaptop("ben", cluster.node("n5"), story);
       cluster.kill(cluster.node("n4"));
       users.appendAndSave("ben", story, " at ten");
 
@@ -178,7 +178,7 @@ final class CrashTest {
     try (var cluster = options.start();
         var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
       Node n2 = cluster.node("n2");
-      users.seat("ana", cluster.node("n1"), STORY);
+      users.startLaptop("ana", cluster.node("n1"), STORY);
       users.appendAndSave("ana", STORY, "Transcript: ");
       cluster.kill(cluster.node("n3"));
       int[] keys = new Random(1).ints(800_000, 0x20000, 0x30000).toArray();

@@ -2,7 +2,7 @@ package org.quillhouse.trials.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
-import static org.quillhouse.trials.e2e.RawSocket.LINK;
+import static org.quillhouse.trials.e2e.RawSocket.SUBSCRIPTION_ID;
 
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +23,7 @@ import org.quillhouse.trials.cluster.LocalCluster;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class EquivocationAndLostDiskTest {
   private static final String STORY = "verdict";
-  private static final Author FORGER = new Author("forger", 1);
+  private static final Author EQUIVOCATOR = new Author("forger", 1);
 
   @Test
   void whatAnaWasShownStaysAndWhatSheTypedSinceIsSavedWithNoOperator() throws Exception {
@@ -39,7 +39,7 @@ final class EquivocationAndLostDiskTest {
 
       List.of(witness, wiped).forEach(cluster::start);
       forge(cluster, witness, "guilty");
-      users.seat("ana", witness, STORY);
+      users.startLaptop("ana", witness, STORY);
       eventually(() -> assertThat(users.text("ana", STORY)).isEqualTo("guilty"));
 
       cluster.kill(List.of(witness, wiped));
@@ -49,7 +49,7 @@ final class EquivocationAndLostDiskTest {
       unaware.forEach(cluster::start);
       unaware.forEach(cluster::awaitListening);
       eventually(() -> assertThat(cluster.localText(dissenter, STORY).body()).isEqualTo("exempt"));
-      // The forger tries the empty disk too, to have two homes agree on the wrong word.
+      // The equivocator tries the empty disk too, to have two homes agree on the wrong word.
       try (var _ = offer(cluster, wiped, "exempt")) {
         for (Node node : unaware) {
           assertThat(cluster.text(node, STORY).status()).as(node.name()).isEqualTo(503);
@@ -75,10 +75,10 @@ final class EquivocationAndLostDiskTest {
 
   private static RawSocket offer(LocalCluster cluster, Node node, String text) throws IOException {
     cluster.awaitListening(node);
-    var raw = RawSocket.signedIn(node, cluster.token(FORGER.user(), "reporter"));
-    var edit = new Edit.Insert(FORGER, 0, null, null, Side.RIGHT, text);
-    raw.send(new Request.Open(LINK, STORY, Version.EMPTY));
-    raw.send(new Request.Offer(LINK, true, Batch.encode(List.of(edit))));
+    var raw = RawSocket.signedIn(node, cluster.token(EQUIVOCATOR.user(), "reporter"));
+    var edit = new Edit.Insert(EQUIVOCATOR, 0, null, null, Side.RIGHT, text);
+    raw.send(new Request.Open(SUBSCRIPTION_ID, STORY, Version.EMPTY));
+    raw.send(new Request.Offer(SUBSCRIPTION_ID, true, Batch.encode(List.of(edit))));
     return raw;
   }
 }

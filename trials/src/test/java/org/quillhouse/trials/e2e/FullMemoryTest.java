@@ -30,7 +30,7 @@ class FullMemoryTest {
         var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
       Node first = cluster.nodes().getFirst();
       for (String story : STORIES) {
-        users.seat(story, first, story);
+        users.startLaptop(story, first, story);
         users.appendAndSave(story, story, TEXT);
         users.laptops.call(story, "stop");
       }
@@ -53,10 +53,10 @@ class FullMemoryTest {
 
   /// Each reader leaves once it has the story, which makes room for another.
   private static void openAllAtOnce(LaptopUsers users, Node node) throws Exception {
-    STORIES.forEach(story -> users.seat("reader-" + story, node));
+    STORIES.forEach(story -> users.startLaptop("reader-" + story, node));
     var lengths = STORIES.stream().map(story -> read(users, "reader-" + story, story)).toList();
 
-    users.seat("ana", node, "brief");
+    users.startLaptop("ana", node, "brief");
     users.appendAndSave("ana", "brief", "Work goes on.");
 
     for (var length : lengths) {

@@ -52,7 +52,7 @@ final class GreedyUserTest {
       String name = "ana" + newcomers++;
       // A laptop would hide a refusal by trying again.
       RawSocket.reading(target, cluster.token(name, "reporter"), name).close();
-      users.seat(name, target, name);
+      users.startLaptop(name, target, name);
       users.appendAndSave(name, name, "Guilty");
       assertThat(cluster.text(target, name).body()).isEqualTo("Guilty");
       users.laptops.call(name, "stop");
@@ -81,7 +81,7 @@ final class GreedyUserTest {
   }
 
   @Test
-  void idleConnectionsLeaveSeatsForOthers() {
+  void idleConnectionsLeaveRoomForOthers() {
     assertThat(attack(Attack.ALL_CONNECTIONS, target).refusals())
         .containsOnlyKeys("this user has too many connections to this node");
   }
@@ -99,7 +99,7 @@ final class GreedyUserTest {
 
     try (var watcher =
         RawSocket.reading(cluster.node("n2"), cluster.token("ben", "reader"), BUSY)) {
-      watcher.send(new Request.Here(RawSocket.LINK, new byte[1]));
+      watcher.send(new Request.Here(RawSocket.SUBSCRIPTION_ID, new byte[1]));
       assertThat(watcher.await(Reply.Presences.class).presences()).hasSizeBetween(1, 16);
     }
   }
@@ -117,7 +117,7 @@ final class GreedyUserTest {
 
   @Test
   void aStreamOfLongProofsLeavesPlacesForOthers() throws InterruptedException {
-    users.seat("eve", target, "flash");
+    users.startLaptop("eve", target, "flash");
     users.appendAndSave("eve", "flash", "Rates rise.");
     users.laptops.call("eve", "stop");
 
@@ -156,13 +156,13 @@ final class GreedyUserTest {
   }
 
   @Test
-  void strangersCannotFillTheHeapThroughZooKeepersPort() throws IOException {
+  void unauthenticatedCallersCannotFillTheHeapThroughZooKeepersPort() throws IOException {
     eventually(() -> assertThat(cluster.metric(target, "quillhouse_joined")).isOne());
     for (int announced = (1 << 20) - 1; announced > 60_000; announced /= 2) {
       for (int i = 0; i < 200; i++) {
-        var stranger = new RawSocket(target, 2);
-        held.add(stranger);
-        stranger.write(ByteBuffer.allocate(4).putInt(announced).array());
+        var caller = new RawSocket(target, 2);
+        held.add(caller);
+        caller.write(ByteBuffer.allocate(4).putInt(announced).array());
       }
     }
   }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 import static org.quillhouse.trials.e2e.RawSocket.BINARY;
-import static org.quillhouse.trials.e2e.RawSocket.LINK;
+import static org.quillhouse.trials.e2e.RawSocket.SUBSCRIPTION_ID;
 
 import java.io.IOException;
 import java.net.ConnectException;
@@ -66,7 +66,7 @@ final class HostileInputTest {
 
   @BeforeAll
   void seatAnaAndStartDawdling() throws Exception {
-    users.seat("ana", target, STORY);
+    users.startLaptop("ana", target, STORY);
     nobodyElseSuffers();
 
     dawdlers.add(new RawSocket(target, 0));
@@ -159,10 +159,10 @@ final class HostileInputTest {
       List<Request> requests =
           List.of(
               new Request.Open(2, "fuzzed", Version.EMPTY.with(List.of(first))),
-              new Request.Offer(LINK, false, Batch.encode(List.of(first, second))),
-              new Request.Offer(LINK, true, Batch.pack(List.of(first, second))),
-              new Request.Here(LINK, new byte[] {1, 2, 3}),
-              new Request.More(LINK));
+              new Request.Offer(SUBSCRIPTION_ID, false, Batch.encode(List.of(first, second))),
+              new Request.Offer(SUBSCRIPTION_ID, true, Batch.pack(List.of(first, second))),
+              new Request.Here(SUBSCRIPTION_ID, new byte[] {1, 2, 3}),
+              new Request.More(SUBSCRIPTION_ID));
       try (var raw = RawSocket.reading(target, token(author.user()), "fuzzed")) {
         byte[] message = RequestCodec.encode(requests.get(round % requests.size()));
         for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
@@ -222,7 +222,7 @@ final class HostileInputTest {
     for (String token : tokens) {
       try (var raw = RawSocket.webSocket(target)) {
         raw.send(new Request.Hello(Protocol.PROTOCOL, token));
-        raw.send(new Request.Open(LINK, STORY, Version.EMPTY));
+        raw.send(new Request.Open(SUBSCRIPTION_ID, STORY, Version.EMPTY));
         Reply.Rejected rejected = raw.await(Reply.Rejected.class);
         assertThat(rejected.retryable()).isFalse();
         assertThat(rejected.reason()).contains("token");
@@ -258,7 +258,7 @@ final class HostileInputTest {
     for (UserRole role : List.of(UserRole.REPORTER, UserRole.EDITOR)) {
       var check = new Edit.Annotation(new Author("eve", 1), 0, null, true, "{}");
       try (var raw = RawSocket.reading(target, token("eve", role), STORY)) {
-        raw.send(new Request.Offer(LINK, true, Batch.encode(List.of(check))));
+        raw.send(new Request.Offer(SUBSCRIPTION_ID, true, Batch.encode(List.of(check))));
         if (role == UserRole.EDITOR) {
           raw.await(Reply.Saved.class);
         } else {
@@ -299,9 +299,10 @@ final class HostileInputTest {
     byte[] batch = Batch.encode(List.of(new Edit.SignOff(author, 0, null, "{\"by\":\"eve\"}")));
     var handBack = new ByteWriter();
     handBack.writeByte(9);
-    handBack.writeVarint(LINK);
+    handBack.writeVarint(SUBSCRIPTION_ID);
     handBack.writeBytes(batch);
-    var second = new Request.Second(LINK, 0, List.of(new Reply.Vote(author, 1, 0)), batch);
+    var second =
+        new Request.Second(SUBSCRIPTION_ID, 0, List.of(new Reply.Vote(author, 1, 0)), batch);
 
     for (byte[] message : List.of(handBack.toBytes(), RequestCodec.encode(second))) {
       try (var raw = RawSocket.reading(target, token("mallory", UserRole.ADMIN), "unsigned")) {
@@ -365,7 +366,7 @@ final class HostileInputTest {
       }
       batch.writeBytes(bomb.array());
       try (var raw = RawSocket.reading(target, token("bomber" + claimed), STORY)) {
-        raw.send(new Request.Offer(LINK, true, batch.toBytes()));
+        raw.send(new Request.Offer(SUBSCRIPTION_ID, true, batch.toBytes()));
         assertThat(raw.await(Reply.Rejected.class).reason()).startsWith("bad message");
       }
     }
@@ -397,7 +398,7 @@ final class HostileInputTest {
         var edit =
             new Edit.Insert(
                 new Author("dangler", nonce), 0, null, never, Side.RIGHT, "x".repeat(10_000));
-        raw.send(new Request.Offer(LINK, true, Batch.encode(List.of(edit))));
+        raw.send(new Request.Offer(SUBSCRIPTION_ID, true, Batch.encode(List.of(edit))));
       }
       assertThat(raw.await(Reply.Refused.class).retryable()).isTrue();
       assertThat(cluster.metric(target, "quillhouse_held_bytes")).isLessThanOrEqualTo(4 << 20);
@@ -453,6 +454,6 @@ final class HostileInputTest {
 
   private static Request offer(Author author, String text) {
     var edit = new Edit.Insert(author, 0, null, null, Side.RIGHT, text);
-    return new Request.Offer(LINK, true, Batch.encode(List.of(edit)));
+    return new Request.Offer(SUBSCRIPTION_ID, true, Batch.encode(List.of(edit)));
   }
 }

@@ -39,7 +39,7 @@ final class HttpTest {
   @BeforeAll
   void writeAStory(@TempDir Path dir) throws InterruptedException {
     try (var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
-      users.seat("ana", n1, "rates");
+      users.startLaptop("ana", n1, "rates");
       users.appendAndSave("ana", "rates", TEXT);
     }
   }

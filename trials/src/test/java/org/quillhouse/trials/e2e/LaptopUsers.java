@@ -29,14 +29,14 @@ final class LaptopUsers implements AutoCloseable {
   }
 
   /// Starts a laptop that will use no other node, and opens stories on it.
-  void seat(String name, Node node, String... stories) {
+  void startLaptop(String name, Node node, String... stories) {
     start(name, node);
     for (String story : stories) {
       laptops.call(name, "open", "story", story);
     }
   }
 
-  /// Seats `count` typists, each at the next node, and returns their names.
+  /// Starts `count` typists, each at the next node, and returns their names.
   List<String> seatTypists(int count, String story) {
     List<String> names = IntStream.range(0, count).mapToObj(i -> "typist" + i).toList();
 
@@ -60,7 +60,7 @@ final class LaptopUsers implements AutoCloseable {
     return laptops.call(name, "text", "story", story).get("text").asString();
   }
 
-  /// Every home is fit already, and `status` counts it as a copy once it has also caught up.
+  /// Every home is complete already, and `status` counts it as a copy once it has also caught up.
   void assertThreeCopies() {
     for (Node node : cluster.nodes()) {
       var view =

@@ -29,21 +29,21 @@ final class OfflineMergeTest {
     BigStory big = BigStory.generate(1);
     try (var cluster = LocalCluster.of(3).start();
         var users = new LaptopUsers(cluster, dir.resolve("desk"))) {
-      users.seat("ana", cluster.node("n1"), STORY);
+      users.startLaptop("ana", cluster.node("n1"), STORY);
       users.appendAndSave("ana", STORY, big.base());
       String offlineText;
       try (var train = new LaptopUsers(cluster, dir.resolve("train"))) {
-        train.seat("rui", cluster.node("n2"), STORY);
+        train.startLaptop("rui", cluster.node("n2"), STORY);
         train.laptops.call("rui", "offline");
         typeOffline(train.laptops, big.base().length());
         offlineText = train.text("rui", STORY);
         train.laptops.call("rui", "stop");
       }
       users.laptops.awaitSaved("ana", STORY, typeBursts(users.laptops, big.bursts()));
-      users.seat("ben", cluster.node("n3"), STORY);
+      users.startLaptop("ben", cluster.node("n3"), STORY);
 
       try (var train = new LaptopUsers(cluster, dir.resolve("train"))) {
-        train.seat("rui", cluster.node("n2"), STORY);
+        train.startLaptop("rui", cluster.node("n2"), STORY);
         int bystandersKeys = 0;
         do {
           users.appendAndSave("ben", STORY, Character.toString(BYSTANDERS_KEY));

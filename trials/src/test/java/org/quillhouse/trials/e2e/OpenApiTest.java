@@ -60,7 +60,7 @@ class OpenApiTest {
   @Test
   void everyOperationAnswersAsDescribed() throws InterruptedException {
     try (var users = new LaptopUsers(cluster, scratch.resolve("laptops"))) {
-      users.seat("ana", node, "verdict");
+      users.startLaptop("ana", node, "verdict");
       users.appendAndSave("ana", "verdict", "Guilty.");
     }
     String version = call("get /api/stories/{story}/proof", "", 200).get("version").asString();

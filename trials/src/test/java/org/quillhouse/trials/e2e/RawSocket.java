@@ -20,10 +20,10 @@ import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 
-/// A connection to a node that can say what no library would let it.
+/// A raw connection to a node, for sending bytes that no client library would.
 final class RawSocket implements AutoCloseable {
   static final int BINARY = 0x82;
-  static final int LINK = 1;
+  static final int SUBSCRIPTION_ID = 1;
 
   private static final int CLOSE = 0x88;
   private static final int TIMEOUT_MILLIS = 90_000;
@@ -69,10 +69,10 @@ final class RawSocket implements AutoCloseable {
     return raw;
   }
 
-  /// Signs in, and opens a story as [#LINK].
+  /// Signs in, and opens a story as [#SUBSCRIPTION_ID].
   static RawSocket reading(Node node, String token, String story) throws IOException {
     RawSocket raw = signedIn(node, token);
-    raw.send(new Request.Open(LINK, story, Version.EMPTY));
+    raw.send(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY));
     raw.await(Reply.Live.class);
     return raw;
   }

@@ -41,8 +41,8 @@ class RevocationTest {
       Node elsewhere = cluster.node("n5");
       String story = storyHomedOn(cluster, running.subList(0, 3));
       String old = cluster.token("mallory", "reporter");
-      users.seat("mallory", elsewhere, story);
-      users.seat("ana", elsewhere, story);
+      users.startLaptop("mallory", elsewhere, story);
+      users.startLaptop("ana", elsewhere, story);
       users.appendAndSave("mallory", story, "Before. ");
       cluster.kill(away);
 

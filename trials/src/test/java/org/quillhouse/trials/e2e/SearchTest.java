@@ -56,8 +56,8 @@ class SearchTest {
             .start();
     anasToken = cluster.token("ana", "reader");
     users = new LaptopUsers(cluster, dir.resolve("laptops"));
-    users.seat("ana", cluster.node("n2"), "verdict", "cafe");
-    users.seat("ben", cluster.node("n3"), BRIEFS.toArray(String[]::new));
+    users.startLaptop("ana", cluster.node("n2"), "verdict", "cafe");
+    users.startLaptop("ben", cluster.node("n3"), BRIEFS.toArray(String[]::new));
     for (String brief : BRIEFS) {
       users.appendAndSave("ben", brief, "In brief.");
     }
@@ -207,7 +207,7 @@ class SearchTest {
             cluster.http().sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body());
   }
 
-  /// Until an answer has them all, each must own up to being partial.
+  /// Until an answer has them all, each answer must say that it is partial.
   private static void findsEveryBrief(Node node) {
     var first = new AtomicReference<List<String>>();
     eventually(() -> first.set(ids(node.name(), search("in brief"))));

@@ -33,8 +33,8 @@ final class TlsTest {
   void aStoryTravelsUnderTlsAndOnlyANodesCertificateOpensThePeerPort() throws Exception {
     try (var cluster = hostsOfEachKind().start();
         var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
-      users.seat("ana", cluster.node("n1"), "source");
-      users.seat("ben", cluster.node("n3"), "source");
+      users.startLaptop("ana", cluster.node("n1"), "source");
+      users.startLaptop("ben", cluster.node("n3"), "source");
       String text = "Name withheld. ".repeat(20_000);
       users.appendAndSave("ana", "source", text);
       assertThat(users.agreedText("source", List.of("ana", "ben"))).isEqualTo(text);
@@ -88,7 +88,7 @@ final class TlsTest {
 
       try (var outside = new ClusterDirectory(cluster.dir());
           var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
-        users.seat("ana", n1, "source");
+        users.startLaptop("ana", n1, "source");
         users.appendAndSave("ana", "source", "Confirmed.");
         eventually(() -> assertThat(cluster.log(n3)).content().contains("Hung up on"));
         assertThat(outside.metric(n1, "quillhouse_peers_reachable")).isEqualTo(1);
@@ -108,7 +108,7 @@ final class TlsTest {
     try (var cluster = hostsOfEachKind().start();
         var ports = PortBlock.claim();
         var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
-      users.seat("ana", cluster.node("n1"), "source");
+      users.startLaptop("ana", cluster.node("n1"), "source");
       users.appendAndSave("ana", "source", "Confirmed");
       String[] add = {
         "cluster", "add", "--dir=" + cluster.dir(), "--node=n4,r1,127.0.0.4:" + ports.first()
@@ -121,7 +121,7 @@ final class TlsTest {
 
       assertThat(Launcher.run(add).stderr()).containsPattern("n4 has copied (\\d{2,}) of its \\1 ");
       assertThat(n4.url()).startsWith("https:");
-      users.seat("ben", n4, "source");
+      users.startLaptop("ben", n4, "source");
       users.appendAndSave("ben", "source", " twice.");
       assertThat(LaptopUsers.savedText(cluster, n4, "source")).isEqualTo("Confirmed twice.");
     }

@@ -65,7 +65,7 @@ final class UserLimitsTest {
   }
 
   @Test
-  void aLaptopWithNoSeatSaysWhyAndSavesOnceThereIsOne() throws Exception {
+  void aLaptopOverItsConnectionLimitSaysWhyAndSavesOnceThereIsRoom() throws Exception {
     String token = cluster.token("ana", "reporter");
     long edit;
     try (var _ = RawSocket.signedIn(strict, token);
@@ -93,7 +93,7 @@ final class UserLimitsTest {
 
   @Test
   void aStoryTooManySaysWhyAndOpensOnceAnotherIsClosed() throws IOException {
-    seat("ben", "one");
+    startLaptop("ben", "one");
     CompletableFuture<JsonNode> third;
     try (var _ = RawSocket.reading(strict, cluster.token("ben", "reporter"), "two")) {
       third = laptops.send("ben", "open", "story", "three");
@@ -107,8 +107,8 @@ final class UserLimitsTest {
 
   @Test
   void pastADaysWritingEditsWaitOnTheLaptopAndOthersWriteOn() throws Exception {
-    seat("feed", "results");
-    seat("cleo", "results");
+    startLaptop("feed", "results");
+    startLaptop("cleo", "results");
     laptops.awaitSaved("feed", "results", type("feed", "results", "x".repeat(50_500)));
 
     type("feed", "results", "more");
@@ -123,7 +123,7 @@ final class UserLimitsTest {
   void theCoresTimeIsChargedEvenForOffersThatWriteNothing() throws IOException {
     var edit =
         new Edit.Insert(new Author("mallory", 1), 0, null, null, Side.RIGHT, "x".repeat(100_000));
-    var offer = new Request.Offer(RawSocket.LINK, true, Batch.pack(List.of(edit)));
+    var offer = new Request.Offer(RawSocket.SUBSCRIPTION_ID, true, Batch.pack(List.of(edit)));
     try (var _ = RawSocket.signedIn(slow, cluster.token("dara", "reader"));
         var raw = RawSocket.reading(slow, cluster.token("mallory", "reporter"), "again")) {
       raw.send(offer);
@@ -139,7 +139,7 @@ final class UserLimitsTest {
 
   @Test
   void foldersThatHoldStoriesAreForTheirOwnerAlone() throws IOException {
-    seat("eve");
+    startLaptop("eve");
     laptops.call("eve", "stop");
 
     for (Path folder : List.of(strict.data(), laptopsDir.resolve("eve"))) {
@@ -176,7 +176,7 @@ final class UserLimitsTest {
         .isEqualTo(401);
   }
 
-  private void seat(String name, String... stories) {
+  private void startLaptop(String name, String... stories) {
     String token = cluster.token(name, "reporter");
     laptops.call(name, "start", "token", token, "servers", List.of(strict.url()), "only", true);
     for (String story : stories) {

@@ -9,8 +9,8 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
-/// R15. While a node's clock is behind, two of its disks each count on from the same last run.
-/// Peers must still tell their runs apart.
+/// R15. While a node's clock is behind, two of its disks each count on from the same last
+/// incarnation. Peers must still tell their incarnations apart.
 class ClockSetBackTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
@@ -19,7 +19,7 @@ class ClockSetBackTest {
     scene.a.host.clockErrorMillis = -3_600_000;
     DurableState original = scene.a.durableState().copy();
     scene.restartWith(scene.a, new DurableState());
-    assertThat(scene.awaitVouching(scene.a, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(scene.a, 5_000)).isTrue();
     scene.partition(List.of(scene.b));
     Author author = scene.offer(scene.a, "not guilty");
     scene.pass(1_000);

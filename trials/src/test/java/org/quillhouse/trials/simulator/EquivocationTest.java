@@ -22,12 +22,12 @@ import org.quillhouse.trials.simulator.world.RunShape;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 import org.quillhouse.trials.simulator.world.SimNetwork;
 
-/// R5 at its hardest. A forger gives one id two contents. The decider saves "guilty" with the
+/// R5 at its hardest. An equivocator gives one id two contents. The decider saves "guilty" with the
 /// supporter's vote, and Ana is shown it; the dissenter has "exempt". Then the supporter crashes,
 /// and forgets that anything was saved.
 class EquivocationTest {
   private static final String STORY = "verdict";
-  private static final Author FORGER = new Author("forger", 1);
+  private static final Author EQUIVOCATOR = new Author("forger", 1);
 
   private final RunShape shape =
       new RunShape(
@@ -72,8 +72,8 @@ class EquivocationTest {
     screen = List.copyOf(ana.openStories()).getFirst();
     backup = decider.durableState().copy();
 
-    hostileClient.equivocate(STORY, decider, FORGER, "guilty");
-    hostileClient.equivocate(STORY, dissenter, FORGER, "exempt");
+    hostileClient.equivocate(STORY, decider, EQUIVOCATOR, "guilty");
+    hostileClient.equivocate(STORY, dissenter, EQUIVOCATOR, "exempt");
     pass(1);
     assertThat(screen.replica().text()).isEqualTo("guilty");
 
@@ -134,7 +134,7 @@ class EquivocationTest {
     supporter.start();
     cluster.add(decider.member.rack());
     cluster.evacuate(decider);
-    world.time.runUntil(() -> cluster.unrest().isEmpty(), 60 * EventQueue.SECOND);
+    world.time.runUntil(() -> cluster.unsettledReason().isEmpty(), 60 * EventQueue.SECOND);
 
     pass(10);
     assertEverybodyHasWhatAnaWasShown();
@@ -150,7 +150,7 @@ class EquivocationTest {
       pass(5);
     }
 
-    cluster.servers().forEach(home -> hostileClient.equivocate(STORY, home, FORGER, "exempt"));
+    cluster.servers().forEach(home -> hostileClient.equivocate(STORY, home, EQUIVOCATOR, "exempt"));
 
     pass(10);
     assertEverybodyHasWhatAnaWasShown();

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.text.edit.Author;
 
-/// R12. In most seeds somebody has the story open, and live links mend it before repair is needed.
+/// R12. In most seeds somebody has the story open, and its subscriptions repair it before
+/// anti-entropy is needed. Here nobody has.
 class IdleAntiEntropyTest {
   @Test
   void aHomeThatWasCutOffGetsAStoryThatNobodyHasOpen() {

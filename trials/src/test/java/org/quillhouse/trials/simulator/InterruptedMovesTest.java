@@ -27,7 +27,7 @@ class InterruptedMovesTest {
 
   @ParameterizedTest(name = "seed {0}, one rival replaces the dead home: {1}")
   @CsvSource({"1, true", "2, true", "3, false", "4, false"})
-  void aNewcomerThatHasNeverVouchedGivesWayToARival(int seed, boolean replacesTheDead) {
+  void aNewcomerThatWasNeverInSyncGivesWayToARival(int seed, boolean replacesTheDead) {
     var scene = new ScriptedCluster(6, seed);
     save(scene, scene.a, "not guilty");
     SimServer leaving = replacesTheDead ? scene.c : scene.b;
@@ -76,7 +76,7 @@ class InterruptedMovesTest {
   }
 
   @Test
-  void aNewcomerThatHasVouchedDoesNotGiveWay() {
+  void aNewcomerThatHasBeenInSyncDoesNotGiveWay() {
     var scene = new ScriptedCluster(6, 1);
     SimServer besideA = scene.spareBeside(scene.a);
     SimServer besideC = scene.spareBeside(scene.c);
@@ -95,7 +95,7 @@ class InterruptedMovesTest {
   }
 
   @Test
-  void aNewcomerThatHasVouchedForJustOneStoryDoesNotGiveWay() {
+  void aNewcomerThatHasBeenInSyncForJustOneStoryDoesNotGiveWay() {
     inEachSceneThatCanBeStaged(scene -> {
       SimServer newcomer = scene.spareBeside(scene.a);
       joinWhileBTakesARival(scene, newcomer);
@@ -153,7 +153,7 @@ class InterruptedMovesTest {
   }
 
   @Test
-  void aHomeThatTakesItsSeatBackGetsWhatOnlyTheNewcomerStillHas() {
+  void aHomeThatTakesItsSlotBackGetsWhatOnlyTheNewcomerStillHas() {
     inEachSceneThatCanBeStaged(scene -> {
       SimServer newcomer = scene.spareBeside(scene.b);
       scene.join(newcomer, scene.b);
@@ -172,26 +172,26 @@ class InterruptedMovesTest {
 
       scene.partition();
 
-      assertThat(scene.awaitVouching(scene.b, 5_000)).isTrue();
+      assertThat(scene.awaitInSync(scene.b, 5_000)).isTrue();
       assertThat(scene.read(scene.c)).isEqualTo("not guilty");
       return true;
     });
   }
 
   @Test
-  void aHomeThatTakesItsSeatBackCopiesFromTheNewcomerThatWasGivenUp() {
+  void aHomeThatTakesItsSlotBackCopiesFromTheNewcomerThatWasGivenUp() {
     var scene = new ScriptedCluster(6, 1);
     giveUpANewcomerAndLoseAHome(scene);
 
     scene.partition();
 
-    assertThat(scene.awaitVouching(scene.b, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(scene.b, 5_000)).isTrue();
     assertThat(scene.read(scene.c)).isEqualTo("not guilty");
   }
 
   @ParameterizedTest(name = "it is the newcomer: {0}")
   @ValueSource(booleans = {false, true})
-  void butNotIfEitherHasLostItsDisk(boolean newcomer) {
+  void aReturningHomeStaysOutOfSyncIfItOrTheNewcomerHasLostItsDisk(boolean newcomer) {
     var scene = new ScriptedCluster(6, 1);
     giveUpANewcomerAndLoseAHome(scene);
     scene.world.oracle.onTwoDisksLost();
@@ -199,7 +199,7 @@ class InterruptedMovesTest {
 
     scene.partition();
 
-    assertThat(scene.awaitVouching(scene.b, 10_000)).isFalse();
+    assertThat(scene.awaitInSync(scene.b, 10_000)).isFalse();
     assertThat(scene.read(scene.c)).isEqualTo(ScriptedCluster.NOT_NOW);
   }
 
@@ -225,7 +225,7 @@ class InterruptedMovesTest {
     Placement second = nodeOf(scene.b).placementOf(STORY);
     nodeOf(scene.b).learn(second.replace(successor.name(), scene.b.name()));
 
-    assertThat(scene.awaitVouching(scene.b, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(scene.b, 5_000)).isTrue();
     assertThat(scene.read(scene.b)).isEqualTo("not guilty");
   }
 
@@ -237,13 +237,13 @@ class InterruptedMovesTest {
                 .forEach(
                     home -> nodeOf(scene.spareBeside(home)).proposeJoin(SHARD, home.name(), 0));
     scene.world.cluster.placementStore.setForgetful(true);
-    // The first step only finds out whether the homes are fit.
+    // The first step only finds out whether the homes are complete.
     ask.run();
     scene.pass(20);
     ask.run();
   }
 
-  /// The newcomer takes A's seat. B takes a placement with the same number that replaces C.
+  /// The newcomer takes A's slot. B takes a placement with the same number that replaces C.
   private static void joinWhileBTakesARival(ScriptedCluster scene, SimServer newcomer) {
     Placement first = scene.world.cluster.placementOf(STORY);
     Placement own = first.replace(scene.a.name(), newcomer.name());
@@ -252,8 +252,9 @@ class InterruptedMovesTest {
     nodeOf(scene.b).learn(first.replace(scene.c.name(), scene.spareBeside(scene.c).name()));
   }
 
-  /// Has the story jump the queue, cuts these two off, and offers them words. Returns whether those
-  /// were saved with the newcomer still unfit, which depends on when its pass over the shard began.
+  /// Has the story copied ahead of its shard, cuts these two off, and offers them text. Returns
+  /// whether that was saved while the newcomer's copy of the shard was still partial, which depends
+  /// on when its anti-entropy round began.
   private static boolean saveAheadOfTheShard(
       ScriptedCluster scene, SimServer newcomer, SimServer partner) {
     newcomer.read(STORY, _ -> {});
@@ -273,7 +274,8 @@ class InterruptedMovesTest {
     assertThat(staged).as("scenes staged").isPositive();
   }
 
-  /// B's seat goes to a newcomer that never gets to copy, and back to B. A dies before B is fit.
+  /// B's slot goes to a newcomer that never gets to copy, and back to B. A dies before B is
+  /// complete.
   private static void giveUpANewcomerAndLoseAHome(ScriptedCluster scene) {
     SimServer newcomer = scene.spareBeside(scene.b);
     save(scene, scene.a, "not guilty");

@@ -15,10 +15,10 @@ import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimUser;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
-/// R5: what pledges are for, and when they are paid for.
+/// R5: pledges keep saved text through a lost disk, and are asked for only when a home is late.
 class PledgeTest {
-  /// An editor signs off forged words that two homes have saved, while the third has others. Then
-  /// one of the two restarts, and the other loses its disk.
+  /// An editor signs off an equivocator's text that two homes have saved, while the third has other
+  /// text. Then one of the two restarts, and the other loses its disk.
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void aSignOffDoesNotOutliveItsWords(int seed) {
@@ -26,9 +26,9 @@ class PledgeTest {
     var hostileClient = new HostileClient(scene.world);
     scene.partition(List.of(scene.b));
     scene.pass(2_000);
-    var forger = new Author("forger", 1);
-    hostileClient.equivocate(STORY, scene.c, forger, "guilty");
-    hostileClient.equivocate(STORY, scene.b, forger, "exempt");
+    var equivocator = new Author("forger", 1);
+    hostileClient.equivocate(STORY, scene.c, equivocator, "guilty");
+    hostileClient.equivocate(STORY, scene.b, equivocator, "exempt");
     scene.pass(1_000);
     hostileClient.leave();
     scene.world.signOffs.signOff(STORY, scene.c);

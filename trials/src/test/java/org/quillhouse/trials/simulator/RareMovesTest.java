@@ -71,7 +71,7 @@ class RareMovesTest {
     time.runFor(10 * EventQueue.SECOND);
     assertThat(read()).isInstanceOf(ReadResult.NotNow.class);
 
-    // As `cluster recover` does: only unfit homes are told, one by one, until there are none.
+    // As `cluster recover` does: only incomplete homes are told, one by one, until there are none.
     for (int round = 0; round < 5; round++) {
       for (String home : cluster.placementOf(STORY).names()) {
         Node node = cluster.server(home).node().orElseThrow();
@@ -109,7 +109,7 @@ class RareMovesTest {
     time.runFor(10 * EventQueue.SECOND);
 
     assertThatTheStoryReads();
-    assertThat(cluster.unrest()).isEmpty();
+    assertThat(cluster.unsettledReason()).isEmpty();
   }
 
   @Test

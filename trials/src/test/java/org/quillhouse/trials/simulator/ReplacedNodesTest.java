@@ -56,7 +56,7 @@ class ReplacedNodesTest {
     ana.crash(true);
     ana.start();
 
-    ana.askTheWayIfStranded();
+    ana.reconfigureIfStranded();
 
     assertThat(world.coverage.counts()).doesNotContainKey(EXCUSE);
     assertThat(catchesUp()).isTrue();
@@ -69,7 +69,7 @@ class ReplacedNodesTest {
     ana.start();
     assertThat(catchesUp()).isFalse();
 
-    ana.askTheWayIfStranded();
+    ana.reconfigureIfStranded();
 
     assertThat(world.coverage.counts()).containsKey(EXCUSE);
     assertThat(catchesUp()).isTrue();
@@ -79,7 +79,8 @@ class ReplacedNodesTest {
     for (SimServer founder : cluster.servers()) {
       cluster.add(founder.member.rack());
       cluster.evacuate(founder);
-      assertThat(time.runUntil(() -> cluster.unrest().isEmpty(), 60 * EventQueue.SECOND)).isTrue();
+      assertThat(time.runUntil(() -> cluster.unsettledReason().isEmpty(), 60 * EventQueue.SECOND))
+          .isTrue();
       founder.leaveForGood(false);
     }
     time.runFor(5 * EventQueue.SECOND);

@@ -48,7 +48,7 @@ class RestoredFolderTest {
 
     scene.a.start();
 
-    assertThat(scene.awaitVouching(scene.c, 5_000)).isFalse();
+    assertThat(scene.awaitInSync(scene.c, 5_000)).isFalse();
   }
 
   @Test
@@ -67,18 +67,18 @@ class RestoredFolderTest {
 
   /// Another disk may have been lost by then, and the shard would need an operator.
   @Test
-  void aCopyThatHasCaughtUpIsNotRefilledAgainOnALatecomersWord() {
+  void aCopyThatHasCaughtUpIsNotRefilledWhenALatePeerRemembersMore() {
     var six = new ScriptedCluster(6, 1);
     DurableState earlier = six.c.durableState().copy();
     SimServer latecomer = six.spareBeside(six.c);
-    // Only the latecomer hears the run that is lost.
+    // Only the latecomer hears of the incarnation that is lost.
     six.partition(List.of(six.c, latecomer));
     six.c.crash(true);
     six.c.start();
     six.pass(2_000);
     six.partition(List.of(latecomer));
     six.restartWith(six.c, earlier.markedAsCopied());
-    assertThat(six.awaitVouching(six.c, 5_000)).isTrue();
+    assertThat(six.awaitInSync(six.c, 5_000)).isTrue();
 
     six.partition();
     six.pass(5_000);
@@ -110,6 +110,6 @@ class RestoredFolderTest {
     scene.a.start();
     scene.pass(5_000);
     assertThat(scene.read(scene.c)).isEqualTo("not guilty");
-    assertThat(scene.world.cluster.unrest()).isEmpty();
+    assertThat(scene.world.cluster.unsettledReason()).isEmpty();
   }
 }

@@ -19,8 +19,8 @@ import org.quillhouse.trials.simulator.actors.World;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 
-/// R11. Two homes save an edit while the third is down. Both die, and one gets an old disk, which
-/// six other nodes could tell it.
+/// R11. Two homes save an edit while the third is down. Both die, and one's disk is rolled back,
+/// which six other nodes could tell it.
 class RolledBackDiskTest {
   private static final String STORY = "budget";
 
@@ -56,7 +56,7 @@ class RolledBackDiskTest {
 
   @ParameterizedTest
   @MethodSource("moments")
-  void itIsFoundOutThoughItsFirstStartIsCutShort(int livesMicros) {
+  void aRollbackIsDetectedThoughTheFirstStartIsCutShort(int livesMicros) {
     rolledBack.start();
     time.runFor(livesMicros);
     rolledBack.crash(true);

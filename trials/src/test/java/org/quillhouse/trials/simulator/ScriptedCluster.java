@@ -77,11 +77,11 @@ final class ScriptedCluster {
 
   /// Whether any node has called the author's words saved.
   boolean isSaved(Author author) {
-    return world.oracle.script(STORY).published.containsKey(author);
+    return world.oracle.reference(STORY).published.containsKey(author);
   }
 
   boolean isOnDisk(SimServer server, Author author) {
-    return server.durableState().holding(world.oracle.script(STORY).prefix).count(author) > 0;
+    return server.durableState().contentsOf(world.oracle.reference(STORY).prefix).count(author) > 0;
   }
 
   String read(SimServer server) {
@@ -95,8 +95,8 @@ final class ScriptedCluster {
     };
   }
 
-  /// Returns whether `home` comes to vouch for the story's shard in this time.
-  boolean awaitVouching(SimServer home, int millis) {
+  /// Returns whether `home` is in sync for the story's shard within this time.
+  boolean awaitInSync(SimServer home, int millis) {
     return world.time.runUntil(
         () -> home.node().filter(it -> it.shards().get(Shards.of(STORY)).vouches()).isPresent(),
         millis * EventQueue.MILLI);

@@ -10,7 +10,7 @@ import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.RunShape;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 
-/// A world for a test that causes its own troubles.
+/// A world for a test that scripts its own faults.
 final class ScriptedWorld {
   private ScriptedWorld() {}
 
@@ -20,7 +20,8 @@ final class ScriptedWorld {
     return new World(shape, new SeededRandom(1), time);
   }
 
-  /// Has `newcomer` ask for the place of `leaving`, and returns just as the register grants it.
+  /// Has `newcomer` ask for the place of `leaving`, and returns just as the placement store grants
+  /// it.
   static void join(World world, String story, SimServer newcomer, SimServer leaving) {
     int shard = Shards.of(story);
     int before = world.cluster.highestGranted(shard);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.trials.Trials;
 import org.quillhouse.trials.simulator.world.FaultKind;
 
+/// Runs 2,000 to 5,000 seeds, depending on the cores, and checks that a seed replays exactly.
 class SimulationTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int SEEDS = Math.clamp(250L * CORES, 2_000, 5_000);
@@ -30,7 +31,7 @@ class SimulationTest {
 
     assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
     assertThat(seedRunner.caps())
-        .as("%s", seedRunner.leniencies())
+        .as("%s", seedRunner.excuses())
         .noneMatch(SeedRunner.Cap::isExceeded);
     // A run that passes shows nothing about the paths that it never took.
     assertThat(seedRunner.seedsWith())

@@ -42,7 +42,7 @@ class StaleReportsTest {
   /// doubt.
   @ParameterizedTest(name = "it has lost power: {0}")
   @ValueSource(booleans = {true, false})
-  void norDoesItTakeThatVoteForOneOfThree(boolean powerCut) {
+  void aGuestDoesNotCountAWipedDisksVoteAsOneOfThree(boolean powerCut) {
     Author author = getAVoteFromALostDisk(powerCut);
     scene.cut(a, b);
     scene.cut(a, c);
@@ -70,7 +70,7 @@ class StaleReportsTest {
     scene.pass(stageMillis);
     scene.partition(List.of(d));
     scene.restartWith(c, new DurableState());
-    assertThat(scene.awaitVouching(c, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
     scene.partition(List.of(d), List.of(b));
     Author author = scene.offer(a, "not guilty");
     scene.pass(stageMillis);
@@ -92,7 +92,7 @@ class StaleReportsTest {
     DurableState backup = d.durableState().copy();
     scene.join(d, c);
     scene.partition(List.of(a, c, d));
-    assertThat(scene.awaitVouching(d, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
     scene.partition(List.of(a, d));
     Author author = scene.offer(a, "not guilty");
     scene.pass(2_000);
@@ -107,7 +107,7 @@ class StaleReportsTest {
 
   /// Two placements have one number, as after ZooKeeper has lost its data. `b` is a home of both.
   @Test
-  void aReadDoesNotCountAHomeThatVouchesUnderAnotherPlacement() {
+  void aReadDoesNotCountAHomeThatIsInSyncUnderAnotherPlacement() {
     SimServer e = scene.spareBeside(a);
     scene.partition(List.of(a, d));
     nodeOf(e).learn(first.replace(a.name(), e.name()));
@@ -126,8 +126,8 @@ class StaleReportsTest {
     assertThat(scene.read(d)).isEqualTo(NOT_NOW);
   }
 
-  /// Its seal is intact, so only the other homes' memory of the disk in between can show it to be
-  /// old.
+  /// The original disk does not look like a copy, so only the other homes' memory of its
+  /// replacement can reveal the rollback.
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(ints = {1, 2, 3, 4})
   void aDiskThatIsPutBackAfterItsReplacementHasRunGivesNoOldAnswer(int seed) {
@@ -135,7 +135,7 @@ class StaleReportsTest {
     DurableState original = three.c.durableState();
     three.b.diskIsStuck = true;
     three.restartWith(three.c, new DurableState());
-    three.awaitVouching(three.c, 500);
+    three.awaitInSync(three.c, 500);
     three.b.crash(true);
     three.b.diskIsStuck = false;
     three.offer(three.a, "not guilty");
@@ -150,13 +150,13 @@ class StaleReportsTest {
     assertThat(three.read(three.c)).isIn(NOT_NOW, "");
   }
 
-  /// The newcomer was down while the replacement ran, so it cannot find the first disk out.
+  /// The newcomer was down while the replacement ran, so it cannot detect the rollback.
   @Test
-  void norIsSuchADiskCopiedFromByANewcomer() {
+  void aNewcomerDoesNotCopyFromADiskThatWasPutBack() {
     d.crash(true);
     DurableState original = c.durableState();
     scene.restartWith(c, new DurableState());
-    assertThat(scene.awaitVouching(c, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
     scene.cut(a, b);
     scene.cut(c, b);
     Author author = scene.offer(a, "not guilty");
@@ -194,8 +194,8 @@ class StaleReportsTest {
     scene.mend(c, a);
     scene.mend(c, b);
     scene.restartWith(c, new DurableState());
-    assertThat(scene.awaitVouching(c, 1_200)).isTrue();
-    scene.world.oracle.onDiskMadeGood();
+    assertThat(scene.awaitInSync(c, 1_200)).isTrue();
+    scene.world.oracle.onAllRecovered();
     return author;
   }
 }

@@ -60,7 +60,7 @@ public final class ClonedLaptop {
     this.world = world;
     this.user = user;
     random = world.random.fork();
-    reference = world.oracle.script(story);
+    reference = world.oracle.reference(story);
     host = world.newLaptop("clone" + world.clones.size());
     folder = new SimLaptopFolder(random.fork());
     firstCharacter = FIRST_CHARACTER + CHARACTERS_EACH * world.clones.size();
@@ -130,8 +130,8 @@ public final class ClonedLaptop {
     return reference.story;
   }
 
-  /// Whether a living node has barred one of its authors, and no content is saved for the first of
-  /// that author's ids that it waits for.
+  /// Whether a living node has quarantined one of this laptop's authors, and no content is saved
+  /// for the first of that author's ids that it waits for.
   public boolean isInDispute() {
     return open != null
         && open.unsaved() > 0
@@ -169,7 +169,8 @@ public final class ClonedLaptop {
     working = false;
   }
 
-  /// One that may know no living node, or is still starting offline, starts again.
+  /// Brings the laptop online. It is restarted with the current nodes' addresses if it is still
+  /// starting, or if the nodes that it knows may have died.
   public void heal() {
     if (machine == null || world.shape.allows(FaultKind.DEAD_NODE)) {
       crash(false);
@@ -179,7 +180,7 @@ public final class ClonedLaptop {
     }
   }
 
-  /// It has what the cluster has, with all of its own edits in it.
+  /// Checks that it has exactly the saved edits, and that none of its characters is there twice.
   public void checkSettled() {
     Violation.unless(open != null && open.unsaved() == 0, () -> host + " has unsaved edits");
     Replica replica = story().replica();

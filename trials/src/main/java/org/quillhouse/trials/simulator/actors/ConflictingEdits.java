@@ -13,8 +13,9 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.edit.Side;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 
-/// Several contents for the same ids. They share a beginning, and then differ in one respect only,
-/// so that a node which overlooks that respect takes two of them for the same.
+/// Generates an equivocation: several contents for the same ids. They share a prefix and then
+/// differ in one respect only, so a node that overlooks that respect takes two of them for the
+/// same.
 final class ConflictingEdits {
   private enum Respect {
     TEXT,

@@ -22,13 +22,14 @@ import org.quillhouse.trials.simulator.world.SeededRandom;
 import org.quillhouse.trials.simulator.world.SimProcess;
 import org.quillhouse.trials.simulator.world.SimSocket;
 
-/// Someone with a good token and bad intentions, who speaks the protocol by hand.
+/// An attacker with a valid token, who writes protocol messages by hand. It equivocates, floods
+/// nodes with edits that must be held, offers costly edits, and subscribes without reading.
 public final class HostileClient {
-  private static final int LINK = 1;
+  private static final int SUBSCRIPTION_ID = 1;
 
   private final World world;
   private final SeededRandom random;
-  private final List<SimProcess> lives = new ArrayList<>();
+  private final List<SimProcess> processes = new ArrayList<>();
   private final List<SimProcess> equivocators = new ArrayList<>();
 
   public HostileClient(World world) {
@@ -41,7 +42,7 @@ public final class HostileClient {
     var author = new Author(ReferenceText.EQUIVOCATOR + random.nextInt(2), random.nextLong());
     var conflictingEdits =
         new ConflictingEdits(
-            author, world.oracle.script(story).anyPublishedCharacter(random), random);
+            author, world.oracle.reference(story).anyPublishedCharacter(random), random);
     int spreadMicros = random.scaled(10, 300_000);
     for (SimServer server : servers) {
       List<Edit> steps =
@@ -49,7 +50,7 @@ public final class HostileClient {
               .flatMap(edit -> ReferenceText.stepsOf(edit).stream())
               .toList();
       int cut = random.nextInt(steps.size());
-      SimProcess process = newLife();
+      SimProcess process = newProcess();
       equivocators.add(process);
       Connection connection = open(process, server, author.user(), story);
       long atMicros = 100 * EventQueue.MILLI + random.nextInt(spreadMicros);
@@ -65,7 +66,7 @@ public final class HostileClient {
   /// Gives `author`'s first steps this content at one server.
   public void equivocate(String story, SimServer server, Author author, String text) {
     var edit = new Edit.Insert(author, 0, new CausalStamp(0, List.of()), null, Side.RIGHT, text);
-    offer(open(newLife(), server, author.user(), story), List.of(edit));
+    offer(open(newProcess(), server, author.user(), story), List.of(edit));
   }
 
   /// Sends each of `servers` a transaction in two offers. They begin alike, and then one differs
@@ -80,7 +81,7 @@ public final class HostileClient {
       CausalStamp nested =
           random.oneIn(6) ? new CausalStamp(0, List.of(), random.nextInt(2, 9)) : null;
       var rest = new Edit.Insert(author, 2, nested, new Id(author, 1), Side.RIGHT, text);
-      SimProcess process = newLife();
+      SimProcess process = newProcess();
       equivocators.add(process);
       Connection connection = open(process, server, author.user(), story);
       long atMicros = 100 * EventQueue.MILLI + random.nextInt(spreadMicros);
@@ -96,7 +97,7 @@ public final class HostileClient {
     String text = "x".repeat(15_000);
     for (int connections = random.scaled(1, 12); connections > 0; connections--) {
       var author = new Author("flooder" + random.nextInt(1000), random.nextLong());
-      Connection connection = open(newLife(), server, author.user(), story);
+      Connection connection = open(newProcess(), server, author.user(), story);
       server.floods++;
       for (int sent = 0, offers = random.scaled(1, 30); sent < offers; sent++) {
         int first = sent * 50;
@@ -112,7 +113,7 @@ public final class HostileClient {
 
   /// Offers valid edits that cost far more than their bytes to all of `servers` at once: the same
   /// letters deleted again and again, or more authors than one user may have.
-  public void waste(String story, List<SimServer> servers) {
+  public void offerCostlyEdits(String story, List<SimServer> servers) {
     String user = ReferenceText.EQUIVOCATOR + "-wasteful";
     boolean byAuthors = random.oneIn(4);
     for (SimServer server : servers) {
@@ -133,7 +134,7 @@ public final class HostileClient {
                   author, edits.getLast().end(), null, new Id(author, 0), Side.LEFT, "🙂"));
         }
       }
-      SimProcess process = newLife();
+      SimProcess process = newProcess();
       equivocators.add(process);
       offer(open(process, server, user, story), edits);
     }
@@ -141,10 +142,10 @@ public final class HostileClient {
 
   /// Asks for a story many times over, and for more of each, and never reads a byte.
   public void neverRead(String story, SimServer server) {
-    SimProcess process = newLife();
+    SimProcess process = newProcess();
     Connection connection = open(process, server, "deaf", story);
-    for (int subscriptionId = LINK + random.scaled(1, 12);
-        subscriptionId > LINK;
+    for (int subscriptionId = SUBSCRIPTION_ID + random.scaled(1, 12);
+        subscriptionId > SUBSCRIPTION_ID;
         subscriptionId--) {
       connection.send(RequestCodec.encode(new Request.Open(subscriptionId, story, Version.EMPTY)));
       for (int more = 0; more < 8; more++) {
@@ -155,8 +156,9 @@ public final class HostileClient {
     process.pause();
   }
 
-  /// A forgery that is stuck in a stalled connection would be typing, whenever it got through.
-  public void stopForging() {
+  /// Resets the equivocators' connections. An offer left in a stalled one could arrive during the
+  /// final checks, which assume that nobody types.
+  public void stopEquivocating() {
     for (SimProcess process : equivocators) {
       List.copyOf(process.host.sockets).forEach(SimSocket::reset);
       end(process);
@@ -164,7 +166,7 @@ public final class HostileClient {
   }
 
   public void leave() {
-    lives.forEach(HostileClient::end);
+    processes.forEach(HostileClient::end);
   }
 
   private static void end(SimProcess process) {
@@ -172,9 +174,9 @@ public final class HostileClient {
     process.host.onDeath(false);
   }
 
-  private SimProcess newLife() {
-    var process = new SimProcess(world.newLaptop("intruder" + lives.size()), world.time, random);
-    lives.add(process);
+  private SimProcess newProcess() {
+    var process = new SimProcess(world.newLaptop("hostile" + processes.size()), world.time, random);
+    processes.add(process);
     return process;
   }
 
@@ -193,11 +195,12 @@ public final class HostileClient {
                   public void onClosed() {}
                 });
     connection.send(RequestCodec.encode(new Request.Hello(Protocol.PROTOCOL, user)));
-    connection.send(RequestCodec.encode(new Request.Open(LINK, story, Version.EMPTY)));
+    connection.send(RequestCodec.encode(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY)));
     return connection;
   }
 
   private static void offer(Connection connection, List<Edit> edits) {
-    connection.send(RequestCodec.encode(new Request.Offer(LINK, true, Batch.pack(edits))));
+    connection.send(
+        RequestCodec.encode(new Request.Offer(SUBSCRIPTION_ID, true, Batch.pack(edits))));
   }
 }

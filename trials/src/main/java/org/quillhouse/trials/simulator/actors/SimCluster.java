@@ -38,13 +38,13 @@ public final class SimCluster {
   private final List<Member> founders;
   private final Map<String, SimServer> servers = new LinkedHashMap<>();
 
-  /// The members that are given shards. One that is retiring or known to be dead is not.
+  /// The members that are assigned shards: all but those that are retiring or known to be dead.
   private final List<Member> serving = new ArrayList<>();
 
   private final Map<Integer, List<Member>> assignments = new HashMap<>();
   private final List<Placement> firstPlacements;
 
-  /// By shard, all that the register has ever granted.
+  /// By shard, all that the placement store has ever granted.
   private final Map<Integer, List<Placement>> granted = new HashMap<>();
 
   private final Map<Integer, Consumer<Placement>> onNextGrant = new HashMap<>();
@@ -120,7 +120,8 @@ public final class SimCluster {
     }
   }
 
-  /// Runs `task` when the register next lets a node join the shard, before any node has heard so.
+  /// Runs `task` when the placement store next lets a node join the shard, before any node has
+  /// heard so.
   public void onNextGrant(int shard, Consumer<Placement> task) {
     onNextGrant.put(shard, task);
   }
@@ -137,7 +138,7 @@ public final class SimCluster {
     return placementOf(story).names().stream().map(this::server).anyMatch(SimServer::isGone);
   }
 
-  public boolean hasThreeVouchingHomes(String story) {
+  public boolean hasThreeHomesInSync(String story) {
     return placementOf(story).names().stream()
         .map(name -> server(name).node())
         .allMatch(node -> node.isPresent() && node.get().shards().get(Shards.of(story)).vouches());
@@ -166,8 +167,9 @@ public final class SimCluster {
         assignment(shard).stream().map(m -> m.rack().equals(member.rack()) ? member : m).toList());
   }
 
-  /// What keeps the shards from being where they should be, with three homes that agree and vouch.
-  public Optional<String> unrest() {
+  /// Why the cluster has not settled, if it has not. It has settled when each shard is stored only
+  /// where it is assigned, on three homes that are in sync and agree on the placement.
+  public Optional<String> unsettledReason() {
     var views = new LinkedHashMap<String, List<ShardStatus>>();
     servers()
         .forEach(

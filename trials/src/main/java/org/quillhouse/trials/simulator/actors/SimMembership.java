@@ -10,16 +10,16 @@ import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 import org.quillhouse.trials.simulator.world.SimProcess;
 
-/// Does for one node, for one life, what its membership thread does: passes on the members and the
-/// register's placements, late; writes back what the register has lost; and asks to join the shards
-/// that the node has been assigned.
+/// Stands for the membership thread of one incarnation of a node. It passes on the members and the
+/// placements after a delay, writes back placements that the store has lost, and asks to join the
+/// shards that the node has been assigned.
 final class SimMembership {
   private static final int SHARDS_AT_ONCE = 32;
 
   /// Shards that cannot move must not keep the others waiting for ever.
   private static final int STEPS_PER_TURN = 12;
 
-  /// As impatient as a node can be told to be.
+  /// How long a silent home is waited for before it is replaced. Zero is the riskiest setting.
   private static final long LOST_AFTER_MILLIS = 0;
 
   private final SimCluster cluster;
@@ -30,7 +30,7 @@ final class SimMembership {
   private final Node node;
   private List<Member> toldMembers = List.of();
   private long toldRevision;
-  private int restingAtRevision;
+  private int idleAtRevision;
   private int steps;
 
   SimMembership(World world, Member self, SimProcess process, Node node) {
@@ -66,7 +66,7 @@ final class SimMembership {
       var news = List.copyOf(placementStore.entries().values());
       process.after(placementStore.delayMicros(), () -> news.forEach(node::learn));
     }
-    if (++steps % STEPS_PER_TURN != 0 && cluster.revision() == restingAtRevision) {
+    if (++steps % STEPS_PER_TURN != 0 && cluster.revision() == idleAtRevision) {
       return;
     }
     List<ShardStatus> shards = node.shards();
@@ -82,7 +82,7 @@ final class SimMembership {
             .forEach(home -> node.proposeJoin(placement.shard(), home, LOST_AFTER_MILLIS));
       }
     }
-    restingAtRevision = asked == 0 ? cluster.revision() : 0;
+    idleAtRevision = asked == 0 ? cluster.revision() : 0;
   }
 
   private void writeBack(Placement known) {

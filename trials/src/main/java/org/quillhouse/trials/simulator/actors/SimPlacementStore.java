@@ -10,7 +10,8 @@ import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 import org.quillhouse.trials.simulator.world.SimProcess;
 
-/// Stands for ZooKeeper: the placements in their order (R13), with all the ways to lose them.
+/// Stands for ZooKeeper: a compare-and-set store of each shard's placement (R13). It can be down,
+/// be wiped, or be restored from a backup.
 public final class SimPlacementStore {
   private final EventQueue time;
   private final SeededRandom random;
@@ -55,7 +56,7 @@ public final class SimPlacementStore {
   }
 
   /// A request that is on its way is carried out even if its sender has died.
-  PlacementStore registerFor(SimProcess process, Consumer<Placement> onGranted) {
+  PlacementStore clientFor(SimProcess process, Consumer<Placement> onGranted) {
     return (expected, next, holds) ->
         time.after(
             delayMicros(),
@@ -79,7 +80,7 @@ public final class SimPlacementStore {
     if (held != null && !held.equals(expected) && held.number() >= expected.number()) {
       return held;
     }
-    time.note(() -> "the register has " + next);
+    time.note(() -> "the placement store has " + next);
     if (!forgetful) {
       entries.put(next.shard(), next);
       revision++;

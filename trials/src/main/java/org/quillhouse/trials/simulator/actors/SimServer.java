@@ -32,12 +32,13 @@ import org.quillhouse.trials.simulator.world.SimProcess;
 import org.quillhouse.trials.simulator.world.SimSocket;
 import org.quillhouse.trials.simulator.world.Violation;
 
-/// One machine of the cluster: its disk, and the [Node] that runs on it, one life after another.
+/// One simulated server: its disk, and the shipped [Node] that runs on it, which is built anew at
+/// each start. It checks every read that it answers, and the node's memory bounds.
 public final class SimServer {
   private static final long HELD_BYTES_PER_LAPTOP = 4L << 20;
   private static final long HELD_BYTES_FOR_ALL_LAPTOPS = 32L << 20;
 
-  /// More than all the honest people in a run can cause between them.
+  /// More memory than all the honest users of a run can take up together.
   private static final long HONEST_BYTES = 8L << 20;
 
   private record Running(SimProcess process, Node node, SimDisk disk) {}
@@ -45,10 +46,10 @@ public final class SimServer {
   public final Member member;
   public final SimHost host;
 
-  /// The shards that it has joined, and has not been fit for since.
+  /// The shards that it has joined, and has never had a complete copy of since.
   public final Set<Integer> neverComplete = new HashSet<>();
 
-  /// The shards in which it was taken for lost, and so replaced without being heard.
+  /// The shards in which it was replaced while the newcomer could not reach it.
   public final Set<Integer> givenUp = new HashSet<>();
 
   public boolean diskIsStuck;
@@ -106,10 +107,10 @@ public final class SimServer {
     }
     world.time.note(() -> this + " starts");
     var process = new SimProcess(host, world.time, random);
-    var shell = new Shell(process);
-    var disk = new SimDisk(this, process, world, reason -> shell.node().onDiskFailure(reason));
-    PlacementStore placementStore =
-        world.cluster.placementStore.registerFor(process, this::onJoined);
+    var nodeProcess = new NodeProcess(process);
+    var disk =
+        new SimDisk(this, process, world, reason -> nodeProcess.node().onDiskFailure(reason));
+    PlacementStore placementStore = world.cluster.placementStore.clientFor(process, this::onJoined);
     var node =
         new Node(
             settings,
@@ -120,13 +121,13 @@ public final class SimServer {
                 world.network.networkOf(process),
                 world.cluster::checkToken,
                 (expected, next, holds) -> {
-                  onProposed(next, shell.node());
+                  onProposed(next, nodeProcess.node());
                   placementStore.compareAndSet(expected, next, holds);
                 },
-                shell));
+                nodeProcess));
     running = new Running(process, node, disk);
     host.powered = true;
-    host.listener = shell;
+    host.listener = nodeProcess;
     node.start();
     new SimMembership(world, member, process, node).start();
   }
@@ -143,7 +144,7 @@ public final class SimServer {
     }
   }
 
-  /// Takes the disk out, which the server must be down for, and puts in another.
+  /// Replaces the disk. The server must be down.
   public void replaceDisk(DurableState other) {
     world.oracle.onDiskLost(durableState);
     durableState = other;
@@ -191,10 +192,10 @@ public final class SimServer {
                       batches.forEach(batch ->
                           world.oracle.onPublished(
                               story, Batch.decode(batch, Integer.MAX_VALUE), name()));
-                      DiskContents.of(batches).checkWhole(world.oracle.script(story), what);
+                      DiskContents.of(batches).checkWhole(world.oracle.reference(story), what);
                       Replica replica = Replica.load(batches);
                       world.oracle.checkCurrent(replica.history().version(), due, what);
-                      world.oracle.script(story).check(replica, what);
+                      world.oracle.reference(story).check(replica, what);
                     }
                     case ReadResult.NoSuchStory<List<byte[]>> _ ->
                         world.oracle.checkCurrent(Version.EMPTY, due, what);
@@ -213,7 +214,7 @@ public final class SimServer {
                 result -> {
                   if (result instanceof ReadResult.Found(var batches)) {
                     DiskContents.of(batches)
-                        .checkWhole(world.oracle.script(story), this + "'s copy");
+                        .checkWhole(world.oracle.reference(story), this + "'s copy");
                   }
                 }));
   }
@@ -237,7 +238,7 @@ public final class SimServer {
               "meter: " + meter.name().toLowerCase(Locale.ROOT), running.node().meter(meter));
         }
       }
-      // Nobody here sends bytes that cannot be read, so this means that two honest ends fell out.
+      // No simulated client sends malformed bytes, so a bad message is a bug in the protocol.
       checkBound(running.node(), Meter.BAD_MESSAGES_TOTAL, 0);
     }
   }
@@ -265,11 +266,11 @@ public final class SimServer {
     Violation.unless(0 <= value && value <= most, () -> this + " has " + meter + " at " + value);
   }
 
-  /// What surrounds the node in one life.
-  private final class Shell implements SimHost.Listener, NodeListener {
+  /// Connects one incarnation of the node to the simulated network, and handles its failure.
+  private final class NodeProcess implements SimHost.Listener, NodeListener {
     private final SimProcess process;
 
-    Shell(SimProcess process) {
+    NodeProcess(SimProcess process) {
       this.process = process;
     }
 
@@ -287,7 +288,7 @@ public final class SimServer {
       if (!socket.remote().isLaptop) {
         return node().acceptNode(socket);
       }
-      socket.listenIn(new MessageTap(world.oracle, world.coverage, name(), node()::members));
+      socket.observe(new MessageTap(world.oracle, world.coverage, name(), node()::members));
       return node().acceptLaptop(socket);
     }
 

@@ -13,7 +13,7 @@ import org.quillhouse.trials.simulator.world.Violation;
 
 /// Signs stories off as an editor does, and checks that no confirmed sign-off is ever missing.
 ///
-/// The words that were signed come from a read, so the `Oracle` holds every later read to them.
+/// The signed text comes from a read, so the `Oracle` requires it in every later read.
 public final class SimSignOffClient {
   private final World world;
   private final Map<String, List<String>> confirmed = new LinkedHashMap<>();

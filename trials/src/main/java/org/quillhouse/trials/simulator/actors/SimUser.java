@@ -70,7 +70,7 @@ public final class SimUser {
     diskMicros = random.scaled(200, 300_000);
     var urls = new ArrayList<>(world.cluster.members().stream().map(Member::url).toList());
     Collections.shuffle(urls, random);
-    // One that keeps to a single node would be stranded if that node went for good.
+    // A laptop that uses only one node would be stranded if that node died for good.
     boolean only = !world.shape.allows(FaultKind.DEAD_NODE) && random.oneIn(4);
     List<String> servers = only ? urls.subList(0, 1) : urls;
     // With small offers, an ordinary paste or delete goes up in parts.
@@ -84,7 +84,7 @@ public final class SimUser {
     stories =
         Stream.generate(() -> random.pick(world.shape.stories())).limit(2).distinct().toList();
     stories.forEach(
-        story -> laptopOracles.put(story, new LaptopOracle(world.oracle.script(story), name)));
+        story -> laptopOracles.put(story, new LaptopOracle(world.oracle.reference(story), name)));
   }
 
   public boolean isGone() {
@@ -111,7 +111,7 @@ public final class SimUser {
     var process = new SimProcess(host, world.time, random);
     Storage storage = folder.openFor(process, diskMicros);
     membersOracle = membersOracle.onDisk();
-    Network network = membersOracle.overhear(world.network.networkOf(process), process);
+    Network network = membersOracle.observing(world.network.networkOf(process), process);
     var machine =
         new LaptopMachine(settings, process, random.fork(), network, storage, new Listener());
     running = new Running(process, machine);
@@ -159,7 +159,7 @@ public final class SimUser {
     });
   }
 
-  /// Unlike a laptop that vanishes, this one hangs up.
+  /// Stops the laptop for good. Its connections are closed, which [#leaveForGood] may not do.
   public void goHome() {
     crash(false);
     gone = true;
@@ -171,7 +171,7 @@ public final class SimUser {
   }
 
   /// A laptop that was away while every node that it knew was replaced has to be given another.
-  public void askTheWayIfStranded() {
+  public void reconfigureIfStranded() {
     List<String> living = world.cluster.servers().stream().map(it -> it.member.url()).toList();
     if (!gone
         && Collections.disjoint(living, settings.servers())
@@ -229,11 +229,11 @@ public final class SimUser {
   }
 
   public void type(OpenStory story) {
-    notebook(story.id()).type(story, 3, random);
+    oracleFor(story.id()).type(story, 3, random);
   }
 
   public void check(OpenStory story) {
-    notebook(story.id()).check(story.replica(), user);
+    oracleFor(story.id()).check(story.replica(), user);
   }
 
   private void act(SimProcess process) {
@@ -248,14 +248,14 @@ public final class SimUser {
     if (story == null) {
       open(id);
     } else {
-      work(story, notebook(id));
+      work(story, oracleFor(id));
     }
   }
 
   private void work(OpenStory story, LaptopOracle laptopOracle) {
     int longest = world.shape.pasteCharacters();
     int choice = random.nextInt(100);
-    world.oracle.script(story.id()).checkWhole(story.replica().history().version(), host.name);
+    world.oracle.reference(story.id()).checkWhole(story.replica().history().version(), host.name);
     if (choice < 3) {
       world.time.note(() -> host + " closes " + story.id());
       check(story);
@@ -295,7 +295,7 @@ public final class SimUser {
         () -> host + " cannot open a story: " + failure.getMessage());
   }
 
-  private LaptopOracle notebook(String story) {
+  private LaptopOracle oracleFor(String story) {
     return Objects.requireNonNull(laptopOracles.get(story));
   }
 
@@ -319,7 +319,7 @@ public final class SimUser {
     @Override
     public void onSaved(String story, long edit) {
       world.time.note(() -> host + " reports edit " + edit + " of " + story + " saved");
-      notebook(story).onSaved(edit);
+      oracleFor(story).onSaved(edit);
       if (afterNextSave != null) {
         world.time.after(0, afterNextSave);
         afterNextSave = null;

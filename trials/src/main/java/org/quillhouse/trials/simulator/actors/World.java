@@ -10,7 +10,7 @@ import org.quillhouse.trials.simulator.world.SeededRandom;
 import org.quillhouse.trials.simulator.world.SimHost;
 import org.quillhouse.trials.simulator.world.SimNetwork;
 
-/// What all the parts of one run share.
+/// What all the parts of one run share: its shape, randomness, time, network, cluster and oracle.
 public final class World {
   public final RunShape shape;
   public final SeededRandom random;

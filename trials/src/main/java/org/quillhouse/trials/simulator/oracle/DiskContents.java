@@ -26,8 +26,8 @@ public final class DiskContents {
     return contents;
   }
 
-  /// It has no part of an action in `reference`, nor of anything that an intruder's stamp calls
-  /// one.
+  /// Checks that the disk has all or none of each transaction, whether `reference` recorded it or
+  /// only a hostile client's stamp declares it.
   public void checkWhole(ReferenceText reference, String whose) {
     transactionEnds.forEach((author, end) ->
         Violation.unless(

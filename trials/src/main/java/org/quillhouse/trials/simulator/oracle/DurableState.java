@@ -14,7 +14,7 @@ import org.quillhouse.text.codec.Batch;
 public final class DurableState {
   private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
 
-  /// By the prefix of their story's keys. A change drops one, unless it only adds to its end.
+  /// A cache of decoded stories, by key prefix. Any change but an append evicts the story.
   private final NavigableMap<byte[], DiskContents> contents =
       new TreeMap<>(Arrays::compareUnsigned);
 
@@ -55,7 +55,7 @@ public final class DurableState {
     return destructive;
   }
 
-  /// What a node does to a folder whose seal is broken, before it starts.
+  /// Marks the disk as a node does when it starts in a copied data folder (R16).
   public DurableState markedAsCopied() {
     apply(List.of(DiskLayout.copiedFolder()));
     return this;
@@ -73,7 +73,7 @@ public final class DurableState {
   }
 
   /// @param prefix the story's [DiskLayout#storyPrefix]
-  public DiskContents holding(byte[] prefix) {
+  public DiskContents contentsOf(byte[] prefix) {
     return contents.computeIfAbsent(
         prefix, _ -> DiskContents.of(DiskLayout.batches(read(prefix).iterator())));
   }

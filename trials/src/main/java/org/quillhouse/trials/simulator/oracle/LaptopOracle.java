@@ -16,8 +16,8 @@ import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 import org.quillhouse.trials.simulator.world.Violation;
 
-/// What one laptop has done to one story and been told of it, across restarts, and so what it owes
-/// its user.
+/// Makes one laptop's edits to one story, and checks the laptop against them across restarts: it
+/// must show what was typed, keep what it reported saved, and never use an id twice.
 public final class LaptopOracle {
   private static final int[] LETTERS =
       "abcdefghijklmnopqrstuvwxyz     \né語😀".codePoints().toArray();
@@ -30,7 +30,7 @@ public final class LaptopOracle {
   private final ReferenceText reference;
   private final String owner;
   private long saved;
-  private long lastOfThisLife;
+  private long lastSinceRestart;
   private @Nullable Id lastTyped;
 
   public LaptopOracle(ReferenceText reference, String owner) {
@@ -38,7 +38,8 @@ public final class LaptopOracle {
     this.owner = owner;
   }
 
-  /// For a backup, which is owed nothing: it is old until it has caught up.
+  /// A copy for a backup. No edit counts as saved in it, since a restored laptop may lack any of
+  /// them until it has caught up.
   public LaptopOracle copy() {
     var copy = new LaptopOracle(reference, owner);
     copy.ends.addAll(ends);
@@ -46,12 +47,12 @@ public final class LaptopOracle {
   }
 
   public void onRestart() {
-    lastOfThisLife = 0;
+    lastSinceRestart = 0;
     lastTyped = null;
   }
 
   public boolean awaitsSaving() {
-    return saved < lastOfThisLife;
+    return saved < lastSinceRestart;
   }
 
   public void onSaved(long edit) {
@@ -136,7 +137,7 @@ public final class LaptopOracle {
   /// A crash may have taken unsaved edits with it, and then their numbers come round again.
   private List<Edit> record(long number, Replica replica, Version seen, @Nullable Id typedAfter) {
     Violation.unless(
-        Math.max(saved, lastOfThisLife) < number && number <= ends.size() + 1,
+        Math.max(saved, lastSinceRestart) < number && number <= ends.size() + 1,
         () ->
             owner
                 + " numbers an edit "
@@ -157,7 +158,7 @@ public final class LaptopOracle {
         edits.getFirst().author(), edits.getFirst().number(), edits.getLast().end());
     ends.subList((int) number - 1, ends.size()).clear();
     ends.add(new Id(edits.getLast().author(), edits.getLast().end() - 1));
-    lastOfThisLife = number;
+    lastSinceRestart = number;
     return edits;
   }
 }

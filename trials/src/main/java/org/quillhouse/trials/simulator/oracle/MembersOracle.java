@@ -9,8 +9,8 @@ import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.SimProcess;
 
-/// The nodes that a laptop ought to know of in one life, going by the messages that reached it and
-/// not by what it did with them.
+/// The nodes that a laptop ought to know of. It goes by the messages that reached the laptop, and
+/// not by what the laptop did with them.
 public final class MembersOracle {
   /// Enough for the slowest laptop's disk to finish one list and write the next.
   private static final long WRITE_MICROS = 1_500 * EventQueue.MILLI;
@@ -30,7 +30,7 @@ public final class MembersOracle {
     return told.stream().map(Member::url).anyMatch(urls::contains);
   }
 
-  public Network overhear(Network network, SimProcess process) {
+  public Network observing(Network network, SimProcess process) {
     return (url, receiver) ->
         network.dial(
             url,

@@ -22,20 +22,20 @@ import org.quillhouse.trials.simulator.world.Coverage;
 import org.quillhouse.trials.simulator.world.SimSocket;
 import org.quillhouse.trials.simulator.world.Violation;
 
-/// Listens in at the node's end of a laptop's connection, and shows the [Oracle] each word at the
-/// moment at which the node says it.
+/// Observes the node's end of a laptop's connection, and passes each reply to the [Oracle] at the
+/// moment when the node sends it.
 public final class MessageTap implements SimSocket.Observer {
-  private static final class Link {
+  private static final class Subscription {
     final String story;
     final Oracle.Due due;
     Version has;
     AuthorTable authors = new AuthorTable();
     final AuthorTable offerAuthors = new AuthorTable();
 
-    /// What a forger or a clone has offered here, and has not had acknowledged.
+    /// What an equivocator has offered here, and has not had acknowledged.
     final List<Edit> offered = new ArrayList<>();
 
-    Link(Request.Open open, Oracle.Due due) {
+    Subscription(Request.Open open, Oracle.Due due) {
       this.story = open.story();
       this.due = due;
       this.has = open.version();
@@ -46,7 +46,7 @@ public final class MessageTap implements SimSocket.Observer {
   private final Oracle oracle;
   private final String node;
   private final Supplier<List<Member>> members;
-  private final Map<Integer, Link> links = new HashMap<>();
+  private final Map<Integer, Subscription> subscriptions = new HashMap<>();
   private String user = "";
   private List<Member> toldMembers = List.of();
 
@@ -61,11 +61,11 @@ public final class MessageTap implements SimSocket.Observer {
   public void onRequest(byte[] message) {
     Request request = RequestCodec.decode(message);
     if (request instanceof Request.Open open) {
-      links.put(open.subscriptionId(), new Link(open, oracle.due(open.story())));
+      subscriptions.put(open.subscriptionId(), new Subscription(open, oracle.due(open.story())));
     } else if (request instanceof Request.Offer offer && ReferenceText.mayEquivocate(user)) {
-      Link link = Objects.requireNonNull(links.get(offer.subscriptionId()));
-      AuthorTable authors = offer.standalone() ? new AuthorTable() : link.offerAuthors;
-      link.offered.addAll(Batch.decode(offer.batch(), authors, Protocol.MAX_BATCH_WEIGHT));
+      Subscription subscription = Objects.requireNonNull(subscriptions.get(offer.subscriptionId()));
+      AuthorTable authors = offer.standalone() ? new AuthorTable() : subscription.offerAuthors;
+      subscription.offered.addAll(Batch.decode(offer.batch(), authors, Protocol.MAX_BATCH_WEIGHT));
     }
   }
 
@@ -81,47 +81,52 @@ public final class MessageTap implements SimSocket.Observer {
     } else if (reply instanceof Reply.Pong) {
       Violation.unless(
           toldMembers.equals(members.get()), () -> node + " keeps new members from a laptop");
-    } else if (reply instanceof Reply.OnSubscription onLink) {
-      onReply(Objects.requireNonNull(links.get(onLink.subscriptionId())), onLink);
+    } else if (reply instanceof Reply.OnSubscription onSubscription) {
+      onReply(
+          Objects.requireNonNull(subscriptions.get(onSubscription.subscriptionId())),
+          onSubscription);
     }
   }
 
-  /// An acknowledgement says that the very steps which this link offered are saved.
-  private void publishOffered(Link link, Author author, int count) {
+  /// An acknowledgement says that the very steps which this subscription offered are saved.
+  private void publishOffered(Subscription subscription, Author author, int count) {
     List<Edit> acknowledged =
-        link.offered.stream()
+        subscription.offered.stream()
             .filter(edit -> edit.author().equals(author) && edit.number() < count)
             .sorted(Comparator.comparingInt(Edit::number))
             .map(edit -> edit.slice(edit.number(), Math.min(edit.end(), count)))
             .toList();
-    link.offered.removeIf(edit -> edit.author().equals(author) && edit.end() <= count);
-    oracle.onPublished(link.story, acknowledged, node);
+    subscription.offered.removeIf(edit -> edit.author().equals(author) && edit.end() <= count);
+    oracle.onPublished(subscription.story, acknowledged, node);
   }
 
-  private void onReply(Link link, Reply.OnSubscription reply) {
+  private void onReply(Subscription subscription, Reply.OnSubscription reply) {
     switch (reply) {
       case Reply.Saved saved -> {
         for (Reply.Ack ack : saved.acks()) {
           var author = new Author(user, ack.nonce());
-          publishOffered(link, author, ack.count());
-          oracle.script(link.story).checkWhole(author, ack.count(), node + "'s acknowledgement");
-          oracle.onAcknowledged(link.story, author, ack.count(), node);
+          publishOffered(subscription, author, ack.count());
+          oracle
+              .reference(subscription.story)
+              .checkWhole(author, ack.count(), node + "'s acknowledgement");
+          oracle.onAcknowledged(subscription.story, author, ack.count(), node);
         }
       }
       case Reply.Chunk chunk -> {
         List<Edit> edits = Batch.decode(chunk.batch(), Protocol.MAX_BATCH_WEIGHT);
-        oracle.onPublished(link.story, edits, node);
-        link.has = link.has.with(edits);
+        oracle.onPublished(subscription.story, edits, node);
+        subscription.has = subscription.has.with(edits);
         coverage.count(chunk.page() ? "sent: a page" : "sent: a chunk");
       }
       case Reply.Live live -> {
-        oracle.checkCurrent(link.has, link.due, "an open of " + link.story + " on " + node);
-        link.authors = new AuthorTable(live.authors());
+        oracle.checkCurrent(
+            subscription.has, subscription.due, "an open of " + subscription.story + " on " + node);
+        subscription.authors = new AuthorTable(live.authors());
       }
       case Reply.Edits edits ->
           oracle.onPublished(
-              link.story,
-              Batch.decode(edits.batch(), link.authors, Protocol.MAX_BATCH_WEIGHT),
+              subscription.story,
+              Batch.decode(edits.batch(), subscription.authors, Protocol.MAX_BATCH_WEIGHT),
               node);
       case Reply.Refused refused ->
           coverage.count(refused.retryable() ? "sent: try again" : "sent: a refusal for good");

@@ -15,7 +15,7 @@ import org.quillhouse.trials.simulator.world.MessageFormatter;
 import org.quillhouse.trials.simulator.world.RunShape;
 import org.quillhouse.trials.simulator.world.Violation;
 
-/// Knows what was typed and what is on every disk, and holds each word of a node against that.
+/// Knows what was typed and what is on every disk, and checks each answer of a node against that.
 ///
 /// A step is *published* once any node has acknowledged it, streamed it to a laptop or given it in
 /// a read. From that very moment it must be on two disks, and in every later open and read.
@@ -27,8 +27,8 @@ public final class Oracle {
   private final Coverage coverage;
   private final List<DurableState> disks = new ArrayList<>();
 
-  /// For each story, the disks that were lost, as they last were. One of them may count as one of
-  /// the two, until the story's shard is made good.
+  /// For each story, the last contents of the disks that were lost. One of them may count as one of
+  /// the two copies, until the shard has recovered.
   private final Map<String, List<DurableState>> lost = new HashMap<>();
 
   private boolean twoDisksAreLost;
@@ -38,7 +38,7 @@ public final class Oracle {
     shape.stories().forEach(story -> references.put(story, new ReferenceText(story)));
   }
 
-  public ReferenceText script(String story) {
+  public ReferenceText reference(String story) {
     return Objects.requireNonNull(references.get(story), story);
   }
 
@@ -51,20 +51,20 @@ public final class Oracle {
     references.values().forEach(reference -> lostDisks(reference).add(disk));
   }
 
-  /// Until they are made good, one copy must do.
+  /// Until the shards have recovered, one copy of a saved edit is enough.
   public void onTwoDisksLost() {
     twoDisksAreLost = true;
   }
 
   /// From here on, two disks that still exist must have everything.
-  public void onDiskMadeGood() {
+  public void onAllRecovered() {
     lost.clear();
     twoDisksAreLost = false;
     checkDisks();
   }
 
-  /// The same for the stories of one shard.
-  public void onMadeGood(int shard) {
+  /// As [#onAllRecovered], for the stories of one shard.
+  public void onShardRecovered(int shard) {
     if (lost.keySet().removeIf(story -> Shards.of(story) == shard)) {
       checkDisks();
     }
@@ -76,16 +76,16 @@ public final class Oracle {
     }
   }
 
-  /// What `inspect`, a backup or the search index would find on `disk` has no part of an edit.
+  /// Checks that `disk` has no partial transaction, which `inspect`, a backup or search would show.
   public void checkWhole(DurableState disk, String whose) {
     references
         .values()
-        .forEach(reference -> disk.holding(reference.prefix).checkWhole(reference, whose));
+        .forEach(reference -> disk.contentsOf(reference.prefix).checkWhole(reference, whose));
   }
 
   /// `node` says that `author` is saved this far.
   void onAcknowledged(String story, Author author, int count, String node) {
-    ReferenceText reference = script(story);
+    ReferenceText reference = reference(story);
     Violation.unless(
         count <= reference.count(author),
         () -> node + " acknowledges steps of " + author + " that it was not offered");
@@ -99,13 +99,13 @@ public final class Oracle {
   public void onPublished(String story, List<Edit> edits, String node) {
     for (Edit edit : edits) {
       if (ReferenceText.mayEquivocate(edit.author())
-          && edit.end() > script(story).count(edit.author())) {
+          && edit.end() > reference(story).count(edit.author())) {
         // The first content to be given out is the only one from then on.
-        script(story).add(edit, null, null);
+        reference(story).add(edit, null, null);
       }
       onAcknowledged(story, edit.author(), edit.end(), node);
       Violation.unless(
-          script(story).agrees(edit, edit.end()),
+          reference(story).agrees(edit, edit.end()),
           () ->
               node
                   + " gives out other content than was saved for "
@@ -115,7 +115,7 @@ public final class Oracle {
 
   /// What an open or a read that is asked for now must hold.
   public Due due(String story) {
-    return new Due(Version.of(script(story).published));
+    return new Due(Version.of(reference(story).published));
   }
 
   public void checkCurrent(Version answer, Due due, String what) {
@@ -127,7 +127,7 @@ public final class Oracle {
 
   public String describe(DurableState disk) {
     return references.values().stream()
-        .map(s -> s.story + disk.holding(s.prefix).version())
+        .map(s -> s.story + disk.contentsOf(s.prefix).version())
         .toList()
         .toString();
   }
@@ -169,7 +169,7 @@ public final class Oracle {
   /// An honest author's content is checked whenever it is given out, which is cheaper.
   private static boolean holds(
       DurableState disk, ReferenceText reference, Author author, int count) {
-    DiskContents contents = disk.holding(reference.prefix);
+    DiskContents contents = disk.contentsOf(reference.prefix);
     return contents.count(author) >= count
         && (!ReferenceText.mayEquivocate(author)
             || contents.editsOf(author).stream().allMatch(edit -> reference.agrees(edit, count)));

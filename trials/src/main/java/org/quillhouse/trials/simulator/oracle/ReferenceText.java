@@ -32,7 +32,7 @@ import org.quillhouse.trials.simulator.world.Violation;
 /// It shares no logic with the CRDT: it keeps one object for each character, builds the tree of
 /// rule R2 outright, and walks it. So the text costs O(all that was typed), once for each version.
 public final class ReferenceText {
-  /// How the name of each user who may give one id two contents begins.
+  /// The prefix of the name of each user who may equivocate.
   public static final String EQUIVOCATOR = "forger";
 
   private static final class Step {
@@ -41,7 +41,8 @@ public final class ReferenceText {
     /// The edit of this one step, which is the same however the edit that carried it was cut.
     final Edit content;
 
-    /// What its author had when making it, or null for a forger, who is promised nothing.
+    /// The version that its author had when making it. Null for an equivocator, whose steps are
+    /// promised no particular order.
     final @Nullable Version seen;
 
     List<Step> left = List.of();
@@ -83,7 +84,7 @@ public final class ReferenceText {
     this.prefix = DiskLayout.storyPrefix(story);
   }
 
-  /// Whether the user may give one id two contents, so that only a node's word says which counts.
+  /// Whether the user may give one id two contents. If so, the first that a node publishes counts.
   static boolean mayEquivocate(String user) {
     return user.startsWith(EQUIVOCATOR);
   }
@@ -123,7 +124,7 @@ public final class ReferenceText {
     }
   }
 
-  /// `version` has all or none of each action.
+  /// Checks that `version` has all or none of each transaction.
   public void checkWhole(Version version, String whose) {
     version.stream().forEach(steps -> checkWhole(steps.getKey(), steps.getValue(), whose));
   }
@@ -138,7 +139,7 @@ public final class ReferenceText {
                 .formatted(whose, story, count, author, last));
   }
 
-  /// Null if the step that the dice pick is no character.
+  /// The id of a random published step, or null if that step is not a character.
   public @Nullable Id anyPublishedCharacter(SeededRandom random) {
     if (published.isEmpty()) {
       return null;
@@ -176,8 +177,8 @@ public final class ReferenceText {
     return agrees;
   }
 
-  /// `replica` shows exactly the characters that were typed and not deleted, in the one right
-  /// order.
+  /// Checks that `replica` shows exactly the characters that were typed and not deleted, in the one
+  /// right order.
   public void check(Replica replica, String whose) {
     Version version = replica.history().version();
     checkWhole(version, whose);
@@ -197,7 +198,8 @@ public final class ReferenceText {
         () -> whose + " has the wrong text for its edits of " + story + ", at " + version);
   }
 
-  /// Between two characters typed one after the other stands only text from those who had both.
+  /// Checks for interleaving: between two characters that were typed one after the other, there may
+  /// be only text whose author had seen both.
   private void checkRuns(Replica replica, String whose) {
     var shown = new ArrayList<Step>();
     var positions = new HashMap<Id, Integer>();

@@ -13,7 +13,7 @@ public final class EventQueue {
   public static final long MILLI = 1_000;
   public static final long SECOND = 1_000 * MILLI;
 
-  /// More than any honest burst, so reaching it means that something is going round in circles.
+  /// More events than correct code has at one instant, so reaching it means a livelock.
   private static final int MAX_STEPS_PER_INSTANT = 2_000_000;
 
   private record Event(long dueMicros, long order, Runnable task) implements Comparable<Event> {
@@ -44,7 +44,7 @@ public final class EventQueue {
     return steps;
   }
 
-  /// Sums up the time of every step and the bytes of every message so far.
+  /// A hash of the time of every event and the bytes of every message so far.
   public long fingerprint() {
     return fingerprint;
   }

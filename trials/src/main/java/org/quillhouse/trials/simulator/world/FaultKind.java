@@ -8,10 +8,13 @@ public enum FaultKind {
   ISOLATED_RACK,
   PARTIAL_CUT,
   ONE_WAY_CUT,
+  /// A one-way cut that comes and goes.
   FLAPPING_CUT,
+  /// Megabytes seem to be queued on every connection to one machine.
   CLOGGED_LINE,
   NODE_CRASH,
   CRASH_AFTER_WRITE,
+  /// Most nodes crash at once.
   BLACKOUT,
   NODE_PAUSE,
   CLOCK_JUMP,
@@ -20,17 +23,25 @@ public enum FaultKind {
   FULL_DISK,
   CORRUPT_DISK,
   WIPED_DISK,
+  /// A disk is rolled back to an earlier copy.
   OLD_DISK,
+  /// A disk is replaced, and later the original is put back.
   ORIGINAL_DISK_RETURNS,
+  /// A disk is lost while one node is cut off, so that node does not hear of it.
   LOSS_UNSEEN,
+  /// The home that is being replaced loses its disk before the others hear of the move.
   LOSS_DURING_MOVE,
+  /// Only two homes have some saved edits. One loses its disk while the other is cut off.
   LONE_WITNESS,
   DEAD_NODE,
   NEW_NODE,
   RETIRED_NODE,
   MOVED_SHARD,
+  /// The placement store (ZooKeeper) is unavailable.
   REGISTER_DOWN,
+  /// The placement store loses its data after every write.
   REGISTER_WIPED,
+  /// The placement store is restored from a backup.
   REGISTER_OLD,
   LAPTOP_CRASH,
   LAPTOP_CRASH_AFTER_SAVE,
@@ -41,11 +52,14 @@ public enum FaultKind {
   LAPTOP_LOST,
   LAPTOP_RESTORED,
   TOKEN_REVOKED,
+  /// An equivocation: a hostile client sends different contents under one id.
   FORGERY,
+  /// An equivocation that splits the homes two to one, after which the two fail.
   SPLIT_VOTE,
   CLONED_LAPTOP,
   SIGN_OFF,
   FLOOD,
   COSTLY_EDITS,
+  /// A client subscribes and never reads from its socket.
   DEAF_READER
 }

@@ -8,17 +8,17 @@ import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 
-/// Puts a message into words for the trace, leaving out those that only say that all is well.
+/// Formats a message for the trace. It leaves out routine ones, such as pings and heartbeats.
 public final class MessageFormatter {
   private static final int MAX_LINE = 2_000;
 
   private MessageFormatter() {}
 
   static void note(EventQueue time, SimHost from, SimHost to, byte[] message, boolean isRequest) {
-    String words = isRequest ? of(RequestCodec.decode(message)) : of(ReplyCodec.decode(message));
-    if (!words.isEmpty()) {
+    String text = isRequest ? of(RequestCodec.decode(message)) : of(ReplyCodec.decode(message));
+    if (!text.isEmpty()) {
       time.note(
-          () -> from + " > " + to + " " + words.substring(0, Math.min(MAX_LINE, words.length())));
+          () -> from + " > " + to + " " + text.substring(0, Math.min(MAX_LINE, text.length())));
     }
   }
 
@@ -31,13 +31,13 @@ public final class MessageFormatter {
 
   private static String of(Request request) {
     if (request instanceof Request.Offer offer) {
-      return "Offer[link="
+      return "Offer[subscription="
           + offer.subscriptionId()
           + "] "
           + (offer.standalone() ? of(offer.batch()) : "");
     }
     if (request instanceof Request.Forward forward) {
-      return "Forward[link=" + forward.subscriptionId() + "] " + of(forward.batch());
+      return "Forward[subscription=" + forward.subscriptionId() + "] " + of(forward.batch());
     }
     return request instanceof Request.Ping || request instanceof Request.Compare
         ? ""
@@ -46,7 +46,7 @@ public final class MessageFormatter {
 
   private static String of(Reply reply) {
     if (reply instanceof Reply.Chunk chunk) {
-      return "Chunk[link="
+      return "Chunk[subscription="
           + chunk.subscriptionId()
           + ", remaining="
           + chunk.remainingWeight()
@@ -54,7 +54,7 @@ public final class MessageFormatter {
           + of(chunk.batch());
     }
     if (reply instanceof Reply.Edits edits) {
-      return "Edits[link=" + edits.subscriptionId() + "]";
+      return "Edits[subscription=" + edits.subscriptionId() + "]";
     }
     boolean routine =
         reply instanceof Reply.Pong

@@ -5,23 +5,24 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.quillhouse.sync.Shards;
 
-/// The shape of one run. Most are small and quick, so that many can be tried; a few are large.
+/// The parameters of one run: its size, load, latencies and faults. Most runs are small, so that
+/// many can be tried. One in 300 has 12 to 30 nodes.
 ///
-/// @param keyGapMillis the mean time from one act of a journalist to the next
+/// @param keyGapMillis the mean time from one action of a user to the next
 /// @param pasteCharacters the longest paste
-/// @param troubleGapMillis the mean time from one trouble to the next
+/// @param faultGapMillis the mean time from one fault to the next
 /// @param nodeMicros the longest that a packet takes from a node to the switch
 /// @param diskMicros the longest that a healthy disk takes for half of a write
 public record RunShape(
     int nodes,
     int laptops,
     List<String> stories,
-    int stormMillis,
+    int workloadMillis,
     int keyGapMillis,
     int pasteCharacters,
     List<FaultKind> faults,
-    int troubleGapMillis,
-    int longestTroubleMillis,
+    int faultGapMillis,
+    int longestFaultMillis,
     int nodeMicros,
     int laptopMicros,
     int diskMicros) {
@@ -54,7 +55,7 @@ public record RunShape(
               FaultKind.LAPTOP_RESTORED,
               FaultKind.LAPTOP_OFFLINE));
 
-  private static final List<FaultKind> HARDSHIPS =
+  private static final List<FaultKind> BACKGROUND_FAULTS =
       List.of(
           FaultKind.PACKET_LOSS,
           FaultKind.ISOLATED_NODE,
@@ -72,7 +73,7 @@ public record RunShape(
     boolean lasting = !large && random.oneIn(25);
     int nodes = large ? random.nextInt(12, 31) : random.pick(List.of(3, 3, 3, 4, 4, 4, 5, 6, 6, 9));
     int laptops = large ? random.scaled(50, 300) : random.scaled(2, 8);
-    int stormMillis =
+    int workloadMillis =
         lasting ? random.nextInt(25_000, 70_000) : random.scaled(1_500, large ? 6_000 : 10_000);
     int acts =
         large ? random.scaled(500, 3_000) : random.scaled(20, random.oneIn(50) ? 5_000 : 400);
@@ -81,12 +82,12 @@ public record RunShape(
         nodes,
         laptops,
         stories(random, large ? random.scaled(1, 40) : random.scaled(1, 4)),
-        stormMillis,
-        Math.max(1, stormMillis * laptops / acts),
+        workloadMillis,
+        Math.max(1, workloadMillis * laptops / acts),
         !large && random.oneIn(16) ? random.scaled(20_000, 300_000) : random.scaled(5, 600),
-        troubles(random),
-        stormMillis / random.scaled(4, 60),
-        lasting ? stormMillis : random.scaled(300, 6_000),
+        drawFaults(random),
+        workloadMillis / random.scaled(4, 60),
+        lasting ? workloadMillis : random.scaled(300, 6_000),
         random.scaled(50, 5_000),
         random.scaled(200, 30_000),
         random.scaled(100, 15_000));
@@ -96,8 +97,8 @@ public record RunShape(
     return faults.contains(fault);
   }
 
-  /// Low enough for an intruder to reach, and the eighth that one user leaves is enough for the
-  /// rest.
+  /// The limit on a story's authors. It is low enough for the hostile client to reach, and the
+  /// eighth of it that one user must leave is enough for all the honest ones.
   public int authorsPerStory() {
     return 8 * (128 + 2 * laptops);
   }
@@ -108,8 +109,9 @@ public record RunShape(
         || allows(FaultKind.CLONED_LAPTOP);
   }
 
-  /// Half of all runs take a theme, with a few of the troubles that make it hard.
-  private static List<FaultKind> troubles(SeededRandom random) {
+  /// One run in twelve allows every fault. Half of the rest take a theme, which is a set of related
+  /// faults, and add a few background faults to it.
+  private static List<FaultKind> drawFaults(SeededRandom random) {
     var all = List.of(FaultKind.values());
     if (random.oneIn(12)) {
       return all;
@@ -120,7 +122,7 @@ public record RunShape(
       chosen.addAll(random.pick(THEMES));
     }
     for (int more = random.nextInt(2, themed ? 6 : 12); more > 0; more--) {
-      chosen.add(random.pick(themed && !random.oneIn(5) ? HARDSHIPS : all));
+      chosen.add(random.pick(themed && !random.oneIn(5) ? BACKGROUND_FAULTS : all));
     }
     return chosen.stream().sorted().toList();
   }

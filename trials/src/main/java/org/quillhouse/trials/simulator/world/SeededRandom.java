@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/// One part's own stream of chance, so that a change to one part leaves the others' draws alone.
+/// A seeded random generator. Each part of a run forks its own, so that a change to one part leaves
+/// the others' draws alone.
 public final class SeededRandom implements RandomGenerator {
   private final SplittableRandom source;
 

@@ -27,7 +27,7 @@ public final class SimHost {
   public @Nullable Listener listener;
   public long clockErrorMillis;
 
-  /// Without power, a machine does not even say that it knows nothing of a connection.
+  /// A machine without power drops packets silently, and sends no reset.
   public boolean powered = true;
 
   /// How much seems to be queued ahead on each connection to this machine.

@@ -12,7 +12,7 @@ import org.quillhouse.sync.Network;
 /// The machines talk over ordered streams. So loss, delay and reordering of packets show as stalls
 /// within a [SimSocket], and as reordering between sockets. Repeats come from senders that redial.
 public final class SimNetwork {
-  /// Drops, without a word, all that goes from any of `from` to any of `to`.
+  /// A one-way partition: it silently drops all that goes from any of `from` to any of `to`.
   public record Cut(List<SimHost> from, List<SimHost> to) {}
 
   private static final int MAX_STALL_MILLIS = 1_500;
@@ -20,7 +20,7 @@ public final class SimNetwork {
   final EventQueue time;
   final SeededRandom random;
 
-  /// How much the system takes from a sender before its queue starts to grow.
+  /// The kernel's send buffer. Only bytes beyond it count as queued.
   final int bufferBytes;
 
   private final Map<String, SimHost> hosts = new HashMap<>();

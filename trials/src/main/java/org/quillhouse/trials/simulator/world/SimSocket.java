@@ -14,7 +14,7 @@ import org.quillhouse.sync.Receiver;
 /// long after a cut has healed. An end whose machine lost power leaves the other half open, until
 /// that sends something and is reset.
 public final class SimSocket implements Connection {
-  /// Is shown each message at the node's end of a connection.
+  /// Sees each message at the node's end of a connection.
   public interface Observer {
     void onRequest(byte[] message);
 
@@ -79,7 +79,7 @@ public final class SimSocket implements Connection {
     return remote;
   }
 
-  public void listenIn(Observer listener) {
+  public void observe(Observer listener) {
     observer = listener;
   }
 
@@ -262,7 +262,8 @@ public final class SimSocket implements Connection {
     }
   }
 
-  /// Nobody is there. The reset that says so follows whatever that end still has to send.
+  /// Answers a packet for a closed or missing socket with a reset, which arrives after whatever
+  /// that end still has to send.
   private void bounce() {
     if (!closed && network.carries(remote, process.host)) {
       if (other != null
