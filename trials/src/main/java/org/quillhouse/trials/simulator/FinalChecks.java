@@ -17,6 +17,7 @@ import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.history.Version;
@@ -248,7 +249,7 @@ final class FinalChecks {
   }
 
   private Version onDisk(SimServer server, String story) {
-    return server.durableState().contentsOf(world.oracle.reference(story).prefix).version();
+    return server.durableState().contentsOf(DiskLayout.storyPrefix(story)).version();
   }
 
   private List<String> busyMeters() {

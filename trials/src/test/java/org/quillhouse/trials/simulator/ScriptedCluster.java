@@ -5,6 +5,7 @@ import java.util.List;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.HostileClient;
@@ -81,7 +82,7 @@ final class ScriptedCluster {
   }
 
   boolean isOnDisk(SimServer server, Author author) {
-    return server.durableState().contentsOf(world.oracle.reference(STORY).prefix).count(author) > 0;
+    return server.durableState().contentsOf(DiskLayout.storyPrefix(STORY)).count(author) > 0;
   }
 
   String read(SimServer server) {

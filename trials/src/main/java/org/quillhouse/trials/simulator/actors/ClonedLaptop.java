@@ -137,7 +137,9 @@ public final class ClonedLaptop {
         && open.unsaved() > 0
         && world.cluster.servers().stream()
             .flatMap(server ->
-                DiskLayout.quarantined(server.durableState().read(reference.prefix)).stream())
+                DiskLayout.quarantined(
+                    server.durableState().read(DiskLayout.storyPrefix(storyId())))
+                    .stream())
             .anyMatch(author -> author.user().equals(user) && goesBeyondSaved(author));
   }
 

@@ -59,7 +59,7 @@ public final class ReferenceText {
   }
 
   public final String story;
-  public final byte[] prefix;
+  final byte[] prefix;
 
   /// For each author, how far any node has told anyone that the steps are saved.
   public final Map<Author, Integer> published = new LinkedHashMap<>();
