@@ -24,14 +24,14 @@ import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Edit;
 
-/// A node's part in a backup, and what a restore puts on a disk.
+/// Lists and reads a node's stories for a backup, and builds the disk entries for a restore.
 ///
-/// What was acknowledged is on one of any two homes that vouch at the same placement (R10), so
-/// their two [Inventory]s name every story. Where they agree on its digest, that content is on both
-/// disks and so is saved: it is read off the node's thread, and no other node hears of it. Only a
-/// story on which they differ is loaded and read as any reader would.
+/// Every saved edit is on at least one of any two homes that are in sync at the same placement
+/// (R10), so their two [Inventory]s name every story. If their digests of a story agree, that
+/// content is on both disks and so is saved. It is then read straight from disk, off the node's
+/// thread. Only a story on which they differ is loaded, and read through the read quorum.
 public final class Backups {
-  /// A shard's stories on the disk of a home that vouched for it throughout.
+  /// A shard's stories on the disk of a home that was in sync throughout the listing.
   public record Inventory(long placement, List<StoryDigest> stories) {}
 
   private final NodeContext context;

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node;
 
-/// A node's answer when asked for something of a story.
+/// The answer to a read. `NotNow` means that the node is not ready, is overloaded or had no quorum
+/// in time, and that the caller should retry.
 public sealed interface ReadResult<T> {
   record Found<T>(T content) implements ReadResult<T> {}
 

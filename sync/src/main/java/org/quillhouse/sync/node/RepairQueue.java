@@ -17,8 +17,9 @@ import org.quillhouse.sync.node.story.StoryCache;
 final class RepairQueue {
   private static final int STORIES_AT_ONCE = 32;
 
-  /// What a fit home has missed is a little of each story, and is due in five seconds. Each takes a
-  /// dozen turns of other threads, so on a busy machine it matters how many share them.
+  /// The limit for a complete home. It lacks only a little of each story, and must have it within
+  /// five seconds. Each story is handed between threads about a dozen times, which is slow on a
+  /// busy machine unless many stories go together.
   private static final int MISSED_STORIES_AT_ONCE = 256;
 
   private static final class Order {
@@ -103,7 +104,7 @@ final class RepairQueue {
     order.failed |= !copied;
     context.meters().add(Meter.STORIES_REPAIRED_TOTAL, copied ? 1 : 0);
     if (--order.left == 0) {
-      // Later, because this may be the middle of closing a story's links.
+      // Later, because this may be the middle of closing a story's subscriptions.
       context.clock().schedule(0, () -> order.done.accept(!order.failed));
     }
     starting.runSoon();

@@ -11,9 +11,9 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 
-/// Enters sign-offs into internal stories, as edits that this node makes itself and that are saved
-/// like any other (R5). Each caller is answered exactly once and in bounded time, and bounds how
-/// many it has under way.
+/// Writes sign-offs into internal stories, as edits that this node makes itself and that are saved
+/// like any other (R5). Each caller is answered exactly once, within 2.5 s. Callers limit how many
+/// they have under way.
 ///
 /// The edits are by [#USER], and the statement says which editor approved.
 final class SignOffWriter {
@@ -43,7 +43,8 @@ final class SignOffWriter {
       awaitSaved(story, edit);
     }
 
-    /// The gate's probes follow the offer to the homes, so it mostly opens as the edit is saved.
+    /// A read's probes reach the homes after the edit does, so the read quorum is usually met just
+    /// as the edit is saved.
     private void awaitSaved(HostedStory story, Edit edit) {
       if (isSaved(story, edit)) {
         answer(true);
@@ -91,7 +92,7 @@ final class SignOffWriter {
     }
   }
 
-  /// A copy that has lost this author's last step gets a new author, so no id is used twice.
+  /// A replica that has lost this author's last step gets a new author, so no id is used twice.
   private Id nextStep(HostedStory story) {
     Id step = nextIds.remove(story.id());
     if (step == null || story.count(step.author()) != step.number()) {

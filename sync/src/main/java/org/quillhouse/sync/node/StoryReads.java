@@ -11,7 +11,8 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
 
-/// Answers requests for a story's text, each exactly once and in bounded time.
+/// Answers one-off reads of a story, such as those over HTTP, each exactly once and within 2.5 s.
+/// At most 10,000 may wait. For the node's thread.
 final class StoryReads {
   private static final int TIMEOUT_MILLIS = 2_500;
   private static final int MAX_WAITING = 10_000;

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.protocol;
 
-/// What a node's copy of a shard can be trusted to hold (R11).
+/// What a node tells its peers that its replica of a shard can be trusted to hold (R11). The order
+/// of the constants is part of the protocol.
 public enum Completeness {
   /// Anything or nothing: the node is still copying, has lost its disk, or does not store the
   /// shard.

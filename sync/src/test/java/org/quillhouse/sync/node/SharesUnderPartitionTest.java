@@ -17,7 +17,7 @@ import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Side;
 
-/// R17 while homes do not hear each other: what they let in meanwhile must all be taken afterwards.
+/// R17 during a partition: whatever the homes admit meanwhile must fit once they are reunited.
 class SharesUnderPartitionTest {
   private static final Quotas QUOTAS =
       new Quotas(

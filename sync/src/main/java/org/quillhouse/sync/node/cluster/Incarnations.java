@@ -10,16 +10,17 @@ import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.protocol.DiskProgress;
 import org.quillhouse.sync.protocol.ValueCodecs;
 
-/// The runs that this disk has been through, and how far each got. A peer that remembers any other
-/// run, or more of one, shows the disk to be old (R11).
+/// The incarnations (starts of the node) that this disk has been through, and how many writes each
+/// made. If a peer remembers another incarnation, or more writes of one, the disk has been rolled
+/// back (R11).
 ///
-/// The last run alone would not do: an old disk that started, and died before it had heard anybody,
-/// would look newer than all that its peers remember.
+/// The last incarnation alone would not do. A rolled-back disk that started, and died before it
+/// heard from anybody, would look newer than all that its peers remember.
 public final class Incarnations {
   private static final int MAX_INCARNATIONS = 1_000;
   private static final long RUNS_PER_MILLI = 1_000_000;
 
-  /// In order. Nothing before the first is asked about.
+  /// Oldest first. Whatever a peer remembers from before the first counts as included.
   private final List<DiskProgress> runs = new ArrayList<>();
 
   private final GroupCommit commit;
@@ -28,15 +29,15 @@ public final class Incarnations {
     this.commit = commit;
   }
 
-  /// A number for a new run. It follows the time of day, so that it also rises when the disk that
-  /// knew the last one is gone. The step is random, because two disks that count on from one run
-  /// while the clock is behind would otherwise pass for each other (R15).
+  /// The number for a new incarnation. It follows the time of day, so it rises even if the disk
+  /// that knew the last one is gone. The increment is random, or two copies of one disk could
+  /// choose the same number while the clock is behind (R15).
   public static long runAfter(long earlier, NodeContext context) {
     long floor = Math.max(earlier, context.clock().epochMillis() * RUNS_PER_MILLI);
     return floor + 1 + context.random().nextLong(RUNS_PER_MILLI - 1);
   }
 
-  /// Call it just as the new run is begun, so that one write has both.
+  /// Call it right after the new incarnation is begun, so that one write records both.
   void restore(NodeMetadata metadata) {
     runs.addAll(metadata.earlierIncarnations);
     runs.add(metadata.progress);
@@ -55,7 +56,8 @@ public final class Incarnations {
                     && run.writes() >= remembered.writes());
   }
 
-  /// The whole disk is being refilled, which makes good all that any earlier run has lost.
+  /// Forgets the earlier incarnations. The disk is being refilled, which restores all that they
+  /// lost.
   void beginAgain() {
     List<DiskProgress> onlyThis = List.of(new DiskProgress(commit.incarnation(), 0));
     if (!runs.equals(onlyThis)) {

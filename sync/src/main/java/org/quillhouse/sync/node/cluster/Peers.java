@@ -15,7 +15,8 @@ import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ValueCodecs;
 
-/// The other nodes. Any name has a [Peer], but only members have an address and are dialled.
+/// The other nodes, and the list of the cluster's members, which is kept on disk. Any name has a
+/// [Peer], but only members have an address and are dialled.
 public final class Peers {
   private final NodeContext context;
   private final GroupCommit commit;
@@ -62,7 +63,7 @@ public final class Peers {
     }
   }
 
-  /// A node that has proved itself is a member, even if the register has not said so yet.
+  /// An authenticated node is a member, even if ZooKeeper has not said so yet.
   public Peer onGreetedBy(Member member, long incarnation) {
     if (!members.contains(member)) {
       setMembers(with(members, member));
@@ -72,12 +73,13 @@ public final class Peers {
     return peer;
   }
 
-  /// The latest run of each other node that this node's disk knows of.
+  /// The latest incarnation of each other node that this node's disk knows of.
   public List<Reply.Started> latestIncarnations() {
     return peers.values().stream().flatMap(peer -> peer.latestIncarnation().stream()).toList();
   }
 
-  /// A connection to an earlier run may be half open, with votes on it that no disk has (R15).
+  /// A connection to an earlier incarnation may be half open, with votes on it that no disk has
+  /// (R15).
   void onStarted(Reply.Started news) {
     Peer peer = peers.get(news.node());
     if (peer != null) {

@@ -1,7 +1,7 @@
 package org.quillhouse.sync.node.cluster;
 
-/// How far this node's copy of one shard can be trusted, which decides whether the node may vote or
-/// answer for it (R11). [Shard] makes the transitions, and [#mayBecome] lists them all.
+/// How far this node's replica of one shard can be trusted, which decides whether the node may vote
+/// or answer for it (R11). [Shard] makes the transitions, and [#mayBecome] lists them all.
 ///
 /// ```text
 /// empty disk, or joins ──> PARTIAL, RETURNING or RECOVERING ── copies from two sources ──┐
@@ -11,8 +11,8 @@ package org.quillhouse.sync.node.cluster;
 /// restart ────────────────────────────┘
 /// ```
 ///
-/// A copy goes back to [#PARTIAL] if its disk turns out to be rolled back, or the node leaves the
-/// shard. The last three states have a mark on disk, so they are *complete*.
+/// A replica goes back to [#PARTIAL] if its disk turns out to be rolled back, or the node leaves
+/// the shard. The last three states have a mark on disk, so they are *complete*.
 enum ReplicaState {
   /// It may lack anything. As a home, it must copy from two sources that have lost nothing.
   PARTIAL,

@@ -16,10 +16,11 @@ import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 
-/// The two ends of a shard's move, as this node plays them: joining as a new home (R13), and
-/// handing over as a former one (R14). All that it has gathered is void when the placement changes.
+/// This node's side of moving one shard: joining as a new home (R13), and handing over as a former
+/// home (R14). It also resolves *rivals*, which are different placements with the same number. All
+/// its state is reset when the placement changes.
 final class ShardMoves {
-  /// How long a home's word that it is fit is good for.
+  /// How long a home's report that it is complete stays valid.
   private static final int COMPLETE_FOR_MILLIS = 1_000;
 
   private static final int REPEAT_MILLIS = 1_000;
@@ -33,7 +34,7 @@ final class ShardMoves {
   private final PlacementStore placementStore;
   private final Cluster cluster;
 
-  /// When each home last said that it is fit under this placement.
+  /// When each home last said that it is complete under this placement.
   private final Map<String, Long> completeAtMillis = new HashMap<>();
 
   /// The connection on which each home said that it holds all that this node has.
@@ -44,7 +45,8 @@ final class ShardMoves {
   /// Other placements with this one's number, by fingerprint: one for each node that asked to join.
   private final Map<Long, Placement> rivals = new HashMap<>();
 
-  /// The rival under which each node has said that it is fit. It takes no other with this number.
+  /// The rival under which each node has said that it is complete. It takes no other with this
+  /// number.
   private final Map<String, Placement> rivalTakenBy = new HashMap<>();
 
   private long rivalSeenAtMillis;
@@ -106,7 +108,7 @@ final class ShardMoves {
     }
   }
 
-  /// Another placement has this one's number, which only a register that lost its data can cause.
+  /// Another placement has this one's number, which only a ZooKeeper that lost its data can cause.
   void onRival(Placement rival) {
     if (rivals.isEmpty()) {
       rivalSeenAtMillis = context.clock().nowMillis();
@@ -153,8 +155,8 @@ final class ShardMoves {
     }
   }
 
-  /// If a second node is fit under this placement, two homes of the last one took it and not the
-  /// rival. The home that is replaced counts: the newcomer may itself have taken the rival.
+  /// If a second node is complete under this placement, two homes of the last one took it and not
+  /// the rival. The home that is replaced counts: the newcomer may itself have taken the rival.
   private void lookForSupport() {
     var others = new ArrayList<>(shard.otherHomes());
     String replaced = shard.placement().replaced();
@@ -169,8 +171,8 @@ final class ShardMoves {
     }
   }
 
-  /// If the three homes of the last placement each took another, nothing was saved under any of
-  /// them, and any will do. All who see that pick the same.
+  /// If the three homes of the last placement each took a different rival, nothing was saved under
+  /// any of them, and any will do. Every node picks the one with the lowest fingerprint.
   private void breakTie() {
     Placement own = shard.placement();
     List<Placement> taken =
@@ -208,8 +210,9 @@ final class ShardMoves {
     return context.clock().nowMillis() - rivalSeenAtMillis >= (long) turn * GIVE_WAY_MILLIS;
   }
 
-  /// A home that is replaced before it is fit leaves its successor nothing to copy, so that one
-  /// more lost disk would stop the shard. All but the newest were fit when that joined.
+  /// A home that is replaced before it is complete leaves its successor nothing to copy, so that
+  /// one more lost disk would stop the shard. Only the newest home can be in that state, since the
+  /// others were complete when it joined.
   private boolean mayStillBeCopying(String home, long lostAfterMillis) {
     Placement present = shard.placement();
     Peer peer = cluster.peer(home);

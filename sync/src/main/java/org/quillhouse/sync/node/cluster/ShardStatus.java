@@ -6,7 +6,7 @@ import org.quillhouse.sync.Placement;
 ///
 /// @param fit whether this node is a home that has finished copying the shard
 /// @param copied whether that was so in a copied folder, which has yet to catch up (R16)
-/// @param vouches whether its word counts for every story in the shard
+/// @param vouches whether it is in sync, so that its votes and reports count for every story
 /// @param stored whether it has any of the shard on its disk, as a home or a former one
 public record ShardStatus(
     Placement placement, boolean fit, boolean copied, boolean vouches, boolean stored) {}

@@ -16,7 +16,8 @@ import org.quillhouse.sync.node.storage.ShardDigests;
 import org.quillhouse.sync.protocol.DiskProgress;
 import org.quillhouse.sync.protocol.Reply;
 
-/// All the shards, as this node knows them, and what it knows of its own disk's past.
+/// Every [Shard] as this node knows it. It also detects, from what peers remember, that the node's
+/// own disk was rolled back (R11), which affects all shards at once.
 public final class ShardTable {
   private static final System.Logger LOG = System.getLogger(ShardTable.class.getName());
 
@@ -24,7 +25,7 @@ public final class ShardTable {
   private enum DiskState {
     /// As far as anybody knows, the node has never run on another, so it may be a fresh founder.
     ORIGINAL,
-    /// The node has lost a disk at some time before this run.
+    /// The node has lost a disk at some time before this incarnation.
     REPLACED,
     /// A peer has just shown the disk to be rolled back, and a restart would not know that yet.
     RECORDING_ROLLBACK,
@@ -51,7 +52,7 @@ public final class ShardTable {
     incarnations = new Incarnations(commit);
   }
 
-  /// Call it once the new run is begun, so that one write has both.
+  /// Call it right after the new incarnation is begun, so that one write records both.
   public void restore(List<Placement> first, NodeMetadata metadata, List<ShardDigests> digests) {
     incarnations.restore(metadata);
     disk = metadata.lostDisk ? DiskState.REPLACED : DiskState.ORIGINAL;
@@ -82,12 +83,13 @@ public final class ShardTable {
     return shards;
   }
 
-  /// The placements that a node cannot work out from its charter.
+  /// The placements that have changed since the first, which follows from the founders.
   public List<Placement> moved() {
     return shards.stream().map(Shard::placement).filter(each -> each.number() > 1).toList();
   }
 
-  /// Those that this node was a home of without vouching, at the last tick. Each peer asks.
+  /// The shards that this node was a home of but not in sync for, at the last tick. It is kept as a
+  /// list because the anti-entropy of every peer reads it on every tick.
   List<Shard> catchingUp() {
     return catchingUp;
   }
@@ -106,7 +108,7 @@ public final class ShardTable {
     return disk != DiskState.ORIGINAL;
   }
 
-  /// Whether the disk has been found old, and a restart would not know yet.
+  /// Whether the disk has been found to be rolled back, and that is not yet durable.
   public boolean isNotingLoss() {
     return disk == DiskState.RECORDING_ROLLBACK;
   }
@@ -114,7 +116,7 @@ public final class ShardTable {
   void learn(Placement placement) {
     Shard shard = shards.get(placement.shard());
     if (placement.number() > shard.placement().number()) {
-      // First, so that no peer hears a word under a placement before it has heard of the placement.
+      // First, so that no peer gets a vote under a placement before it has heard of the placement.
       cluster.owner().tellNodes(new Reply.Moved(List.of(placement)));
       shard.adopt(placement);
     } else if (placement.number() == shard.placement().number()
@@ -123,7 +125,7 @@ public final class ShardTable {
     }
   }
 
-  /// `peer` last heard of this node's disk at `remembered`.
+  /// Checks for a rollback, given that `peer` last knew this node's disk to be at `remembered`.
   public void checkDisk(String peer, DiskProgress remembered) {
     if (incarnations.includes(remembered)) {
       return;
@@ -138,14 +140,15 @@ public final class ShardTable {
       shards.forEach(Shard::onDiskFoundRolledBack);
     }
     if (remembered.incarnation() > commit.incarnation()) {
-      // The clock has gone back as well, and the next start must not look old again.
+      // The clock has gone back as well, and the next start must not look like a rollback again.
       commit.beginIncarnation(Incarnations.runAfter(remembered.incarnation(), context), () -> {});
     }
     incarnations.beginAgain();
   }
 
-  /// The copied folder claims nothing, or two homes have had their say and one shard has caught up.
-  /// The rest will too, so a latecomer who remembers more of the disk must not undo them.
+  /// The restored folder has no marks, or one of its shards has caught up with both other homes.
+  /// The rest will too, so a peer that connects later and remembers more of the disk must not void
+  /// them.
   void onCopyAccepted() {
     incarnations.beginAgain();
   }

@@ -1,6 +1,6 @@
 package org.quillhouse.sync.node.env;
 
-/// The present value of each [Meter]. Admission reads some of them, so they are exact.
+/// The current value of each [Meter]. Some limits are enforced by them, so they must be exact.
 public final class Meters {
   private final long[] values = new long[Meter.values().length];
 

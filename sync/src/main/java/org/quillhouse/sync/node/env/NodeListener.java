@@ -1,6 +1,6 @@
 package org.quillhouse.sync.node.env;
 
-/// What a node tells the process around it. Called on the node's thread.
+/// What a node reports to the process around it. Called on the node's thread.
 public interface NodeListener {
   /// An edit from one of this node's laptops took this long from its arrival to being saved.
   void onSaved(long waitedMillis);

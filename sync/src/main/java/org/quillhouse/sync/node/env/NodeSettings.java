@@ -12,7 +12,7 @@ import org.quillhouse.sync.quota.Limit;
 /// @param checksumKey the same on all nodes, and secret, so that a laptop cannot aim for a
 ///   collision
 /// @param heapBytes all the memory that the node has
-/// @param limits those that are not to have their defaults
+/// @param limits those that differ from their defaults
 public record NodeSettings(
     Member self,
     List<Member> founders,

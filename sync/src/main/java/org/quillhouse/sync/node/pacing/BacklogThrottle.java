@@ -11,32 +11,33 @@ import org.quillhouse.sync.EditLists;
 import org.quillhouse.text.ByteBudget;
 import org.quillhouse.text.edit.Edit;
 
-/// One laptop's hours of offline work, let into a story a slice at a time while a crowd types
-/// there.
+/// Admits one laptop's backlog of offline edits in slices of 128, while many others are typing in
+/// the story.
 ///
-/// Every reader applies a story's edits in the order of their saving, so a key that is saved after
-/// a backlog is seen after all of it. Slices let the keys in between. A reader pays for each edit
-/// and hardly for its length, so a paste is not held up. Nor is anything once the crowd stops,
-/// which leaves the promise of five seconds alone.
+/// Every reader applies a story's edits in the order in which they were saved, so a keystroke that
+/// is saved after a backlog is seen only after all of it. Slicing lets keystrokes in between. A
+/// reader's cost depends on the number of edits and hardly on their length, so a paste is not
+/// throttled. Nor is anything once the typing stops, so replicas still match within five seconds.
 ///
-/// What waits here has not been taken in, and goes with the link. Its sender still has it (R7).
+/// Edits that wait here have not been admitted, and are discarded with the subscription. Their
+/// sender still has them (R7).
 public final class BacklogThrottle {
   /// An offer of fewer edits is not the start of a backlog.
   public static final int LEAST_EDITS = 200;
 
   private static final int SLICE_EDITS = 128;
 
-  /// The most that has waited here at once goes through in this time, unless there are others.
+  /// A backlog is spread over this time, or longer if there are several at once.
   private static final int SPREAD_MILLIS = 300;
 
-  /// Several backlogs share one slice in this time.
+  /// All the story's backlogs together get one slice in this time.
   private static final int SHARED_SLICE_MILLIS = 4;
 
   /// A laptop takes a longer silence for a failure: see `Protocol.SLICE_MILLIS`.
   private static final int LONGEST_WAIT_MILLIS = 200;
 
-  /// The first slice is only enough to be noticed by [TypingActivity] everywhere, which takes this
-  /// long.
+  /// The first slice is just large enough for [TypingActivity] to count it as a backlog. This is
+  /// how long every node needs to see it.
   private static final int NOTICE_MILLIS = 30;
 
   private static final int OBJECTS_BYTES = 100;
@@ -52,7 +53,7 @@ public final class BacklogThrottle {
   private int mostWaiting;
   private long lastSliceMillis;
 
-  /// Drawn for each wait, so that reporters who come back together do not stay in step.
+  /// Jitter, drawn for each wait, so that laptops that reconnect together do not stay in step.
   private double stretch;
 
   public BacklogThrottle(
@@ -69,7 +70,7 @@ public final class BacklogThrottle {
     this.timer = new CoalescingTimer(clock, this::review);
   }
 
-  /// Passes `edits` on to the intake, now or later, and always in the order of the calls.
+  /// Passes `edits` on to be admitted, now or later, and always in the order of the calls.
   public void offer(List<Edit> edits) {
     boolean begins = waiting.isEmpty();
     if ((begins && edits.size() < LEAST_EDITS)

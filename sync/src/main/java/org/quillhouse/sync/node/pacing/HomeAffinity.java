@@ -6,26 +6,29 @@ import java.util.OptionalInt;
 import java.util.function.Function;
 import org.quillhouse.sync.Shards;
 
-/// Gathers a small audience on one of its story's homes, and leaves a large one spread over guests.
+/// Redirects the laptops of a story with few readers to one of its homes. A story with 64 or more
+/// there is left spread over guests.
 ///
 /// A keystroke that enters at the home where all its readers are costs four packets between nodes.
 /// Through a guest it costs fifteen, and its readers wait a hop longer. But a thousand readers on
 /// one home would cost it more than that saves.
 public final class HomeAffinity {
-  /// Long enough for the slowest home to have reported, and for a robot to have come and gone.
+  /// The wait before a redirect: long enough for the slowest home to have reported, and for a
+  /// short-lived script to have left.
   public static final int AFTER_MILLIS = 1_000;
 
   private static final int HOME_CROWD = 64;
 
-  /// Nodes decide apart and on old reports, so each sends only a few. A crowd that comes at once
-  /// stays.
+  /// Nodes decide independently and on stale reports, so only a node with at most this many of the
+  /// story's laptops redirects them.
   private static final int LOCAL_CROWD = 3;
 
   private HomeAffinity() {}
 
   /// A better node than this one for a laptop that has the story open.
   ///
-  /// @param laptopsOn gives how many have the story open on a home, or nothing if it is not sound
+  /// @param laptopsOn gives how many have the story open on a home, or nothing if it is not in sync
+  ///   and answering
   public static Optional<String> nearerHome(
       String story,
       String self,

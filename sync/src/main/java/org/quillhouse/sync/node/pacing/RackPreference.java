@@ -6,12 +6,12 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.quillhouse.sync.Clock;
 
-/// Which of a story's guests a home hurries its next send to.
+/// Chooses which of a story's guests get a home's next send urgently. For the rest it is deferred.
 ///
-/// All three homes stream every edit to every guest, and in a busy story two packets of the three
-/// only repeat the first. So each guest is hurried to by the home in its own rack, while the others
-/// let their copies gather. They still send often, so a home that stops unnoticed costs its guests
-/// little. A guest with no sound home in its rack is hurried to by all.
+/// All three homes stream every edit to every guest, so in a busy story two packets in three are
+/// duplicates. Therefore only the home in the guest's own rack sends urgently. The other homes
+/// flush every 25 ms, so a home that stops unnoticed delays its guests little. A guest with no
+/// healthy home in its rack gets urgent sends from all.
 public final class RackPreference {
   private static final int STANDBY_MILLIS = 25;
 
@@ -21,7 +21,7 @@ public final class RackPreference {
   private final UnaryOperator<String> rackOf;
   private long allAtMillis = Long.MIN_VALUE;
 
-  /// @param healthyRacks where the story's other homes are, if they vouch for it and answer
+  /// @param healthyRacks where the story's other homes are, if they are in sync and answering
   /// @param rackOf gives the rack of a node by its name
   public RackPreference(
       Clock clock,

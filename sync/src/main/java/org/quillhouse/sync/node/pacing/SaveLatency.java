@@ -1,6 +1,6 @@
 package org.quillhouse.sync.node.pacing;
 
-/// How long a save usually takes on this node: a running median that costs nothing to keep.
+/// A running estimate of the median time that a save takes on this node, in O(1) time and memory.
 final class SaveLatency {
   /// Each save moves the estimate this far towards itself, so it settles on the median.
   private static final double STEP_MILLIS = 0.125;
@@ -15,7 +15,7 @@ final class SaveLatency {
     return usualMillis;
   }
 
-  /// Edits that are saved at one moment count as one, so that a backlog does not.
+  /// Edits that are saved at one moment count as one, so that a backlog cannot skew the estimate.
   void onSaved(long nowMillis, long waitedMillis) {
     if (nowMillis != sampledAtMillis) {
       sampledAtMillis = nowMillis;

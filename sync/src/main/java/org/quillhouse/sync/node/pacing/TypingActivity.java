@@ -5,16 +5,16 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 
-/// What a story's saved edits tell of its use: whether a crowd is typing, and how many
-/// [BacklogThrottle]s are coming in. Every node that has the story sees all those edits, so they
-/// agree without a word.
+/// Estimates from a story's saved edits whether many people are typing, and how many backlogs are
+/// coming in, for [BacklogThrottle]. Every node that has the story sees the same edits, so the
+/// nodes agree without exchanging messages.
 ///
-/// A keystroke is saved alone, and a slice of a backlog as a streak by one author. It costs a few
-/// comparisons for each edit.
+/// A keystroke is saved alone, whereas a slice of a backlog is a *streak* of 16 or more edits by
+/// one author. It costs a few comparisons for each edit.
 public final class TypingActivity {
   static final int STREAK_EDITS = 16;
 
-  /// A crowd types more than a key in this time.
+  /// People count as a crowd if together they type more than one key in this time.
   private static final int CROWD_KEY_MILLIS = 30;
 
   /// How long a crowd must have typed to count, and must have stopped to count no more.

@@ -4,14 +4,14 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 
-/// The three rates at which a user may draw on a node. Nobody who types comes near one, nor does
-/// the largest paste.
+/// The three rate limits that a node keeps for each user. Neither typing nor the largest paste
+/// comes near one.
 public final class UserRates {
   private static final int SECOND_MILLIS = 1_000;
   private static final int DAY_MILLIS = 86_400_000;
   private static final int BURST_MILLIS = 8_400;
 
-  /// Messages, counted by what they say. This also stands for the work that they cause elsewhere.
+  /// Messages, weighted by their content. The weight also stands for their work on other nodes.
   public final UserRateLimiter weight;
 
   /// The time that the core spent on the user's messages. It catches whatever the weight misjudges.
@@ -38,7 +38,7 @@ public final class UserRates {
     return coreMillis.isOverLimit(user) ? Limit.CORE_MILLIS_PER_SECOND : null;
   }
 
-  /// The limit for which the user is not listened to at all, if any.
+  /// The limit for which the user's connections are rejected, if any.
   public @Nullable Limit flooded(String user) {
     if (weight.isFlooding(user)) {
       return Limit.WEIGHT_PER_SECOND;

@@ -1,3 +1,6 @@
-/// When messages are sent, and to whom first. Nothing here may decide what counts as saved or as
-/// current. Start at [FanOut].
+/// Batching, hedging and rate limits: when messages are sent, and to whom first. Nothing here may
+/// decide what counts as saved or as current, so a mistake here costs time and never an answer.
+/// Start at [FanOut].
+///
+/// Tested by `FanOutDelayTest`, `HedgeDelayTest`, `BacklogThrottleTest` and `UserLimitsTest`.
 package org.quillhouse.sync.node.pacing;

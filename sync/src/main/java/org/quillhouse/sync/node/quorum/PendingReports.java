@@ -10,13 +10,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.protocol.Reply.Report;
 
-/// One node's reports on a story, each kept until this node has caught up with it.
+/// One node's recent reports on a story, each kept until this node has caught up with it. If only
+/// the newest were kept, this node might never catch up while people type.
 ///
-/// Keeping only the newest would be chasing a moving target for as long as people type.
-///
-/// A report makes a demand for each author, and [#check] follows every message. So it remembers a
-/// demand that failed, and goes through them all again only once that one holds. Otherwise a node
-/// that fell behind a crowd would get slower, and never catch up.
+/// A report sets a condition for each author, and [#check] runs after every message. So it
+/// remembers one condition that failed, and checks them all again only once that one holds.
+/// Otherwise a node that fell behind many typists would get slower, and never catch up.
 public final class PendingReports {
   private static final int MAX_OPEN = 4;
 
@@ -40,12 +39,13 @@ public final class PendingReports {
   private final List<Open> open = new ArrayList<>(0);
   private @Nullable Report met;
 
-  /// @param demands what must all hold at one moment, for this node to have caught up with a report
+  /// @param conditions what must all hold at one moment, for this node to have caught up with a
+  ///   report
   public PendingReports(Function<Report, Stream<BooleanSupplier>> demands) {
     this.demands = demands;
   }
 
-  /// A demand for each of `items`.
+  /// A condition for each of `items`.
   public static <T> Stream<BooleanSupplier> each(Collection<T> items, Predicate<T> holds) {
     return each(items.stream(), holds);
   }

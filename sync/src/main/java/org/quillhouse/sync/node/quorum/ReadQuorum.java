@@ -11,13 +11,15 @@ import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Reply.Report;
 
-/// Keeps an open or a read waiting until its answer cannot be old (R10).
+/// The read quorum of one story (R10): it keeps an open or a read waiting until its answer cannot
+/// be stale.
 ///
-/// Whatever was acknowledged before the request is on the disks of two homes, and so on one of any
-/// two that are asked after it. The gate opens when all that two vouching homes then reported is
-/// saved here.
+/// Whatever was acknowledged before the request is on the disks of two homes, and so on at least
+/// one of any two that are asked afterwards. The request goes ahead once two homes that are in sync
+/// have reported, and all that they reported is saved here. A *probe* is a numbered request for a
+/// report, and its number shows that the report is later than the read.
 public final class ReadQuorum {
-  /// Someone waiting. It is a class, not a record, because two that look alike are still two.
+  /// One waiting read. It is a class, not a record, because two that look alike are still two.
   public static final class Ticket {
     private final long probe;
     private final Runnable onPass;
@@ -83,7 +85,7 @@ public final class ReadQuorum {
     }
   }
 
-  /// The seats have changed hands, so those who wait must hear from two homes anew.
+  /// The homes may have changed, so waiting reads must hear from two homes anew.
   public void forgetReports() {
     slots.forEach(PendingReports::clear);
   }

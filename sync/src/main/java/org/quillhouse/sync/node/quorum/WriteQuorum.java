@@ -14,26 +14,26 @@ import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Reply.Vote;
 import org.quillhouse.text.edit.Author;
 
-/// Decides what is saved (R5): the steps that all three homes have voted for, or that two have
-/// pledged, with the checksum that this copy has. The caller passes on only the words of homes that
-/// vouch, at its own placement.
+/// The write quorum of one story (R5). It saves the steps that all three homes have voted for, or
+/// that two have pledged, with the checksum that this replica has. The caller passes in only the
+/// votes of homes that are in sync at this node's placement.
 ///
-/// A *seat* is a home's index in that placement. This node's own word is one among the three, so a
-/// home whose disk is slow goes on acknowledging by the pledges of the other two.
+/// A *slot* is a home's index in that placement. This node's own vote is just one of the three, so
+/// a home whose disk is slow goes on acknowledging by the pledges of the other two.
 public final class WriteQuorum {
-  /// Votes can outrun the edits that they are for. Later ones say more, so a few are enough.
+  /// Votes can arrive before the edits that they are for. They are cumulative, so a few are enough.
   private static final int MAX_EARLY_VOTES = 16;
 
   private record EarlyVote(int slot, Vote vote, boolean pledged) {}
 
-  /// Hears that the track's steps from `from` up to `to` have just got their second vote.
+  /// Hears that the author's steps from `from` up to `to` have just got their second vote.
   public interface Listener {
     void onSeconded(AuthorProgress authorProgress, int from, int to);
   }
 
-  /// How far each seat has voted for one author's steps, and how far it has pledged them.
+  /// How far each slot has voted for one author's steps, and how far it has pledged them.
   private static final class Ballot {
-    /// The further of the two.
+    /// The greater of `voted` and `pledged`.
     final int[] confirmed = new int[Placement.HOMES];
 
     final int[] voted = new int[Placement.HOMES];
@@ -54,7 +54,7 @@ public final class WriteQuorum {
   private final Listener listener;
   private final Map<Author, Ballot> ballots = new HashMap<>();
 
-  /// Tracks with enough votes or pledges for more than is saved. They wait only for what their
+  /// Authors with enough votes or pledges for more than is saved. They wait only for what their
   /// edits refer to.
   private final Set<AuthorProgress> carried = new LinkedHashSet<>();
 
@@ -70,14 +70,15 @@ public final class WriteQuorum {
     Ballot ballot = ballots.computeIfAbsent(vote.author(), _ -> new Ballot());
     if (!tryCount(ballot, slot, vote, pledged)) {
       if (ballot.early.size() == MAX_EARLY_VOTES) {
-        // The oldest will be met first, and the newest may be the last word.
+        // Keep the oldest, which can be counted first, and each slot's newest, which may be its
+        // last.
         ballot.early.remove(lastSuperseded(ballot.early, slot));
       }
       ballot.early.add(new EarlyVote(slot, vote, pledged));
     }
   }
 
-  /// The copy has applied or saved more of `author`.
+  /// The replica has applied or saved more of `author`.
   public void onProgress(Author author) {
     Ballot ballot = ballots.get(author);
     if (ballot == null) {
@@ -115,7 +116,7 @@ public final class WriteQuorum {
     }
   }
 
-  /// Some of the track's steps have been taken back.
+  /// Some of the author's steps have been taken back.
   public void forget(AuthorProgress authorProgress) {
     ballots.remove(authorProgress.author);
     carried.remove(authorProgress);
@@ -142,7 +143,7 @@ public final class WriteQuorum {
     return Math.max(Math.min(counts[0], counts[1]), Math.min(higher, counts[2]));
   }
 
-  /// Returns false if the copy has not got far enough to check the vote.
+  /// Returns false if the replica has not got far enough to check the vote.
   private boolean tryCount(Ballot ballot, int slot, Vote vote, boolean pledged) {
     AuthorProgress authorProgress = replica.find(vote.author());
     if (authorProgress == null || vote.count() > authorProgress.applied()) {
@@ -166,7 +167,7 @@ public final class WriteQuorum {
     return true;
   }
 
-  /// The index of the newest vote after which its seat has voted again, or is now voting.
+  /// The index of the newest vote after which its slot has voted again, or is now voting.
   private static int lastSuperseded(List<EarlyVote> early, int votingSlot) {
     var votedLater = new boolean[Placement.HOMES];
     votedLater[votingSlot] = true;

@@ -17,7 +17,7 @@ import org.quillhouse.text.edit.Edit;
 public final class AuthorProgress {
   /// An edit that is applied and not yet saved.
   ///
-  /// @param order of arrival in the whole copy, which is an order in which edits apply
+  /// @param order of arrival in the whole replica, which is an order in which edits apply
   /// @param fromLaptop whether it entered the cluster at this node
   /// @param sumAfter the author's checksum, up to the end of this edit
   /// @param graceMillis how much longer than usual its transaction may take, because of its size
@@ -82,8 +82,8 @@ public final class AuthorProgress {
     return appliedSum;
   }
 
-  /// How many steps are on this node's disk. It may be below [#saved], since two others can do
-  /// that.
+  /// How many steps are on this node's disk. It may be below [#saved], since the other two homes
+  /// can save steps without this one.
   int durable() {
     return durable;
   }
@@ -93,7 +93,7 @@ public final class AuthorProgress {
     durable = Math.max(durable, count);
   }
 
-  /// How many steps this home has promised to give up for none but saved ones (R5).
+  /// How many steps this home has promised to give up only for saved ones (R5).
   public int pledged() {
     return pledged;
   }

@@ -6,15 +6,15 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
-/// Walks one reader from its version to the present, a chunk at a time: first the pages that it
-/// lacks, as they are, and then what is left, packed for it alone.
+/// Sends one subscriber the saved edits that its version lacks, a chunk at a time: first the
+/// snapshot's pages, which are packed already, and then the remainder, packed for it alone.
 public final class CatchUp {
   private final History saved;
   private final SnapshotPages pages;
   private Version has;
   private int nextPage;
 
-  /// Whether the reader is so far behind that the shared tail is likely to be all news to it.
+  /// Whether the reader is so far behind that the shared tail is probably all new to it.
   private boolean lacksTail;
 
   private int packedWeight;

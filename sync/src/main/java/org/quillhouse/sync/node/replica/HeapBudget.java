@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.replica;
 
-/// Shares the heap among the stories in memory, so that a node makes a story wait and does not die.
+/// Shares the heap among the stories in memory, so that a node makes a story wait instead of
+/// running out of memory.
 ///
 /// Stories may fill half of it. Big ones are let in only up to three eighths, so they cannot crowd
 /// out the ordinary ones. Any thread may call it, since stories are read from disk off the node's.
@@ -30,8 +31,8 @@ public final class HeapBudget {
     return storiesBytes;
   }
 
-  /// Whether stories that nobody has open must stop lingering. Below this there is room to let in
-  /// the largest.
+  /// Whether stories that nobody has open must leave memory at once. Below this there is room to
+  /// load the largest story.
   public boolean isShort() {
     return storiesBytes() > heapBytes / 8;
   }
@@ -41,8 +42,8 @@ public final class HeapBudget {
     return storiesBytes() > heapBytes / 16 * 7;
   }
 
-  /// The most that one user may have written of the big stories, and go on while others need room:
-  /// no more than is left, though a sixteenth of what stories may fill is always allowed.
+  /// How much one user may have written of the big stories before being paused for others' sake: as
+  /// much as is still free, but at least a sixteenth of what stories may fill.
   public long fairShareBytes() {
     return Math.max(heapBytes / 2 - storiesBytes(), heapBytes / 32);
   }

@@ -1,6 +1,6 @@
 package org.quillhouse.sync.node.replica;
 
-/// The [HeapBudget] that one story takes, or has been promised for a download. Like its
+/// The part of the [HeapBudget] that one story takes, or has been promised for a download. Like its
 /// [StoryReplica], it belongs to the thread that reads the story from disk, and then to the node's.
 public final class HeapReservation {
   /// What a story costs before it has any text.
@@ -29,8 +29,8 @@ public final class HeapReservation {
     return heldBytes > HeapBudget.SMALL_BYTES;
   }
 
-  /// Counts what the story has grown by, room or no room, and gives back what edits took before
-  /// they were saved.
+  /// Counts what the story has grown by, even beyond the budget, and gives back what edits took
+  /// before they were saved.
   public void follow(StoryReplica replica) {
     long unsavedBefore = unsavedBytes;
     measure(replica);

@@ -4,8 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.quillhouse.sync.Clock;
 
-/// When this node's copy of each story last changed, by the time of day. It lets somebody who looks
-/// later tell how soon the copies matched. No rule depends on it.
+/// When this node's replica of each story last changed, by the time of day. It lets somebody who
+/// looks later tell how soon the replicas matched. No rule depends on it.
 ///
 /// It may answer too late, never too early: for a story that it has forgotten, or that has not
 /// changed since the node started, it gives the time back to which it remembers.

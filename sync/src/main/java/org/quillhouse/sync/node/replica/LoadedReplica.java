@@ -12,7 +12,7 @@ import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.Version;
 
-/// A story as it comes off the disk, rebuilt off the node's thread.
+/// A story's replica as read from disk, which is done off the node's thread.
 ///
 /// The log does not say which of its edits were saved. Those that no other author has built on come
 /// back unsaved, and the homes find out again, which spares the disk a second write for each

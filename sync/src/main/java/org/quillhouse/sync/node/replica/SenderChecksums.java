@@ -17,7 +17,7 @@ import org.quillhouse.text.edit.Id;
 public final class SenderChecksums {
   private final Map<Id, Long> byLastStep = new HashMap<>();
 
-  /// None, as for a laptop's edits: see `VerifiedSteps` for those.
+  /// Has no checksums, as for a laptop's edits. `VerifiedSteps` does this job for those.
   public SenderChecksums() {}
 
   public SenderChecksums(List<Edit> edits, List<Long> checksums) {

@@ -25,9 +25,9 @@ import org.quillhouse.text.history.Version;
 /// Keeps a home's disk up to date with its [StoryReplica] of one story (R4).
 ///
 /// Each write holds all that has been applied since the last, so the disk always has a state that
-/// the copy once had. Usually that is one more log record, and one of the new pledges if there are
-/// any. Now and then it is a snapshot instead: the new pages, the tail, and only the unsaved edits
-/// with their pledges.
+/// the replica once had. Usually that is one more log record, and one of the new pledges if there
+/// are any. Now and then it is a snapshot instead: the new pages, the tail, and only the unsaved
+/// edits with their pledges.
 public final class StoryLog implements GroupCommit.Writer {
   private static final int MAX_RECORDS = 2048;
 
@@ -103,7 +103,7 @@ public final class StoryLog implements GroupCommit.Writer {
     snapshot();
   }
 
-  /// Whether a restart would find every bar, and nothing that has been set aside.
+  /// Whether a restart would find every quarantine, and nothing that has been set aside.
   public boolean hasDisputesOnDisk() {
     return disputesOnDisk == disputes;
   }
@@ -164,7 +164,7 @@ public final class StoryLog implements GroupCommit.Writer {
       digests.change(story, durableDigest, digest);
       durableDigest = digest;
       if (!abandoned) {
-        // What was set aside during the write is not what the copy has now.
+        // What was set aside during the write is not what the replica has now.
         if (aside.isEmpty()) {
           listener.onDurable(reached, pledged);
         } else {

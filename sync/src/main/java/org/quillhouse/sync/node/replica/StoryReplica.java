@@ -29,19 +29,20 @@ import org.quillhouse.text.history.PartialTransaction;
 import org.quillhouse.text.history.TransactionAssembler;
 import org.quillhouse.text.history.Version;
 
-/// A node's copy of one story: a [History] of the saved edits, and on top of it the unsaved ones.
+/// A node's replica of one story: a [History] of the saved edits, and on top of it the unsaved
+/// ones.
 ///
-/// Keeping the two apart carries three rules. Readers are fed from the history, so they get only
+/// Keeping the two apart enforces three rules. Readers are fed from the history, so they get only
 /// saved edits (R6). An edit enters the history after all that it refers to, so what is saved is
 /// complete. And only the top layer is ever taken back, when one id turns out to have two contents
 /// (R5).
 ///
 /// Both layers hold only whole transactions: one is applied, saved and set aside in one go.
 ///
-/// There is no text here, and no tree: a node never needs a position. A copy is built by whichever
-/// thread reads it from disk, and from then on belongs to the node's thread.
+/// There is no text here, and no tree: a node never needs a position. A replica is built by
+/// whichever thread reads it from disk, and from then on belongs to the node's thread.
 public final class StoryReplica implements KnownSteps {
-  /// Hears of each change, in the middle of it, so it must not change the copy.
+  /// Hears of each change, in the middle of it, so it must not change the replica.
   public interface Listener {
     void onApplied(Edit edit);
 
@@ -86,7 +87,7 @@ public final class StoryReplica implements KnownSteps {
     return authorProgresses.get(author);
   }
 
-  /// The track of an author that this copy has had steps of.
+  /// The progress of an author that this replica has had steps of.
   public AuthorProgress get(Author author) {
     return Objects.requireNonNull(authorProgresses.get(author));
   }
@@ -95,13 +96,12 @@ public final class StoryReplica implements KnownSteps {
     return authorProgresses.values();
   }
 
-  /// The tracks that have unsaved edits.
+  /// The authors that have unsaved edits.
   public Collection<AuthorProgress> unsettled() {
     return unsettled;
   }
 
-  /// The authors of whom no more is taken unless another home has pledged or saved it. See
-  /// `Equivocations`.
+  /// The authors whose further steps are taken only if pledged or saved. See `Equivocations`.
   public Set<Author> quarantined() {
     return quarantined;
   }
@@ -124,7 +124,7 @@ public final class StoryReplica implements KnownSteps {
     return usage;
   }
 
-  /// Equal for copies that have the same edits, whichever edits each knows to be saved.
+  /// Equal for replicas that have the same edits, whichever edits each knows to be saved.
   public long digest() {
     return digest;
   }
@@ -246,7 +246,7 @@ public final class StoryReplica implements KnownSteps {
     return arriving.sizeBytes();
   }
 
-  /// The same with nothing kept back, for a copy that nobody sees before it has all the parts.
+  /// The same with nothing kept back, for a replica that nobody sees before it has all the parts.
   boolean addSavedPart(Edit edit) {
     if (edit.end() <= saved.count(edit.author())) {
       return true;
@@ -281,7 +281,7 @@ public final class StoryReplica implements KnownSteps {
     return true;
   }
 
-  /// Moves the track's first `count` steps into the history, but for a transaction that they cut.
+  /// Moves the author's first `count` steps into the history, but for a transaction that they cut.
   ///
   /// @return false if it had to stop at an edit that refers to something not saved yet
   public boolean save(AuthorProgress authorProgress, int count) {
@@ -312,13 +312,14 @@ public final class StoryReplica implements KnownSteps {
     return true;
   }
 
-  /// The first step at which `edit` and this copy have different contents, or -1. A difference
-  /// inside an unsaved transaction counts from its start, since no part of it is common ground.
+  /// The first step at which `edit` and this replica have different contents, or -1. A difference
+  /// inside an unsaved transaction counts from its start, since a transaction is kept or dropped
+  /// whole.
   public int firstDifference(Edit edit) {
     int same = edit.number();
     int shared = Math.min(edit.end(), count(edit.author()));
     int different = same;
-    // A short delete can claim millions of steps, so look ever further and not at them all at once.
+    // A short delete can claim millions of steps, so compare growing prefixes, not all at once.
     for (long reach = edit.weight(); different == same; reach *= 4) {
       if (same >= shared) {
         return -1;
@@ -349,7 +350,7 @@ public final class StoryReplica implements KnownSteps {
   }
 
   /// Takes back the author's unsaved steps from `from` on, with any transaction that it cuts. The
-  /// author is barred, or this node might go on to vote for other content in their place.
+  /// author is quarantined, or this node might go on to vote for other content in their place.
   public void setAside(Author author, int from) {
     List<Edit> aside = takeBack(track(author), from);
     if (!aside.isEmpty()) {
@@ -360,7 +361,8 @@ public final class StoryReplica implements KnownSteps {
     }
   }
 
-  /// Takes back the same steps and bars nobody, which only a node that casts no votes may do.
+  /// Takes back the same steps without quarantining the author, which only a node that casts no
+  /// votes may do.
   public List<Edit> takeBack(AuthorProgress authorProgress, int from) {
     int number = authorProgress.roundDown(from);
     if (number >= authorProgress.applied()) {
@@ -408,7 +410,7 @@ public final class StoryReplica implements KnownSteps {
     return votesAt(AuthorProgress::pledgedOnDisk);
   }
 
-  /// Whether this copy's steps, followed by `edits`, are the content that was voted for.
+  /// Whether this replica's steps, followed by `edits`, are the content that was voted for.
   public boolean leadsTo(Vote vote, List<Edit> edits) {
     AuthorProgress authorProgress = authorProgresses.get(vote.author());
     int end = Math.max(edits.getFirst().number(), saved.count(vote.author()));
@@ -425,7 +427,7 @@ public final class StoryReplica implements KnownSteps {
     return end == vote.count() && sum == vote.checksum();
   }
 
-  /// Whether this copy has the very content that was voted for, or has those steps saved.
+  /// Whether this replica has the very content that was voted for, or has those steps saved.
   public boolean has(Vote vote) {
     AuthorProgress authorProgress = authorProgresses.get(vote.author());
     return authorProgress != null

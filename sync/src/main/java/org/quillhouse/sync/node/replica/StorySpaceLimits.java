@@ -16,7 +16,7 @@ import org.quillhouse.text.history.History;
 /// one, and it is always the user with the most who is refused first.
 ///
 /// It judges what a laptop or a guest offers, before that is applied. What another home has taken,
-/// and what is saved, is never judged. So copies that count a little differently still converge.
+/// and what is saved, is never judged. So replicas that count a little differently still converge.
 public final class StorySpaceLimits {
   /// Why some edits may not be taken.
   ///
@@ -49,7 +49,7 @@ public final class StorySpaceLimits {
     return editors;
   }
 
-  /// Returns whether that is news.
+  /// Returns whether the user was not yet known as an editor.
   public boolean addEditor(String user) {
     return editors.add(user);
   }
@@ -64,7 +64,7 @@ public final class StorySpaceLimits {
     }
     StoryUsage.Account own = replica.usage().of(last.author().user());
     StoryUsage.Account all = replica.usage().total();
-    // Each dispute holds up the story's readers for a moment, and its bar is kept for good.
+    // Each dispute holds up the story's readers for a moment, and its quarantine is kept for good.
     if (own.quarantinedAuthors() >= maxDisputes) {
       return new Excess(Limit.DISPUTES_PER_STORY, false);
     }

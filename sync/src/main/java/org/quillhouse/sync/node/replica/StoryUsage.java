@@ -7,8 +7,8 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.history.History;
 
 /// How much of one story each user has written, in bytes and in authors. It follows from the edits
-/// in a [StoryReplica], so it needs no place on disk, and copies with the same edits roughly agree
-/// on it. Counting is O(1).
+/// in a [StoryReplica], so it needs no place on disk, and replicas with the same edits roughly
+/// agree on it. Counting is O(1).
 public final class StoryUsage {
   /// The sums for one author, one user or the whole story.
   public static final class Account {

@@ -6,11 +6,11 @@ import java.util.Map;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.story.Subscriber;
 
-/// Lets each user bring only a few stories into memory at a time.
+/// Lets each user load only eight stories into memory at a time.
 ///
 /// Most of the work of an open comes after its message has been handled: on the disk's threads and
 /// on the story's homes, in queues that everybody's keystrokes share. Thousands at once would fill
-/// those, however fairly the messages took turns. So the rest wait here, in a line for each user.
+/// those, however fairly the messages took turns. So the rest wait here, in a queue for each user.
 final class UserLoadQueue {
   private static final int AT_ONCE = 8;
 

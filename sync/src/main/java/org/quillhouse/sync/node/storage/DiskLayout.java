@@ -24,7 +24,7 @@ import org.quillhouse.text.edit.Author;
 ///
 /// ```text
 /// n FACT name                    what the node knows of itself and the cluster: see Fact
-/// d shard bucket story           the story's digest, for repair
+/// d shard bucket story           the story's digest, for anti-entropy
 /// s shard story 0 SECTION index  the story's edits, as batches in an order in which they apply
 /// x shard story 0 time           edits that were set aside (R5), kept for an operator to read
 /// ```
@@ -48,7 +48,7 @@ public final class DiskLayout {
     TAIL,
     LOG,
 
-    /// Not a batch, but the list of barred authors (R5). Only a story with a forgery has it.
+    /// Not a batch, but the list of quarantined authors (R5). Most stories have none.
     BARRED,
 
     /// Not a batch, but how far some authors are pledged (R5). The highest count for each holds.
@@ -72,13 +72,14 @@ public final class DiskLayout {
   @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
   public static final byte[] NOTHING = {};
 
-  /// The value of a fit mark that came in a copied folder. An ordinary one has no value.
+  /// The value of a shard's complete mark that came in a copied folder. An ordinary one has no
+  /// value.
   @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
   public static final byte[] COPIED_MARK = {1};
 
   private DiskLayout() {}
 
-  /// What `init` puts on a founder's disk: with no stories yet, it is fit for all its shards (R11).
+  /// What `init` puts on a founder's disk: with no stories yet, all its shards are complete (R11).
   public static List<Disk.Change> firstMarks(String node, List<Member> founders) {
     return Placement.first(founders).stream()
         .filter(placement -> placement.hasHome(node))
@@ -135,7 +136,7 @@ public final class DiskLayout {
     return batches;
   }
 
-  /// The authors that are barred in a story, from the entries under its [#storyPrefix].
+  /// The authors that are quarantined in a story, from the entries under its [#storyPrefix].
   public static List<Author> quarantined(List<Disk.Entry> entries) {
     return entries.stream()
         .filter(entry -> sectionOf(entry.key()) == Section.BARRED)

@@ -28,7 +28,7 @@ import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Transactions;
 import org.quillhouse.text.history.PartialTransaction;
 
-/// Takes in a story's offered edits, a whole transaction at a time: applies each, holds it (R7) or
+/// Admits a story's offered edits, a whole transaction at a time: applies each, holds it (R7) or
 /// refuses it, and passes it on. One that comes in several offers is gathered in [PartialUploads]
 /// first.
 ///
@@ -101,7 +101,7 @@ final class EditAdmission {
     }
   }
 
-  /// The copy has applied or saved more of `author`.
+  /// The replica has applied or saved more of `author`.
   void wake(Author author) {
     if (!story.equivocations.partings(author).isEmpty()) {
       story.equivocations.press(author);
@@ -178,8 +178,7 @@ final class EditAdmission {
     if (subscriber.isFromStorer() || replica.unsavedBytes() < FAIR_SHARE_BYTES) {
       return false;
     }
-    // A guest has already taken the edits, so turning it away costs more than turning away a
-    // laptop.
+    // A guest has already accepted the edits, so refusing it costs more than refusing a laptop.
     int slack = subscriber.isLaptop() ? 1 : 2;
     return replica.unsavedBytes() > slack * MAX_STORY_UNSAVED_BYTES
         || context.meters().get(Meter.UNSAVED_BYTES) > slack * MAX_NODE_UNSAVED_BYTES;
@@ -315,7 +314,7 @@ final class EditAdmission {
     };
   }
 
-  /// Only a quiet story gives way. So whoever has filled the memory may not keep one busy.
+  /// Only an idle story can be evicted, so a user who has filled the memory may not keep one busy.
   private boolean mustPause(Subscriber subscriber, Edit last) {
     return story.isInTheWay()
         && !subscriber.isFromStorer()
@@ -346,7 +345,7 @@ final class EditAdmission {
     }
   }
 
-  /// Tells the sender if a step has other content here or is barred, and says whether one has.
+  /// Tells the sender if a step has other content here or is quarantined, and says whether one has.
   private boolean objectTo(Subscriber subscriber, List<Edit> parts) {
     if (subscriber.hasPartedBefore(parts.getFirst())) {
       // It cannot be taken, so it must not use up the room for held edits.
@@ -359,7 +358,7 @@ final class EditAdmission {
     return disputed >= 0;
   }
 
-  /// The first step that has other content here or is barred, or -1.
+  /// The first step that has other content here or is quarantined, or -1.
   private int firstUnacceptable(List<Edit> parts) {
     Edit first = parts.getFirst();
     int different = replica.firstDifference(parts);

@@ -14,7 +14,7 @@ import org.quillhouse.sync.quota.Quota;
 /// What is left is what the node really has left, so stories that a user opens through other nodes
 /// count against them too, although this node is not told whose they are. A story's size is known
 /// only once it has loaded, and may grow. So sizes are taken anew each second, and a user who then
-/// has far too much loses links.
+/// has far too much loses subscriptions.
 public final class OpenStoryQuota {
   /// A user with less than this part of the whole is not the one who has filled it.
   private static final int MODEST_PART = 16;
@@ -60,13 +60,13 @@ public final class OpenStoryQuota {
     }
   }
 
-  /// Takes the sizes anew, and returns the links that must go. O(open stories).
+  /// Takes the sizes anew, and returns the subscriptions that must go. O(open stories).
   public List<Subscriber> sweep() {
     var excess = new LinkedHashSet<Subscriber>();
     byUser.forEach((user, holdings) -> {
       holdings.forEach((story, holding) -> resize(user, holding, bytesOfStory.applyAsLong(story)));
       long allowed = Math.max(2 * (quota.capacity() - quota.used()), modestBytes());
-      // Each byte that goes leaves one more, which allows two more.
+      // Each byte given up also frees one, which raises the allowance by two: hence the 3.
       long over = (quota.heldBy(user) - allowed) / 3;
       if (over > 0) {
         for (Holding latest : List.copyOf(holdings.values()).reversed()) {

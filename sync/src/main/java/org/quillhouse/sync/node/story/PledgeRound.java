@@ -53,7 +53,7 @@ final class PledgeRound {
     this.timer = new CoalescingTimer(clock, this::askForLate);
   }
 
-  /// Somebody waits for all the steps that the track has now.
+  /// Somebody is waiting for all the steps that this author has now.
   void hurry(AuthorProgress authorProgress) {
     int seconded = story.writeQuorum.seconded(authorProgress.author);
     if (Math.max(authorProgress.awaited(), authorProgress.saved()) < seconded) {
@@ -62,7 +62,7 @@ final class PledgeRound {
     authorProgress.awaitAll();
   }
 
-  /// The track's steps from `from` up to `to` have just got their second vote.
+  /// The author's steps from `from` up to `to` have just got their second vote.
   void onSeconded(AuthorProgress authorProgress, int from, int to) {
     if (from < authorProgress.awaited()) {
       AuthorProgress.Unsaved first = authorProgress.at(from);
@@ -141,7 +141,7 @@ final class PledgeRound {
     waits.clear();
   }
 
-  /// Some of the track's steps have been taken back.
+  /// Some of the author's steps have been taken back.
   void forget(AuthorProgress authorProgress) {
     waits.removeIf(wait -> wait.authorProgress() == authorProgress);
   }

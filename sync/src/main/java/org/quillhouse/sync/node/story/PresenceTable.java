@@ -18,10 +18,10 @@ import org.quillhouse.text.codec.MalformedException;
 
 /// Who has a story open, and where their carets are. Nothing here is stored or promised.
 ///
-/// News takes the same way as edits, from a laptop's node to the homes and on to their guests, but
-/// only five times a second. A node renews its own laptops now and then, and what nobody renews
+/// Updates take the same path as edits, from a laptop's node to the homes and on to their guests,
+/// but only five times a second. A node renews its own laptops now and then, and what nobody renews
 /// expires. Only a user's first few windows are shown, counting those that have lately closed, so
-/// that nobody can make much news for the others to read.
+/// that nobody can flood the others with updates.
 final class PresenceTable {
   private static final int FLUSH_MILLIS = 200;
   private static final int RENEW_MILLIS = 10_000;
@@ -29,7 +29,7 @@ final class PresenceTable {
   private static final int MAX_PRESENCES = 20_000;
   private static final byte[] GONE = {};
 
-  /// @param via the link of the laptop or of its node; null if a home passed it on
+  /// @param via the subscription of the laptop or of its node; null if a home passed it on
   private record Entry(Presence presence, @Nullable Subscriber via, long heardMillis) {
     boolean isGone() {
       return presence.presenceBytes().length == 0;
@@ -80,8 +80,8 @@ final class PresenceTable {
     presences.forEach(presence -> put(presence, null));
   }
 
-  /// Whoever came by `subscriber` is gone. Odd revisions are for this, so that any renewal
-  /// overrules it.
+  /// Marks as gone everyone who was present through `subscriber`. That takes an odd revision, so
+  /// that any renewal, which is even, overrules it.
   void onLeft(Subscriber subscriber) {
     Long key = keysOfLaptops.remove(subscriber);
     if (subscriber.isLaptop()) {
@@ -142,7 +142,8 @@ final class PresenceTable {
     Entry old = entries.get(presence.key());
     boolean isNews =
         old == null ? hasRoomFor(presence.user()) : presence.revision() > old.presence().revision();
-    // Only this node speaks for its own laptops, whatever a home that lost its link has concluded.
+    // Only this node speaks for its own laptops, whatever a home that lost its subscription has
+    // concluded.
     if (!isNews || (old != null && old.isLocal() && via != old.via())) {
       return;
     }

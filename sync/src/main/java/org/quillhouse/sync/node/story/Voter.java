@@ -9,9 +9,9 @@ import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.protocol.Reply.Report;
 import org.quillhouse.sync.protocol.Reply.Vote;
 
-/// What this node says about a story: its votes and pledges, which save edits (R5), and its
-/// reports, which let reads through (R10). None counts unless the node vouches for the story (R11),
-/// which is decided here.
+/// This home's voter for one story. It sends the votes and pledges that save edits (R5), and the
+/// reports that reads wait for (R10). It also decides whether the node is in sync for the story
+/// (R11). Until it is, it casts no votes and its reports do not count.
 final class Voter {
   private final HostedStory story;
   private final Shard shard;
@@ -30,7 +30,7 @@ final class Voter {
     return inSync;
   }
 
-  /// Starts vouching if the shard, or this story alone, has now caught up.
+  /// Starts voting if the shard, or this story alone, has now caught up.
   void consider() {
     if (inSync || !story.isHome() || !shard.isSettled()) {
       return;
@@ -42,7 +42,8 @@ final class Voter {
     }
   }
 
-  /// Whatever was true before the placement or the node's standing changed must be shown again.
+  /// Whatever was true before the placement or the node's state in the shard changed must be shown
+  /// again.
   void reconsider() {
     inSync = shard.isInSync();
     speakUp();
@@ -62,7 +63,7 @@ final class Voter {
     }
   }
 
-  /// A home that has just linked has missed the votes for what is still unsaved.
+  /// A home that has just subscribed has missed the votes for what is still unsaved.
   void repeatVotes(Subscriber subscriber) {
     if (inSync) {
       tell(subscriber, plainVotes(story.replica.openVotes()), false);
@@ -86,7 +87,7 @@ final class Voter {
     tell(subscriber, pledges, true);
   }
 
-  /// The steps before a disputed one may be common ground, and the rest must not hold up reads.
+  /// The steps before a disputed one may still be agreed, and the rest must not hold up reads.
   void onDispute() {
     vote(story.replica.openVotes());
     reportToAll();
@@ -142,7 +143,8 @@ final class Voter {
     }
   }
 
-  /// A vote is no use to a home with other content, but one for the steps before they part is.
+  /// A vote is no use to a home with other content, so this also votes for the steps before the
+  /// fork.
   private List<Vote> plainVotes(List<Vote> reached) {
     var votes = new ArrayList<>(reached);
     for (Vote vote : reached) {

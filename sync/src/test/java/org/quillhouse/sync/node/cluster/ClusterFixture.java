@@ -73,7 +73,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     private @Nullable Receiver receiver;
     private boolean connected;
 
-    /// Answers the dial, and says that it has the node's present run on its disk.
+    /// Answers the dial, and says that it has the node's present incarnation on its disk.
     void connect() {
       connect(DiskProgress.NONE);
       reply(new Reply.Started("a", commit.incarnation()));
@@ -125,7 +125,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     }
   }
 
-  /// Starts on a disk that an earlier run left with a whole copy of [#SHARD].
+  /// Starts on a disk that an earlier incarnation left with a whole copy of [#SHARD].
   void restart() {
     metadata.progress = new DiskProgress(RUN - 1, 5);
     metadata.complete.add(SHARD);

@@ -17,7 +17,7 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.history.Version;
 
-/// R5 and R6 on one home's copy. The simulator checks them across a cluster.
+/// R5 and R6 on one home's replica. The simulator checks them across a cluster.
 class WriteQuorumTest {
   private static final Checksum CHECKSUM = new Checksum(7);
   private static final Author ANA = new Author("ana", 1);

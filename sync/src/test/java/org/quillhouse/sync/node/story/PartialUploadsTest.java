@@ -25,7 +25,7 @@ class PartialUploadsTest implements Clock {
   private final PartialUploads uploads = new PartialUploads(this, meters, 512 << 20);
   private long nowMillis;
 
-  /// A link on which one transaction is sent that never ends.
+  /// A subscription on which one transaction is sent that never ends.
   private final class Laptop implements PartialUploads.Sender {
     final List<Boolean> refusals = new ArrayList<>();
     final Edit first;
