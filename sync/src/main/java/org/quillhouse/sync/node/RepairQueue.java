@@ -22,7 +22,7 @@ final class RepairQueue {
   /// busy machine unless many stories go together.
   private static final int MISSED_STORIES_AT_ONCE = 256;
 
-  private static final class Order {
+  private static final class CopyRequest {
     final String peer;
     final int atOnce;
     final BooleanSupplier isWanted;
@@ -30,7 +30,7 @@ final class RepairQueue {
     int left;
     boolean failed;
 
-    Order(String peer, int atOnce, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
+    CopyRequest(String peer, int atOnce, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
       this.peer = peer;
       this.atOnce = atOnce;
       this.isWanted = isWanted;
@@ -39,7 +39,7 @@ final class RepairQueue {
     }
   }
 
-  private record Job(Order order, String story) {}
+  private record Job(CopyRequest request, String story) {}
 
   private final NodeContext context;
   private final StoryCache stories;
@@ -73,13 +73,13 @@ final class RepairQueue {
       return;
     }
     int atOnce = complete ? MISSED_STORIES_AT_ONCE : STORIES_AT_ONCE;
-    var order = new Order(peer, atOnce, isWanted, done, ids.size());
-    ids.forEach(story -> waiting.add(new Job(order, story)));
+    var request = new CopyRequest(peer, atOnce, isWanted, done, ids.size());
+    ids.forEach(story -> waiting.add(new Job(request, story)));
     starting.runSoon();
   }
 
   private void startMore() {
-    while (!waiting.isEmpty() && underWay < waiting.element().order().atOnce) {
+    while (!waiting.isEmpty() && underWay < waiting.element().request().atOnce) {
       Job job = waiting.remove();
       underWay++;
       whileWanted(job, () -> stories.with(job.story(), story -> copy(job, story)));
@@ -87,11 +87,11 @@ final class RepairQueue {
   }
 
   private void copy(Job job, HostedStory story) {
-    whileWanted(job, () -> story.copyFrom(job.order().peer, ok -> finish(job, ok)));
+    whileWanted(job, () -> story.copyFrom(job.request().peer, ok -> finish(job, ok)));
   }
 
   private void whileWanted(Job job, Runnable step) {
-    if (!job.order().failed && job.order().isWanted.getAsBoolean()) {
+    if (!job.request().failed && job.request().isWanted.getAsBoolean()) {
       step.run();
     } else {
       finish(job, false);
@@ -99,13 +99,13 @@ final class RepairQueue {
   }
 
   private void finish(Job job, boolean copied) {
-    Order order = job.order();
+    CopyRequest request = job.request();
     underWay--;
-    order.failed |= !copied;
+    request.failed |= !copied;
     context.meters().add(Meter.STORIES_REPAIRED_TOTAL, copied ? 1 : 0);
-    if (--order.left == 0) {
+    if (--request.left == 0) {
       // Later, because this may be the middle of closing a story's subscriptions.
-      context.clock().schedule(0, () -> order.done.accept(!order.failed));
+      context.clock().schedule(0, () -> request.done.accept(!request.failed));
     }
     starting.runSoon();
   }

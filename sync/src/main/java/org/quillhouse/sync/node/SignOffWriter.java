@@ -49,11 +49,11 @@ final class SignOffWriter {
       if (isSaved(story, edit)) {
         answer(true);
       } else if (asker != null && !story.isDropped()) {
-        withdraw = story.whenCurrent(() -> onGatePassed(story, edit));
+        withdraw = story.whenCurrent(() -> onReadQuorum(story, edit));
       }
     }
 
-    private void onGatePassed(HostedStory story, Edit edit) {
+    private void onReadQuorum(HostedStory story, Edit edit) {
       if (isSaved(story, edit)) {
         answer(true);
       } else {

@@ -5,15 +5,15 @@ package org.quillhouse.sync.protocol;
 public enum Completeness {
   /// Anything or nothing: the node is still copying, has lost its disk, or does not store the
   /// shard.
-  INCOMPLETE,
+  PARTIAL,
   /// Nothing is missing from it, because the node is a founder that has never voted.
   FRESH,
   /// All that the node has ever voted for, and all that was saved before it joined.
   COMPLETE,
   /// What [#COMPLETE] promises, as of some earlier time: the data folder is a copy, of unknown age
   /// (R16).
-  COPIED,
+  RESTORED,
   /// All that the node has ever voted for, but not what was saved before it joined: it was replaced
   /// while it was still copying.
-  PARTIAL
+  OWN_VOTES
 }

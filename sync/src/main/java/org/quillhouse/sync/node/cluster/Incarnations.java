@@ -18,10 +18,10 @@ import org.quillhouse.sync.protocol.ValueCodecs;
 /// heard from anybody, would look newer than all that its peers remember.
 public final class Incarnations {
   private static final int MAX_INCARNATIONS = 1_000;
-  private static final long RUNS_PER_MILLI = 1_000_000;
+  private static final long NUMBERS_PER_MILLI = 1_000_000;
 
   /// Oldest first. Whatever a peer remembers from before the first counts as included.
-  private final List<DiskProgress> runs = new ArrayList<>();
+  private final List<DiskProgress> history = new ArrayList<>();
 
   private final GroupCommit commit;
 
@@ -32,37 +32,37 @@ public final class Incarnations {
   /// The number for a new incarnation. It follows the time of day, so it rises even if the disk
   /// that knew the last one is gone. The increment is random, or two copies of one disk could
   /// choose the same number while the clock is behind (R15).
-  public static long runAfter(long earlier, NodeContext context) {
-    long floor = Math.max(earlier, context.clock().epochMillis() * RUNS_PER_MILLI);
-    return floor + 1 + context.random().nextLong(RUNS_PER_MILLI - 1);
+  public static long nextAfter(long earlier, NodeContext context) {
+    long floor = Math.max(earlier, context.clock().epochMillis() * NUMBERS_PER_MILLI);
+    return floor + 1 + context.random().nextLong(NUMBERS_PER_MILLI - 1);
   }
 
   /// Call it right after the new incarnation is begun, so that one write records both.
   void restore(NodeMetadata metadata) {
-    runs.addAll(metadata.earlierIncarnations);
-    runs.add(metadata.progress);
-    if (runs.size() > MAX_INCARNATIONS) {
-      runs.removeFirst();
+    history.addAll(metadata.earlierIncarnations);
+    history.add(metadata.progress);
+    if (history.size() > MAX_INCARNATIONS) {
+      history.removeFirst();
     }
     write();
   }
 
   boolean includes(DiskProgress remembered) {
     return remembered.incarnation() == commit.incarnation()
-        || remembered.compareTo(runs.getFirst()) <= 0
-        || runs.stream()
-            .anyMatch(run ->
-                run.incarnation() == remembered.incarnation()
-                    && run.writes() >= remembered.writes());
+        || remembered.compareTo(history.getFirst()) <= 0
+        || history.stream()
+            .anyMatch(past ->
+                past.incarnation() == remembered.incarnation()
+                    && past.writes() >= remembered.writes());
   }
 
   /// Forgets the earlier incarnations. The disk is being refilled, which restores all that they
   /// lost.
   void beginAgain() {
     List<DiskProgress> onlyThis = List.of(new DiskProgress(commit.incarnation(), 0));
-    if (!runs.equals(onlyThis)) {
-      runs.clear();
-      runs.addAll(onlyThis);
+    if (!history.equals(onlyThis)) {
+      history.clear();
+      history.addAll(onlyThis);
       write();
     }
   }
@@ -70,7 +70,7 @@ public final class Incarnations {
   private void write() {
     commit.add(
         DiskLayout.put(
-            DiskLayout.fact(Fact.EARLIER_RUNS),
-            out -> ValueCodecs.writeList(out, runs, ValueCodecs::writeProgress)));
+            DiskLayout.fact(Fact.EARLIER_INCARNATIONS),
+            out -> ValueCodecs.writeList(out, history, ValueCodecs::writeProgress)));
   }
 }

@@ -225,8 +225,8 @@ final class ShardMoves {
   }
 
   private boolean isComplete(String home) {
-    Long said = completeAtMillis.get(home);
-    return said != null && context.clock().nowMillis() - said <= COMPLETE_FOR_MILLIS;
+    Long reportedAtMillis = completeAtMillis.get(home);
+    return reportedAtMillis != null && context.clock().nowMillis() - reportedAtMillis <= COMPLETE_FOR_MILLIS;
   }
 
   private boolean holds(String home) {

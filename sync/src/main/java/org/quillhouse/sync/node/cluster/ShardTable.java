@@ -68,7 +68,7 @@ public final class ShardTable {
       if (!metadata.progress.equals(DiskProgress.NONE)) {
         noteLostDisk(DiskState.REPLACED);
         if (metadata.complete.isEmpty()) {
-          onCopyAccepted();
+          onRestoredFolderAccepted();
         }
       }
       commit.add(new Disk.Delete(DiskLayout.fact(Fact.COPIED_FOLDER)));
@@ -109,7 +109,7 @@ public final class ShardTable {
   }
 
   /// Whether the disk has been found to be rolled back, and that is not yet durable.
-  public boolean isNotingLoss() {
+  public boolean isRecordingRollback() {
     return disk == DiskState.RECORDING_ROLLBACK;
   }
 
@@ -141,7 +141,7 @@ public final class ShardTable {
     }
     if (remembered.incarnation() > commit.incarnation()) {
       // The clock has gone back as well, and the next start must not look like a rollback again.
-      commit.beginIncarnation(Incarnations.runAfter(remembered.incarnation(), context), () -> {});
+      commit.beginIncarnation(Incarnations.nextAfter(remembered.incarnation(), context), () -> {});
     }
     incarnations.beginAgain();
   }
@@ -149,7 +149,7 @@ public final class ShardTable {
   /// The restored folder has no marks, or one of its shards has caught up with both other homes.
   /// The rest will too, so a peer that connects later and remembers more of the disk must not void
   /// them.
-  void onCopyAccepted() {
+  void onRestoredFolderAccepted() {
     incarnations.beginAgain();
   }
 

@@ -9,24 +9,24 @@ public enum Meter {
   LARGEST_STORY_BYTES("The most that a story in memory has of the limit bytes_per_story"),
   LARGEST_STORY_AUTHORS("The most that a story in memory has of the limit authors_per_story"),
   SHARDS_HOME("Shards that this node is a home of"),
-  SHARDS_VOUCHED("Shards that this node vouches for"),
+  SHARDS_VOUCHED("Shards for which this node is in sync"),
   SHARDS_COPIED("Shards that wait for both other homes, because the data folder is a copy"),
   HELD_BYTES("Edits waiting for what they refer to"),
   UPLOADS_BYTES("Parts of large edits waiting for the rest"),
   UNSAVED_BYTES("Edits applied and not yet saved"),
   UNWRITTEN_BYTES("Changes waiting for the disk"),
   READS_WAITING("Opens and reads waiting to hear from two homes"),
-  REPAIRS_WAITING("Stories known to differ from a peer's copy"),
-  EDITS_SAVED_TOTAL("Edits that became saved in this node's copies"),
+  REPAIRS_WAITING("Stories known to differ from a peer's replica"),
+  EDITS_SAVED_TOTAL("Edits that became saved in this node's replicas"),
   PLEDGE_ROUNDS_TOTAL("Times that this node asked for pledges, because a third vote was late"),
   DELIVERIES_TOTAL("Live batches sent to readers"),
   DISK_WRITES_TOTAL("Fsynced writes"),
-  STORIES_REPAIRED_TOTAL("Stories compared and brought up to a peer's copy"),
+  STORIES_REPAIRED_TOTAL("Stories compared and brought up to a peer's replica"),
   REFUSALS_TOTAL("Offers refused"),
   SLOW_READERS_TOTAL("Readers sent back to catch up"),
   BAD_MESSAGES_TOTAL("Connections ended for breaking the protocol"),
   DISPUTES_TOTAL("Times that one id was found with two contents"),
-  OLD_DISKS_TOTAL("Times that this node's disk was found to have gone back");
+  OLD_DISKS_TOTAL("Times that this node's disk was found to be rolled back");
 
   private final String help;
 

@@ -54,7 +54,7 @@ public final class BacklogThrottle {
   private long lastSliceMillis;
 
   /// Jitter, drawn for each wait, so that laptops that reconnect together do not stay in step.
-  private double stretch;
+  private double jitter;
 
   public BacklogThrottle(
       Clock clock,
@@ -83,7 +83,7 @@ public final class BacklogThrottle {
     waiting.addAll(edits);
     mostWaiting = Math.max(begins ? 0 : mostWaiting, waiting.size());
     if (begins) {
-      stretch = random.nextDouble();
+      jitter = random.nextDouble();
       timer.runWithin(NOTICE_MILLIS);
       release(TypingActivity.STREAK_EDITS);
     }
@@ -98,7 +98,7 @@ public final class BacklogThrottle {
     if (!typingActivity.isCrowdTyping(now)) {
       release(waiting.size());
     } else if (now >= dueMillis(now)) {
-      stretch = random.nextDouble(0.5, 1.5);
+      jitter = random.nextDouble(0.5, 1.5);
       release(SLICE_EDITS);
     }
     if (!waiting.isEmpty()) {
@@ -110,7 +110,7 @@ public final class BacklogThrottle {
     int alone = SPREAD_MILLIS * SLICE_EDITS / mostWaiting;
     int shared = SHARED_SLICE_MILLIS * (typingActivity.backlogs(now) - 1);
     long usual = Math.min(Math.max(alone, shared), LONGEST_WAIT_MILLIS);
-    return lastSliceMillis + (long) (stretch * usual);
+    return lastSliceMillis + (long) (jitter * usual);
   }
 
   private void release(int count) {

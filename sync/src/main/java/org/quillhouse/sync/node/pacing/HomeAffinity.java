@@ -17,11 +17,11 @@ public final class HomeAffinity {
   /// short-lived script to have left.
   public static final int AFTER_MILLIS = 1_000;
 
-  private static final int HOME_CROWD = 64;
+  private static final int MAX_LAPTOPS_ON_HOME = 64;
 
   /// Nodes decide independently and on stale reports, so only a node with at most this many of the
   /// story's laptops redirects them.
-  private static final int LOCAL_CROWD = 3;
+  private static final int MAX_LAPTOPS_TO_REDIRECT = 3;
 
   private HomeAffinity() {}
 
@@ -35,7 +35,7 @@ public final class HomeAffinity {
       int laptopsHere,
       List<String> homes,
       Function<String, OptionalInt> laptopsOn) {
-    if (laptopsHere > LOCAL_CROWD) {
+    if (laptopsHere > MAX_LAPTOPS_TO_REDIRECT) {
       return Optional.empty();
     }
     // Every node tries them in the same order, and each home comes first for a third of its
@@ -45,7 +45,7 @@ public final class HomeAffinity {
       String home = homes.get((first + i) % homes.size());
       OptionalInt laptops = laptopsOn.apply(home);
       if (laptops.isPresent()) {
-        return Optional.of(home).filter(_ -> !home.equals(self) && laptops.getAsInt() < HOME_CROWD);
+        return Optional.of(home).filter(_ -> !home.equals(self) && laptops.getAsInt() < MAX_LAPTOPS_ON_HOME);
       }
     }
     return Optional.empty();

@@ -21,28 +21,28 @@ public final class PendingReports {
 
   private final class Open {
     final Report report;
-    private @Nullable BooleanSupplier obstacle;
+    private @Nullable BooleanSupplier unmet;
 
     Open(Report report) {
       this.report = report;
     }
 
     boolean isMet() {
-      if (obstacle == null || obstacle.getAsBoolean()) {
-        obstacle = demands.apply(report).filter(d -> !d.getAsBoolean()).findFirst().orElse(null);
+      if (unmet == null || unmet.getAsBoolean()) {
+        unmet = conditions.apply(report).filter(d -> !d.getAsBoolean()).findFirst().orElse(null);
       }
-      return obstacle == null;
+      return unmet == null;
     }
   }
 
-  private final Function<Report, Stream<BooleanSupplier>> demands;
+  private final Function<Report, Stream<BooleanSupplier>> conditions;
   private final List<Open> open = new ArrayList<>(0);
   private @Nullable Report met;
 
   /// @param conditions what must all hold at one moment, for this node to have caught up with a
   ///   report
-  public PendingReports(Function<Report, Stream<BooleanSupplier>> demands) {
-    this.demands = demands;
+  public PendingReports(Function<Report, Stream<BooleanSupplier>> conditions) {
+    this.conditions = conditions;
   }
 
   /// A condition for each of `items`.

@@ -78,7 +78,7 @@ public final class ReadQuorum {
       return;
     }
     slots.forEach(PendingReports::check);
-    while (!waiting.isEmpty() && witnesses(waiting.getFirst().probe) >= 2) {
+    while (!waiting.isEmpty() && homesThatAnswered(waiting.getFirst().probe) >= 2) {
       Ticket first = waiting.getFirst();
       withdraw(first);
       first.onPass.run();
@@ -90,7 +90,7 @@ public final class ReadQuorum {
     slots.forEach(PendingReports::clear);
   }
 
-  private long witnesses(long probe) {
+  private long homesThatAnswered(long probe) {
     return slots.stream().filter(slot -> slot.answers(probe)).count();
   }
 }

@@ -28,7 +28,7 @@ public final class WriteQuorum {
 
   /// Hears that the author's steps from `from` up to `to` have just got their second vote.
   public interface Listener {
-    void onSeconded(AuthorProgress authorProgress, int from, int to);
+    void onSecondVote(AuthorProgress progress, int from, int to);
   }
 
   /// How far each slot has voted for one author's steps, and how far it has pledged them.
@@ -56,7 +56,7 @@ public final class WriteQuorum {
 
   /// Authors with enough votes or pledges for more than is saved. They wait only for what their
   /// edits refer to.
-  private final Set<AuthorProgress> carried = new LinkedHashSet<>();
+  private final Set<AuthorProgress> decided = new LinkedHashSet<>();
 
   public WriteQuorum(StoryReplica replica, Listener listener) {
     this.replica = replica;
@@ -92,12 +92,12 @@ public final class WriteQuorum {
 
   /// Saves all that the votes allow.
   public void settle() {
-    boolean progressed = !carried.isEmpty();
+    boolean progressed = !decided.isEmpty();
     while (progressed) {
       long before = replica.saved().steps();
-      carried.removeIf(
-          authorProgress -> replica.save(authorProgress, agreed(authorProgress.author)));
-      progressed = !carried.isEmpty() && replica.saved().steps() > before;
+      decided.removeIf(
+          progress -> replica.save(progress, agreed(progress.author)));
+      progressed = !decided.isEmpty() && replica.saved().steps() > before;
     }
   }
 
@@ -117,14 +117,14 @@ public final class WriteQuorum {
   }
 
   /// Some of the author's steps have been taken back.
-  public void forget(AuthorProgress authorProgress) {
-    ballots.remove(authorProgress.author);
-    carried.remove(authorProgress);
+  public void forget(AuthorProgress progress) {
+    ballots.remove(progress.author);
+    decided.remove(progress);
   }
 
   public void clear() {
     ballots.clear();
-    carried.clear();
+    decided.clear();
   }
 
   private int agreed(Author author) {
@@ -133,7 +133,7 @@ public final class WriteQuorum {
   }
 
   /// How many of the author's steps have two votes.
-  public int seconded(Author author) {
+  public int withTwoVotes(Author author) {
     Ballot ballot = ballots.get(author);
     return ballot == null ? 0 : secondHighest(ballot.confirmed);
   }
@@ -145,23 +145,23 @@ public final class WriteQuorum {
 
   /// Returns false if the replica has not got far enough to check the vote.
   private boolean tryCount(Ballot ballot, int slot, Vote vote, boolean pledged) {
-    AuthorProgress authorProgress = replica.find(vote.author());
-    if (authorProgress == null || vote.count() > authorProgress.applied()) {
+    AuthorProgress progress = replica.find(vote.author());
+    if (progress == null || vote.count() > progress.applied()) {
       return false;
     }
-    if (vote.count() > authorProgress.saved()
-        && authorProgress.sumAt(vote.count()) == vote.checksum()) {
-      int secondedBefore = Math.max(secondHighest(ballot.confirmed), authorProgress.saved());
+    if (vote.count() > progress.saved()
+        && progress.sumAt(vote.count()) == vote.checksum()) {
+      int withTwoVotesBefore = Math.max(secondHighest(ballot.confirmed), progress.saved());
       ballot.confirmed[slot] = Math.max(ballot.confirmed[slot], vote.count());
       int[] kind = pledged ? ballot.pledged : ballot.voted;
       kind[slot] = Math.max(kind[slot], vote.count());
       checkState(ballot.agreed() <= secondHighest(ballot.confirmed), "one home saves nothing");
-      if (ballot.agreed() > authorProgress.saved()) {
-        carried.add(authorProgress);
+      if (ballot.agreed() > progress.saved()) {
+        decided.add(progress);
       }
-      int seconded = secondHighest(ballot.confirmed);
-      if (seconded > secondedBefore) {
-        listener.onSeconded(authorProgress, secondedBefore, seconded);
+      int withTwoVotes = secondHighest(ballot.confirmed);
+      if (withTwoVotes > withTwoVotesBefore) {
+        listener.onSecondVote(progress, withTwoVotesBefore, withTwoVotes);
       }
     }
     return true;

@@ -36,8 +36,8 @@ public record LoadedReplica(
     while (reservation.tryFollow(replica)) {
       if (!entries.hasNext()) {
         replica
-            .authorProgresses()
-            .forEach(authorProgress -> authorProgress.markDurable(authorProgress.applied()));
+            .allProgress()
+            .forEach(progress -> progress.markDurable(progress.applied()));
         return Optional.of(
             new LoadedReplica(replica, pages, reservation, logRecords, pledgeRecords));
       }
@@ -67,7 +67,7 @@ public record LoadedReplica(
               .counts()
               .forEach((author, count) -> replica.get(author).markPledgeDurable(count));
         }
-        case BARRED -> DiskLayout.quarantined(List.of(entry)).forEach(replica::quarantine);
+        case QUARANTINED -> DiskLayout.quarantined(List.of(entry)).forEach(replica::quarantine);
       }
     }
     reservation.startOver();

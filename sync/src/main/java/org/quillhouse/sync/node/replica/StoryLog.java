@@ -93,8 +93,8 @@ public final class StoryLog implements GroupCommit.Writer {
     quarantine();
   }
 
-  public void pledge(AuthorProgress authorProgress) {
-    pledging.add(authorProgress);
+  public void pledge(AuthorProgress progress) {
+    pledging.add(progress);
     enqueue();
   }
 
@@ -145,14 +145,14 @@ public final class StoryLog implements GroupCommit.Writer {
 
     var reached = new ArrayList<Vote>(authors.size());
     for (Author author : authors) {
-      AuthorProgress authorProgress = replica.get(author);
-      reached.add(new Vote(author, authorProgress.applied(), authorProgress.appliedSum()));
+      AuthorProgress progress = replica.get(author);
+      reached.add(new Vote(author, progress.applied(), progress.appliedSum()));
     }
-    var authorProgresses = List.copyOf(pledging);
+    var pledgers = List.copyOf(pledging);
     // Steps that have been saved meanwhile are as good as pledged, and the asker may not know yet.
     List<Vote> pledged =
-        authorProgresses.stream()
-            .map(authorProgress -> authorProgress.voteAt(authorProgress.bound()))
+        pledgers.stream()
+            .map(progress -> progress.voteAt(progress.bound()))
             .toList();
     pledging.clear();
     forgetUnwritten();
@@ -169,7 +169,7 @@ public final class StoryLog implements GroupCommit.Writer {
           listener.onDurable(reached, pledged);
         } else {
           reached.forEach(vote -> authors.add(vote.author()));
-          pledging.addAll(authorProgresses);
+          pledging.addAll(pledgers);
         }
       }
     });
@@ -193,7 +193,7 @@ public final class StoryLog implements GroupCommit.Writer {
     if (!replica.quarantined().isEmpty()) {
       var out = new ByteWriter();
       ValueCodecs.writeList(out, List.copyOf(replica.quarantined()), ByteWriter::writeAuthor);
-      changes.add(put(Section.BARRED, 0, out.toBytes()));
+      changes.add(put(Section.QUARANTINED, 0, out.toBytes()));
     }
     if (!aside.isEmpty()) {
       byte[] key = DiskLayout.setAside(story, context.clock().epochMillis());
@@ -210,11 +210,11 @@ public final class StoryLog implements GroupCommit.Writer {
   }
 
   private void gatherPledges(
-      List<Disk.Change> changes, Collection<AuthorProgress> authorProgresses) {
-    if (!authorProgresses.isEmpty()) {
+      List<Disk.Change> changes, Collection<AuthorProgress> pledgers) {
+    if (!pledgers.isEmpty()) {
       var counts = new HashMap<Author, Integer>();
-      authorProgresses.forEach(
-          authorProgress -> counts.put(authorProgress.author, authorProgress.pledged()));
+      pledgers.forEach(
+          progress -> counts.put(progress.author, progress.pledged()));
       byte[] key = DiskLayout.batch(story, Section.PLEDGED, pledgeRecords++);
       changes.add(DiskLayout.put(key, Version.of(counts)::write));
     }

@@ -64,7 +64,7 @@ public final class StoryReplica implements KnownSteps {
   private final History saved = new History();
   private final StoryUsage usage = new StoryUsage(saved);
   private final TransactionAssembler arriving = new TransactionAssembler(saved);
-  private final Map<Author, AuthorProgress> authorProgresses = new LinkedHashMap<>();
+  private final Map<Author, AuthorProgress> progressByAuthor = new LinkedHashMap<>();
   private final Set<AuthorProgress> unsettled = new LinkedHashSet<>();
   private final Set<Author> quarantined = new LinkedHashSet<>();
   private @Nullable Listener listener;
@@ -84,16 +84,16 @@ public final class StoryReplica implements KnownSteps {
   }
 
   public @Nullable AuthorProgress find(Author author) {
-    return authorProgresses.get(author);
+    return progressByAuthor.get(author);
   }
 
   /// The progress of an author that this replica has had steps of.
   public AuthorProgress get(Author author) {
-    return Objects.requireNonNull(authorProgresses.get(author));
+    return Objects.requireNonNull(progressByAuthor.get(author));
   }
 
-  Collection<AuthorProgress> authorProgresses() {
-    return authorProgresses.values();
+  Collection<AuthorProgress> allProgress() {
+    return progressByAuthor.values();
   }
 
   /// The authors that have unsaved edits.
@@ -131,21 +131,21 @@ public final class StoryReplica implements KnownSteps {
 
   @Override
   public int count(Author author) {
-    AuthorProgress authorProgress = authorProgresses.get(author);
-    return authorProgress == null ? 0 : authorProgress.applied();
+    AuthorProgress progress = progressByAuthor.get(author);
+    return progress == null ? 0 : progress.applied();
   }
 
   @Override
   public boolean areCharacters(Author author, int from, int to) {
-    AuthorProgress authorProgress = authorProgresses.get(author);
-    if (authorProgress == null || to > authorProgress.applied()) {
+    AuthorProgress progress = progressByAuthor.get(author);
+    if (progress == null || to > progress.applied()) {
       return false;
     }
-    int split = authorProgress.saved();
+    int split = progress.saved();
     if (from < split && !saved.areCharacters(author, from, Math.min(to, split))) {
       return false;
     }
-    return to <= split || authorProgress.areInserts(Math.max(from, split), to);
+    return to <= split || progress.areInserts(Math.max(from, split), to);
   }
 
   /// What an unsaved edit by `writer` may build on: its own steps, and only the saved ones of other
@@ -251,17 +251,17 @@ public final class StoryReplica implements KnownSteps {
     if (edit.end() <= saved.count(edit.author())) {
       return true;
     }
-    AuthorProgress authorProgress = track(edit.author());
-    if (edit.number() > authorProgress.saved()) {
+    AuthorProgress progress = progressOf(edit.author());
+    if (edit.number() > progress.saved()) {
       return false;
     }
-    Edit rest = from(edit, authorProgress.saved());
+    Edit rest = from(edit, progress.saved());
     int different = firstDifference(rest);
     if (different >= 0) {
       setAside(edit.author(), different);
     }
-    int shared = Math.min(rest.end(), authorProgress.applied());
-    if (!saveExactly(authorProgress, shared)) {
+    int shared = Math.min(rest.end(), progress.applied());
+    if (!saveExactly(progress, shared)) {
       return false;
     }
     if (shared == rest.end()) {
@@ -270,10 +270,10 @@ public final class StoryReplica implements KnownSteps {
     if (!(saved.apply(from(rest, shared)) instanceof ApplyResult.Applied(Edit fresh))) {
       return false;
     }
-    digest -= authorProgress.appliedSum();
-    authorProgress.addSaved(fresh);
-    usage.recount(authorProgress);
-    digest += authorProgress.appliedSum();
+    digest -= progress.appliedSum();
+    progress.addSaved(fresh);
+    usage.recount(progress);
+    digest += progress.appliedSum();
     if (listener != null) {
       listener.onApplied(fresh);
       listener.onSaved(fresh, null);
@@ -284,26 +284,26 @@ public final class StoryReplica implements KnownSteps {
   /// Moves the author's first `count` steps into the history, but for a transaction that they cut.
   ///
   /// @return false if it had to stop at an edit that refers to something not saved yet
-  public boolean save(AuthorProgress authorProgress, int count) {
-    return saveExactly(authorProgress, authorProgress.roundDown(count));
+  public boolean save(AuthorProgress progress, int count) {
+    return saveExactly(progress, progress.roundDown(count));
   }
 
-  private boolean saveExactly(AuthorProgress authorProgress, int count) {
-    while (authorProgress.saved() < count) {
-      Unsaved next = authorProgress.next();
+  private boolean saveExactly(AuthorProgress progress, int count) {
+    while (progress.saved() < count) {
+      Unsaved next = progress.next();
       Edit edit = next.edit();
       Edit part = edit.end() <= count ? edit : edit.slice(edit.number(), count);
       if (!(saved.apply(part) instanceof ApplyResult.Applied)) {
         return false;
       }
-      authorProgress.saveNext(count);
+      progress.saveNext(count);
       usage.countUnsaved(next, -1);
-      if (authorProgress.saved() < edit.end()) {
-        usage.countUnsaved(authorProgress.next(), 1);
+      if (progress.saved() < edit.end()) {
+        usage.countUnsaved(progress.next(), 1);
       }
-      usage.recount(authorProgress);
-      if (authorProgress.saved() == authorProgress.applied()) {
-        unsettled.remove(authorProgress);
+      usage.recount(progress);
+      if (progress.saved() == progress.applied()) {
+        unsettled.remove(progress);
       }
       if (listener != null) {
         listener.onSaved(part, next);
@@ -352,7 +352,7 @@ public final class StoryReplica implements KnownSteps {
   /// Takes back the author's unsaved steps from `from` on, with any transaction that it cuts. The
   /// author is quarantined, or this node might go on to vote for other content in their place.
   public void setAside(Author author, int from) {
-    List<Edit> aside = takeBack(track(author), from);
+    List<Edit> aside = takeBack(progressOf(author), from);
     if (!aside.isEmpty()) {
       quarantine(author);
       if (listener != null) {
@@ -363,19 +363,19 @@ public final class StoryReplica implements KnownSteps {
 
   /// Takes back the same steps without quarantining the author, which only a node that casts no
   /// votes may do.
-  public List<Edit> takeBack(AuthorProgress authorProgress, int from) {
-    int number = authorProgress.roundDown(from);
-    if (number >= authorProgress.applied()) {
+  public List<Edit> takeBack(AuthorProgress progress, int from) {
+    int number = progress.roundDown(from);
+    if (number >= progress.applied()) {
       return List.of();
     }
-    digest -= authorProgress.appliedSum();
-    authorProgress.unsaved().forEach(entry -> usage.countUnsaved(entry, -1));
-    List<Edit> taken = authorProgress.removeFrom(number);
-    digest += authorProgress.appliedSum();
-    authorProgress.unsaved().forEach(entry -> usage.countUnsaved(entry, 1));
-    usage.recount(authorProgress);
-    if (authorProgress.saved() == authorProgress.applied()) {
-      unsettled.remove(authorProgress);
+    digest -= progress.appliedSum();
+    progress.unsaved().forEach(entry -> usage.countUnsaved(entry, -1));
+    List<Edit> taken = progress.removeFrom(number);
+    digest += progress.appliedSum();
+    progress.unsaved().forEach(entry -> usage.countUnsaved(entry, 1));
+    usage.recount(progress);
+    if (progress.saved() == progress.applied()) {
+      unsettled.remove(progress);
     }
     return taken;
   }
@@ -383,7 +383,7 @@ public final class StoryReplica implements KnownSteps {
   /// The unsaved edits that pass `test`, in an order in which they apply.
   public List<Edit> unsaved(Predicate<Unsaved> test) {
     return unsettled.stream()
-        .flatMap(authorProgress -> authorProgress.unsaved().stream())
+        .flatMap(progress -> progress.unsaved().stream())
         .filter(test)
         .sorted(comparingLong(Unsaved::order))
         .map(Unsaved::edit)
@@ -412,12 +412,12 @@ public final class StoryReplica implements KnownSteps {
 
   /// Whether this replica's steps, followed by `edits`, are the content that was voted for.
   public boolean leadsTo(Vote vote, List<Edit> edits) {
-    AuthorProgress authorProgress = authorProgresses.get(vote.author());
+    AuthorProgress progress = progressByAuthor.get(vote.author());
     int end = Math.max(edits.getFirst().number(), saved.count(vote.author()));
     if (end > count(vote.author())) {
       return false;
     }
-    long sum = authorProgress == null ? 0 : authorProgress.sumAt(end);
+    long sum = progress == null ? 0 : progress.sumAt(end);
     for (Edit edit : edits) {
       if (edit.end() > end) {
         sum += checksum.of(from(edit, Math.max(end, edit.number())));
@@ -429,15 +429,15 @@ public final class StoryReplica implements KnownSteps {
 
   /// Whether this replica has the very content that was voted for, or has those steps saved.
   public boolean has(Vote vote) {
-    AuthorProgress authorProgress = authorProgresses.get(vote.author());
-    return authorProgress != null
-        && vote.count() <= authorProgress.applied()
-        && (vote.count() <= authorProgress.saved()
-            || authorProgress.sumAt(vote.count()) == vote.checksum());
+    AuthorProgress progress = progressByAuthor.get(vote.author());
+    return progress != null
+        && vote.count() <= progress.applied()
+        && (vote.count() <= progress.saved()
+            || progress.sumAt(vote.count()) == vote.checksum());
   }
 
   public boolean hasOnDisk(Vote vote) {
-    return has(vote) && track(vote.author()).durable() >= vote.count();
+    return has(vote) && progressOf(vote.author()).durable() >= vote.count();
   }
 
   public boolean hasSaved(Vote vote) {
@@ -445,10 +445,10 @@ public final class StoryReplica implements KnownSteps {
   }
 
   public boolean hasOnDisk(Map.Entry<Author, Integer> steps) {
-    AuthorProgress authorProgress = authorProgresses.get(steps.getKey());
-    return authorProgress != null
-        && authorProgress.durable() >= steps.getValue()
-        && authorProgress.isPledgeDurable(steps.getValue());
+    AuthorProgress progress = progressByAuthor.get(steps.getKey());
+    return progress != null
+        && progress.durable() >= steps.getValue()
+        && progress.isPledgeDurable(steps.getValue());
   }
 
   public boolean hasSaved(Map.Entry<Author, Integer> steps) {
@@ -458,15 +458,15 @@ public final class StoryReplica implements KnownSteps {
   /// Recomputes all that is kept up to date, in O(authors + unsaved edits). For tests.
   public void checkInvariants() {
     long sum = 0;
-    for (AuthorProgress authorProgress : authorProgresses.values()) {
-      authorProgress.checkInvariants();
+    for (AuthorProgress progress : progressByAuthor.values()) {
+      progress.checkInvariants();
       checkState(
-          authorProgress.saved() == saved.count(authorProgress.author),
+          progress.saved() == saved.count(progress.author),
           "the history has other steps saved");
       checkState(
-          unsettled.contains(authorProgress) == authorProgress.saved() < authorProgress.applied(),
+          unsettled.contains(progress) == progress.saved() < progress.applied(),
           "an author is misfiled");
-      sum += authorProgress.appliedSum();
+      sum += progress.appliedSum();
     }
     checkState(digest == sum, "the digest is not the sum of the authors' checksums");
   }
@@ -478,12 +478,12 @@ public final class StoryReplica implements KnownSteps {
     }
     var wanted = new ArrayDeque<>(List.of(step));
     while (!wanted.isEmpty()) {
-      AuthorProgress authorProgress = track(wanted.element().author());
-      int end = authorProgress.roundUp(wanted.element().number() + 1);
-      if (save(authorProgress, end)) {
+      AuthorProgress progress = progressOf(wanted.element().author());
+      int end = progress.roundUp(wanted.element().number() + 1);
+      if (save(progress, end)) {
         wanted.pop();
       } else {
-        Edit next = authorProgress.next().edit();
+        Edit next = progress.next().edit();
         Edit part = next.slice(next.number(), Math.min(end, next.end()));
         wanted.push(((ApplyResult.Missing) Prerequisites.check(part, saved)).id());
       }
@@ -493,30 +493,30 @@ public final class StoryReplica implements KnownSteps {
 
   private List<Vote> votesAt(ToIntFunction<AuthorProgress> reach) {
     return unsettled.stream()
-        .filter(authorProgress -> reach.applyAsInt(authorProgress) > authorProgress.saved())
-        .map(authorProgress -> authorProgress.voteAt(reach.applyAsInt(authorProgress)))
+        .filter(progress -> reach.applyAsInt(progress) > progress.saved())
+        .map(progress -> progress.voteAt(reach.applyAsInt(progress)))
         .toList();
   }
 
-  private AuthorProgress track(Author author) {
-    return authorProgresses.computeIfAbsent(author, _ -> new AuthorProgress(author, checksum));
+  private AuthorProgress progressOf(Author author) {
+    return progressByAuthor.computeIfAbsent(author, _ -> new AuthorProgress(author, checksum));
   }
 
   private void append(
       Edit edit, long order, long arrivedMillis, boolean fromLaptop, int graceMillis) {
-    AuthorProgress authorProgress = track(edit.author());
-    digest -= authorProgress.appliedSum();
+    AuthorProgress progress = progressOf(edit.author());
+    digest -= progress.appliedSum();
     usage.countUnsaved(
-        authorProgress.addUnsaved(edit, order, arrivedMillis, fromLaptop, graceMillis), 1);
-    usage.recount(authorProgress);
-    digest += authorProgress.appliedSum();
-    unsettled.add(authorProgress);
+        progress.addUnsaved(edit, order, arrivedMillis, fromLaptop, graceMillis), 1);
+    usage.recount(progress);
+    digest += progress.appliedSum();
+    unsettled.add(progress);
   }
 
   private boolean agreesUpTo(Edit edit, int to) {
-    AuthorProgress authorProgress = track(edit.author());
+    AuthorProgress progress = progressOf(edit.author());
     int from = edit.number();
-    int split = Math.clamp(authorProgress.saved(), from, to);
+    int split = Math.clamp(progress.saved(), from, to);
     // One by one, since a delete of a few bytes can claim millions of edits, or long fields.
     for (int step = from; step < split; ) {
       Edit own = saved.firstEditOf(edit.author(), step, split);
@@ -527,7 +527,7 @@ public final class StoryReplica implements KnownSteps {
       step = own.end();
     }
     return split == to
-        || authorProgress.sumAt(to) - authorProgress.sumAt(split)
+        || progress.sumAt(to) - progress.sumAt(split)
             == checksum.of(edit.slice(split, to));
   }
 

@@ -66,7 +66,7 @@ public final class StoryUsage {
     }
   }
 
-  private static final int TRACK_BYTES = 400;
+  private static final int AUTHOR_PROGRESS_BYTES = 400;
   private static final Account EMPTY = new Account();
 
   private final History saved;
@@ -108,16 +108,16 @@ public final class StoryUsage {
     total.quarantinedAuthors++;
   }
 
-  /// Must follow every change to how far `authorProgress` is applied or saved.
-  void recount(AuthorProgress authorProgress) {
-    Account own = authorProgress.usage;
-    Account user = account(authorProgress.author.user());
+  /// Must follow every change to how far `progress` is applied or saved.
+  void recount(AuthorProgress progress) {
+    Account own = progress.usage;
+    Account user = account(progress.author.user());
     user.add(own, -1);
     total.add(own, -1);
     own.savedBytes =
-        authorProgress.saved() == 0 ? 0 : TRACK_BYTES + saved.sizeBytes(authorProgress.author);
-    own.savedAuthors = authorProgress.saved() > 0 ? 1 : 0;
-    own.newAuthors = authorProgress.saved() == 0 && authorProgress.applied() > 0 ? 1 : 0;
+        progress.saved() == 0 ? 0 : AUTHOR_PROGRESS_BYTES + saved.sizeBytes(progress.author);
+    own.savedAuthors = progress.saved() > 0 ? 1 : 0;
+    own.newAuthors = progress.saved() == 0 && progress.applied() > 0 ? 1 : 0;
     user.add(own, 1);
     total.add(own, 1);
   }

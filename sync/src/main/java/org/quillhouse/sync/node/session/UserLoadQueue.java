@@ -18,54 +18,54 @@ final class UserLoadQueue {
   /// a user always gets 500 a second, which is also the rate at which Opens may be sent.
   private static final int LONGEST_TURN_MILLIS = 16;
 
-  private static final class Line {
+  private static final class UserQueue {
     final ArrayDeque<Subscriber> waiting = new ArrayDeque<>(1);
     int loading;
   }
 
   private final Clock clock;
-  private final Map<String, Line> lines = new HashMap<>();
+  private final Map<String, UserQueue> queues = new HashMap<>();
 
   UserLoadQueue(Clock clock) {
     this.clock = clock;
   }
 
   void add(Subscriber subscriber) {
-    Line line = lines.computeIfAbsent(subscriber.caller(), _ -> new Line());
-    line.waiting.add(subscriber);
-    advance(subscriber.caller(), line);
+    UserQueue queue = queues.computeIfAbsent(subscriber.caller(), _ -> new UserQueue());
+    queue.waiting.add(subscriber);
+    advance(subscriber.caller(), queue);
   }
 
-  private void advance(String user, Line line) {
-    while (line.loading < AT_ONCE && !line.waiting.isEmpty()) {
-      Subscriber subscriber = line.waiting.remove();
+  private void advance(String user, UserQueue queue) {
+    while (queue.loading < AT_ONCE && !queue.waiting.isEmpty()) {
+      Subscriber subscriber = queue.waiting.remove();
       if (subscriber.isOpen()) {
-        line.loading++;
-        var turn = new Turn(user, line);
+        queue.loading++;
+        var turn = new Turn(user, queue);
         clock.schedule(LONGEST_TURN_MILLIS, turn::end);
         subscriber.load(() -> clock.schedule(0, turn::end));
       }
     }
-    if (line.loading == 0) {
-      lines.remove(user);
+    if (queue.loading == 0) {
+      queues.remove(user);
     }
   }
 
   private final class Turn {
     private final String user;
-    private final Line line;
+    private final UserQueue queue;
     private boolean ended;
 
-    Turn(String user, Line line) {
+    Turn(String user, UserQueue queue) {
       this.user = user;
-      this.line = line;
+      this.queue = queue;
     }
 
     void end() {
       if (!ended) {
         ended = true;
-        line.loading--;
-        advance(user, line);
+        queue.loading--;
+        advance(user, queue);
       }
     }
   }

@@ -36,8 +36,8 @@ public final class DiskLayout {
     MEMBERS,
     PEER_PROGRESS,
     PLACEMENT,
-    FIT,
-    EARLIER_RUNS,
+    COMPLETE,
+    EARLIER_INCARNATIONS,
     COPIED_FOLDER,
     JOINING
   }
@@ -49,7 +49,7 @@ public final class DiskLayout {
     LOG,
 
     /// Not a batch, but the list of quarantined authors (R5). Most stories have none.
-    BARRED,
+    QUARANTINED,
 
     /// Not a batch, but how far some authors are pledged (R5). The highest count for each holds.
     PLEDGED
@@ -75,7 +75,7 @@ public final class DiskLayout {
   /// The value of a shard's complete mark that came in a copied folder. An ordinary one has no
   /// value.
   @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
-  public static final byte[] COPIED_MARK = {1};
+  public static final byte[] RESTORED_MARK = {1};
 
   private DiskLayout() {}
 
@@ -88,7 +88,7 @@ public final class DiskLayout {
   }
 
   public static byte[] completeMark(int shard) {
-    return fact(Fact.FIT, shard);
+    return fact(Fact.COMPLETE, shard);
   }
 
   /// A disk with no entries under this prefix claims nothing, so it cannot be too old.
@@ -139,7 +139,7 @@ public final class DiskLayout {
   /// The authors that are quarantined in a story, from the entries under its [#storyPrefix].
   public static List<Author> quarantined(List<Disk.Entry> entries) {
     return entries.stream()
-        .filter(entry -> sectionOf(entry.key()) == Section.BARRED)
+        .filter(entry -> sectionOf(entry.key()) == Section.QUARANTINED)
         .map(entry -> ValueCodecs.readList(new ByteReader(entry.value()), ByteReader::readAuthor))
         .flatMap(List::stream)
         .toList();
@@ -147,7 +147,7 @@ public final class DiskLayout {
 
   /// Whether the value of this key, under a [#storyPrefix], is a batch.
   public static boolean holdsEdits(byte[] key) {
-    return sectionOf(key).compareTo(Section.BARRED) < 0;
+    return sectionOf(key).compareTo(Section.QUARANTINED) < 0;
   }
 
   public static byte[] digestsPrefix(int shard) {

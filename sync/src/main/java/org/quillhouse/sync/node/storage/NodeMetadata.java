@@ -24,7 +24,7 @@ public final class NodeMetadata {
   public final Map<String, DiskProgress> peerProgress = new TreeMap<>();
   public final Map<Integer, Placement> placements = new HashMap<>();
   public final Set<Integer> complete = new HashSet<>();
-  public final Set<Integer> copied = new HashSet<>();
+  public final Set<Integer> restored = new HashSet<>();
 
   /// For each shard that this node has asked to join, the number of the placement that it proposed.
   public final Map<Integer, Integer> joining = new HashMap<>();
@@ -40,7 +40,7 @@ public final class NodeMetadata {
     String name = DiskLayout.nameOf(entry.key());
     switch (DiskLayout.factOf(entry.key())) {
       case PROGRESS -> progress = ValueCodecs.readProgress(in);
-      case EARLIER_RUNS ->
+      case EARLIER_INCARNATIONS ->
           earlierIncarnations = ValueCodecs.readList(in, ValueCodecs::readProgress);
       case LOST_DISK -> lostDisk = true;
       case COPIED_FOLDER -> copiedFolder = true;
@@ -48,10 +48,10 @@ public final class NodeMetadata {
       case MEMBERS -> members = ValueCodecs.readList(in, ValueCodecs::readMember);
       case PEER_PROGRESS -> peerProgress.put(name, ValueCodecs.readProgress(in));
       case PLACEMENT -> placements.put(Integer.valueOf(name), ValueCodecs.readPlacement(in));
-      case FIT -> {
+      case COMPLETE -> {
         complete.add(Integer.valueOf(name));
-        if (entry.value().length > 0 && in.readByte() == DiskLayout.COPIED_MARK[0]) {
-          copied.add(Integer.valueOf(name));
+        if (entry.value().length > 0 && in.readByte() == DiskLayout.RESTORED_MARK[0]) {
+          restored.add(Integer.valueOf(name));
         }
       }
     }

@@ -86,7 +86,7 @@ final class EditAdmission {
 
   void offer(Subscriber subscriber, List<Edit> edits, SenderChecksums checksums) {
     story.use();
-    if (subscriber.isFromEditor() && story.shares.addEditor(subscriber.caller())) {
+    if (subscriber.isFromEditor() && story.spaceLimits.addEditor(subscriber.caller())) {
       story.upstreams.introduceEditor(subscriber.caller());
     }
     if (isFullFor(subscriber)) {
@@ -103,8 +103,8 @@ final class EditAdmission {
 
   /// The replica has applied or saved more of `author`.
   void wake(Author author) {
-    if (!story.equivocations.partings(author).isEmpty()) {
-      story.equivocations.press(author);
+    if (!story.equivocations.forkPoints(author).isEmpty()) {
+      story.equivocations.offerAgain(author);
     }
     if (holding.isEmpty()) {
       return;
@@ -122,11 +122,11 @@ final class EditAdmission {
   /// A home has refused, for good, steps that this guest took before it knew the story well enough.
   /// They stay on their laptop. If another home took them, they will still come back as saved.
   void withdraw(Author author, int number, String reason) {
-    AuthorProgress authorProgress = replica.find(author);
-    if (authorProgress != null
-        && !replica.takeBack(authorProgress, Math.max(number, authorProgress.saved())).isEmpty()) {
-      story.writeQuorum.forget(authorProgress);
-      story.pledgeRound.forget(authorProgress);
+    AuthorProgress progress = replica.find(author);
+    if (progress != null
+        && !replica.takeBack(progress, Math.max(number, progress.saved())).isEmpty()) {
+      story.writeQuorum.forget(progress);
+      story.pledgeRound.forget(progress);
       story.audience.onTakenBack(author);
       story.audience.refuseForGood(author.user(), reason);
       story.settle();
@@ -169,7 +169,7 @@ final class EditAdmission {
         replica.unsaved(
             entry -> from <= since.applyAsLong(entry) && since.applyAsLong(entry) < to));
     return replica.unsettled().stream()
-        .flatMap(authorProgress -> authorProgress.unsaved().stream())
+        .flatMap(progress -> progress.unsaved().stream())
         .anyMatch(entry -> since.applyAsLong(entry) >= to);
   }
 
@@ -270,13 +270,13 @@ final class EditAdmission {
       return Outcome.REFUSED;
     }
     if (subscriber.isLaptop()
-        && subscriber.compared.isAheadOfItsTurn(parts.getFirst())
+        && subscriber.verified.followsUnverified(parts.getFirst())
         && parts.getFirst().number() <= replica.count(author)) {
       subscriber.refuse(true, "earlier edits have not been taken");
       return Outcome.NOT_NOW;
     }
     if (!subscriber.isLaptop() && wouldMixContents(parts, sendersContent)) {
-      // The sender is told where the two differ when its earlier steps are compared.
+      // The sender is told where the two differ when its earlier steps are verified.
       return Outcome.REFUSED;
     }
     StorySpaceLimits.Excess excess = judge(subscriber, parts);
@@ -302,7 +302,7 @@ final class EditAdmission {
         // A guest counts the votes on its own offers, but misses any that were cast before.
         if (subscriber.isLaptop()
             || (!subscriber.isFromStorer() && result instanceof ApplyResult.Duplicate)) {
-          story.pledgeRound.hurry(replica.get(author));
+          story.pledgeRound.markAwaited(replica.get(author));
         }
         yield Outcome.TAKEN;
       }
@@ -333,7 +333,7 @@ final class EditAdmission {
 
   private void onTakenFromLaptop(Subscriber subscriber, List<Edit> parts) {
     Edit last = parts.getLast();
-    subscriber.compared.onCompared(last);
+    subscriber.verified.onCompared(last);
     int saved = replica.saved().count(last.author());
     if (parts.getFirst().number() < saved) {
       story.audience.onSavedAgain(last.author());
@@ -347,7 +347,7 @@ final class EditAdmission {
 
   /// Tells the sender if a step has other content here or is quarantined, and says whether one has.
   private boolean objectTo(Subscriber subscriber, List<Edit> parts) {
-    if (subscriber.hasPartedBefore(parts.getFirst())) {
+    if (subscriber.isAfterFork(parts.getFirst())) {
       // It cannot be taken, so it must not use up the room for held edits.
       return true;
     }
@@ -380,9 +380,9 @@ final class EditAdmission {
       subscriber.heldChecksums.add(sendersContent);
     }
     holding.add(subscriber);
-    subscriber.compared.onSkipped();
+    subscriber.verified.onSkipped();
     // Its author waits for this node's vote, so the votes that would free it must not be deferred.
-    story.upstreams.pace(true);
+    story.upstreams.setAwaited(true);
     return Outcome.TAKEN;
   }
 
@@ -392,9 +392,9 @@ final class EditAdmission {
       return null;
     }
     String user = parts.getFirst().author().user();
-    return story.shares.judge(
+    return story.spaceLimits.judge(
         parts,
-        subscriber.isLaptop() ? subscriber.isFromEditor() : story.shares.editors().contains(user));
+        subscriber.isLaptop() ? subscriber.isFromEditor() : story.spaceLimits.editors().contains(user));
   }
 
   private Outcome refuse(Subscriber subscriber, Edit first, StorySpaceLimits.Excess excess) {

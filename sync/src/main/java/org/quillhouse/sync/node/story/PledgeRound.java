@@ -32,7 +32,7 @@ final class PledgeRound {
   /// @param isTimed whether the steps came from a laptop on this node, so that the wait says
   ///   something about how late third votes are
   private record Wait(
-      AuthorProgress authorProgress, int count, long untilMillis, boolean isTimed) {}
+      AuthorProgress progress, int count, long untilMillis, boolean isTimed) {}
 
   private final HostedStory story;
   private final StoryReplica replica;
@@ -54,22 +54,22 @@ final class PledgeRound {
   }
 
   /// Somebody is waiting for all the steps that this author has now.
-  void hurry(AuthorProgress authorProgress) {
-    int seconded = story.writeQuorum.seconded(authorProgress.author);
-    if (Math.max(authorProgress.awaited(), authorProgress.saved()) < seconded) {
-      awaitThirdVote(authorProgress, seconded, false);
+  void markAwaited(AuthorProgress progress) {
+    int withTwoVotes = story.writeQuorum.withTwoVotes(progress.author);
+    if (Math.max(progress.awaited(), progress.saved()) < withTwoVotes) {
+      awaitThirdVote(progress, withTwoVotes, false);
     }
-    authorProgress.awaitAll();
+    progress.awaitAll();
   }
 
   /// The author's steps from `from` up to `to` have just got their second vote.
-  void onSeconded(AuthorProgress authorProgress, int from, int to) {
-    if (from < authorProgress.awaited()) {
-      AuthorProgress.Unsaved first = authorProgress.at(from);
+  void onSecondVote(AuthorProgress progress, int from, int to) {
+    if (from < progress.awaited()) {
+      AuthorProgress.Unsaved first = progress.at(from);
       if (first.isTimed()) {
         delay.onTwoVotes(clock.nowMillis(), clock.nowMillis() - first.arrivedMillis());
       }
-      awaitThirdVote(authorProgress, to, first.isTimed());
+      awaitThirdVote(progress, to, first.isTimed());
     }
   }
 
@@ -78,15 +78,15 @@ final class PledgeRound {
     long now = clock.nowMillis();
     boolean any = false;
     var overdue = new ArrayList<Vote>();
-    for (AuthorProgress authorProgress : replica.unsettled()) {
+    for (AuthorProgress progress : replica.unsettled()) {
       int count =
-          Math.max(story.writeQuorum.seconded(authorProgress.author), authorProgress.pledged());
-      if (count > authorProgress.saved()) {
+          Math.max(story.writeQuorum.withTwoVotes(progress.author), progress.pledged());
+      if (count > progress.saved()) {
         any = true;
-        AuthorProgress.Unsaved next = authorProgress.next();
+        AuthorProgress.Unsaved next = progress.next();
         long dueMillis = Math.max(repeatAtMillis, next.arrivedMillis() + OVERDUE_MILLIS);
         if (now >= dueMillis + next.graceMillis()) {
-          overdue.add(authorProgress.voteAt(count));
+          overdue.add(progress.voteAt(count));
         }
       }
     }
@@ -142,14 +142,14 @@ final class PledgeRound {
   }
 
   /// Some of the author's steps have been taken back.
-  void forget(AuthorProgress authorProgress) {
-    waits.removeIf(wait -> wait.authorProgress() == authorProgress);
+  void forget(AuthorProgress progress) {
+    waits.removeIf(wait -> wait.progress() == progress);
   }
 
-  private void awaitThirdVote(AuthorProgress authorProgress, int count, boolean isTimed) {
+  private void awaitThirdVote(AuthorProgress progress, int count, boolean isTimed) {
     boolean mayCome = story.upstreams.healthyHomes() == Placement.HOMES;
     long waitMillis = mayCome ? delay.millis() : 0;
-    waits.add(new Wait(authorProgress, count, clock.nowMillis() + waitMillis, isTimed && mayCome));
+    waits.add(new Wait(progress, count, clock.nowMillis() + waitMillis, isTimed && mayCome));
     timer.runWithin(waitMillis);
   }
 
@@ -157,12 +157,12 @@ final class PledgeRound {
     var late = new ArrayList<Vote>();
     while (!waits.isEmpty() && waits.element().untilMillis() <= clock.nowMillis()) {
       Wait wait = waits.remove();
-      boolean isLate = wait.count() > wait.authorProgress().saved();
+      boolean isLate = wait.count() > wait.progress().saved();
       if (wait.isTimed()) {
         delay.onWaited(isLate);
       }
       if (isLate) {
-        late.add(wait.authorProgress().voteAt(wait.count()));
+        late.add(wait.progress().voteAt(wait.count()));
       }
     }
     if (!waits.isEmpty()) {
@@ -187,9 +187,9 @@ final class PledgeRound {
             .filter(home -> !home.peer.isBackedUp())
             .toList();
     if (!lacking.isEmpty()) {
-      AuthorProgress authorProgress = replica.get(vote.author());
-      for (List<Edit> part : EditLists.cut(authorProgress.unsavedUpTo(vote.count()))) {
-        List<Vote> end = List.of(authorProgress.voteAt(part.getLast().end()));
+      AuthorProgress progress = replica.get(vote.author());
+      for (List<Edit> part : EditLists.cut(progress.unsavedUpTo(vote.count()))) {
+        List<Vote> end = List.of(progress.voteAt(part.getLast().end()));
         byte[] batch = Batch.encode(part);
         lacking.forEach(home -> home.askToPledge(end, batch));
       }

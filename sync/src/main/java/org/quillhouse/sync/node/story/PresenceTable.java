@@ -59,7 +59,7 @@ final class PresenceTable {
 
   void onHere(Subscriber laptop, byte[] presenceBytes) {
     if (presenceBytes.length == 0 || presenceBytes.length > Protocol.MAX_PRESENCE_BYTES) {
-      throw new MalformedException("whereabouts of " + presenceBytes.length + " bytes");
+      throw new MalformedException("a presence of " + presenceBytes.length + " bytes");
     }
     Long key = keysOfLaptops.get(laptop);
     if (key == null) {
@@ -182,7 +182,7 @@ final class PresenceTable {
     var all = forNodes.values().stream().map(Entry::presence).toList();
     story.audience.nodes().stream()
         .filter(subscriber -> !subscriber.isFromHome())
-        .forEach(l -> send(l, all));
+        .forEach(guest -> send(guest, all));
     if (!forLaptops.isEmpty()) {
       byte[] news = encode(List.copyOf(forLaptops.values()));
       keysOfLaptops.forEach((laptop, ownKey) -> {

@@ -31,22 +31,22 @@ final class Voter {
   }
 
   /// Starts voting if the shard, or this story alone, has now caught up.
-  void consider() {
+  void checkInSync() {
     if (inSync || !story.isHome() || !shard.isSettled()) {
       return;
     }
     if (shard.isEnoughToBeInSync(story.upstreams.copiedFrom()) || shard.isInSync()) {
       inSync = true;
-      shard.onStoryVouched();
-      speakUp();
+      shard.onStoryInSync();
+      announceAll();
     }
   }
 
   /// Whatever was true before the placement or the node's state in the shard changed must be shown
   /// again.
-  void reconsider() {
+  void resetInSync() {
     inSync = shard.isInSync();
-    speakUp();
+    announceAll();
   }
 
   /// Votes for how far this node's disk has these authors.
@@ -75,13 +75,13 @@ final class Voter {
   void repeatPledges(Subscriber subscriber, List<Vote> asked) {
     var pledges = new ArrayList<Vote>();
     for (Vote vote : asked) {
-      AuthorProgress authorProgress = story.replica.find(vote.author());
+      AuthorProgress progress = story.replica.find(vote.author());
       int count =
-          authorProgress == null
+          progress == null
               ? 0
-              : Math.max(authorProgress.saved(), authorProgress.pledgedOnDisk());
-      if (inSync && authorProgress != null && count >= vote.count()) {
-        pledges.add(authorProgress.voteAt(Math.max(authorProgress.saved(), vote.count())));
+              : Math.max(progress.saved(), progress.pledgedOnDisk());
+      if (inSync && progress != null && count >= vote.count()) {
+        pledges.add(progress.voteAt(Math.max(progress.saved(), vote.count())));
       }
     }
     tell(subscriber, pledges, true);
@@ -97,11 +97,11 @@ final class Voter {
     var unsaved = new ArrayList<Vote>();
     var disputed = new ArrayList<Vote>();
     for (Vote vote : story.replica.openVotes()) {
-      AuthorProgress authorProgress = story.replica.get(vote.author());
+      AuthorProgress progress = story.replica.get(vote.author());
       int undisputed =
-          story.equivocations.partings(vote.author()).stream().reduce(vote.count(), Math::min);
-      if (undisputed > authorProgress.saved()) {
-        unsaved.add(authorProgress.voteAt(undisputed));
+          story.equivocations.forkPoints(vote.author()).stream().reduce(vote.count(), Math::min);
+      if (undisputed > progress.saved()) {
+        unsaved.add(progress.voteAt(undisputed));
       }
       if (undisputed < vote.count()) {
         disputed.add(vote);
@@ -129,7 +129,7 @@ final class Voter {
     }
   }
 
-  private void speakUp() {
+  private void announceAll() {
     vote(story.replica.openVotes());
     pledge(story.replica.openPledges());
     reportToAll();
@@ -148,10 +148,10 @@ final class Voter {
   private List<Vote> plainVotes(List<Vote> reached) {
     var votes = new ArrayList<>(reached);
     for (Vote vote : reached) {
-      for (int parting : story.equivocations.partings(vote.author())) {
-        AuthorProgress authorProgress = story.replica.find(vote.author());
-        if (authorProgress != null && authorProgress.saved() < parting && parting < vote.count()) {
-          votes.add(new Vote(vote.author(), parting, authorProgress.sumAt(parting)));
+      for (int fork : story.equivocations.forkPoints(vote.author())) {
+        AuthorProgress progress = story.replica.find(vote.author());
+        if (progress != null && progress.saved() < fork && fork < vote.count()) {
+          votes.add(new Vote(vote.author(), fork, progress.sumAt(fork)));
         }
       }
     }

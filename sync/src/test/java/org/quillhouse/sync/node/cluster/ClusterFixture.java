@@ -40,7 +40,7 @@ import org.quillhouse.text.Checksum;
 final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   static final String STORY = "verdict";
   static final int SHARD = Shards.of(STORY);
-  static final long RUN = 100;
+  static final long INCARNATION = 100;
 
   private static final List<Member> FOUNDERS =
       List.of(new Member("a", "1", "a"), new Member("b", "2", "b"), new Member("c", "3", "c"));
@@ -127,13 +127,13 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   /// Starts on a disk that an earlier incarnation left with a whole copy of [#SHARD].
   void restart() {
-    metadata.progress = new DiskProgress(RUN - 1, 5);
+    metadata.progress = new DiskProgress(INCARNATION - 1, 5);
     metadata.complete.add(SHARD);
     start();
   }
 
   void start() {
-    commit.beginIncarnation(RUN, context::markReady);
+    commit.beginIncarnation(INCARNATION, context::markReady);
     cluster
         .shards()
         .restore(

@@ -62,7 +62,7 @@ class ShardTest {
     node.pass(60_000);
 
     assertThat(node.shard().state()).isEqualTo(ReplicaState.RESTORED);
-    assertThat(node.shard().completeness()).isEqualTo(Completeness.COPIED);
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.RESTORED);
   }
 
   @Test
@@ -79,7 +79,7 @@ class ShardTest {
   }
 
   @Test
-  void anEmptyDiskWaitsUntilItsSourcesKnowOfThisRun() {
+  void anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation() {
     node.start();
     node.b.connect();
     node.c.connect(DiskProgress.NONE);
@@ -87,7 +87,7 @@ class ShardTest {
     node.c.matches(Completeness.COMPLETE);
     assertThat(node.shard().isInSync()).isFalse();
 
-    node.c.reply(new Reply.Started("a", ClusterFixture.RUN));
+    node.c.reply(new Reply.Started("a", ClusterFixture.INCARNATION));
 
     assertThat(node.shard().isInSync()).isTrue();
   }
@@ -96,7 +96,7 @@ class ShardTest {
   void twoLostDisksWaitForAnOperator() {
     startEmptyAndConnect();
     node.b.matches(Completeness.COMPLETE);
-    node.c.matches(Completeness.INCOMPLETE);
+    node.c.matches(Completeness.PARTIAL);
     node.pass(60_000);
     assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
 
@@ -110,10 +110,10 @@ class ShardTest {
   void aDiskThatIsBehindAPeersMemoryIsCopiedAgain() {
     node.restart();
 
-    node.b.connect(new DiskProgress(ClusterFixture.RUN - 1, 6));
+    node.b.connect(new DiskProgress(ClusterFixture.INCARNATION - 1, 6));
 
     assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
-    assertThat(node.shard().completeness()).isEqualTo(Completeness.INCOMPLETE);
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.PARTIAL);
   }
 
   @Test

@@ -10,7 +10,7 @@ class FanOutDelayTest {
 
   private final SaveLatency saveLatency = new SaveLatency();
   private final FanOutDelay fanOutDelay = new FanOutDelay(1, saveLatency);
-  private final long quickRest = fanOutDelay.delayMillis(CROWD);
+  private final long quickDelay = fanOutDelay.delayMillis(CROWD);
 
   @Test
   void aCrowdIsServedLessOftenWhileSavesAreSlow() {
@@ -18,7 +18,7 @@ class FanOutDelayTest {
     assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(20);
 
     saveEachMillisecond(1);
-    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickRest);
+    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickDelay);
   }
 
   @Test
@@ -32,7 +32,7 @@ class FanOutDelayTest {
     for (int edit = 0; edit < 40_000; edit++) {
       saveLatency.onSaved(1_000, 130);
     }
-    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickRest);
+    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickDelay);
   }
 
   @Test
@@ -41,7 +41,7 @@ class FanOutDelayTest {
     for (int tick = 0; tick < 30_000 / NodeContext.TICK_MILLIS; tick++) {
       saveLatency.tick();
     }
-    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickRest);
+    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickDelay);
   }
 
   private void saveEachMillisecond(int waitedMillis) {

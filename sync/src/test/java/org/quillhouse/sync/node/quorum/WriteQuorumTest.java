@@ -25,8 +25,8 @@ class WriteQuorumTest {
   private static final Author BEN = new Author("ben", 1);
 
   private final Replica laptop = new Replica();
-  private final StoryReplica copy = new StoryReplica(CHECKSUM);
-  private final WriteQuorum writeQuorum = new WriteQuorum(copy, (_, _, _) -> {});
+  private final StoryReplica replica = new StoryReplica(CHECKSUM);
+  private final WriteQuorum writeQuorum = new WriteQuorum(replica, (_, _, _) -> {});
 
   @Test
   void oneHomeSavesNothingHoweverOftenItPledges() {
@@ -44,11 +44,11 @@ class WriteQuorumTest {
   void aDownloadThatBreaksOffInsideAPasteGoesOnFromThere() {
     Edit paste = laptop.insert(ANA, 0, "not guilty", 0);
 
-    copy.addSaved(paste.slice(0, 4));
+    replica.addSaved(paste.slice(0, 4));
     assertThat(savedText()).isEmpty();
-    assertThat(copy.received().count(ANA)).isEqualTo(4);
+    assertThat(replica.received().count(ANA)).isEqualTo(4);
 
-    copy.addSaved(paste.slice(4, paste.end()));
+    replica.addSaved(paste.slice(4, paste.end()));
     assertThat(savedText()).isEqualTo("not guilty");
   }
 
@@ -59,7 +59,7 @@ class WriteQuorumTest {
     vote(0, verdict);
     vote(1, verdict);
     assertThat(savedText()).isEmpty();
-    assertThat(writeQuorum.seconded(ANA)).isEqualTo(verdict.end());
+    assertThat(writeQuorum.withTwoVotes(ANA)).isEqualTo(verdict.end());
 
     vote(2, verdict);
     assertThat(savedText()).isEqualTo("guilty");
@@ -83,9 +83,9 @@ class WriteQuorumTest {
     Edit pledged = type(new Replica(), ANA, "not guilty");
     var vote = new Vote(ANA, pledged.end(), CHECKSUM.of(pledged));
 
-    assertThat(copy.leadsTo(vote, List.of(pledged.slice(3, 10)))).isFalse();
-    assertThat(copy.leadsTo(vote, List.of(pledged.slice(4, 10)))).isFalse();
-    assertThat(copy.leadsTo(vote, List.of(pledged.slice(2, 10)))).isTrue();
+    assertThat(replica.leadsTo(vote, List.of(pledged.slice(3, 10)))).isFalse();
+    assertThat(replica.leadsTo(vote, List.of(pledged.slice(4, 10)))).isFalse();
+    assertThat(replica.leadsTo(vote, List.of(pledged.slice(2, 10)))).isTrue();
   }
 
   @Test
@@ -105,22 +105,22 @@ class WriteQuorumTest {
     pledge(0, paste);
     pledge(1, paste.slice(0, 3));
 
-    assertThat(copy.saved().count(ANA)).isZero();
+    assertThat(replica.saved().count(ANA)).isZero();
   }
 
   @Test
   void aTransactionThatDiffersAtItsEndIsSetAsideWhole() {
     Edit mine = laptop.insert(ANA, 0, "not guilty", 0);
-    copy.addUnsaved(List.of(mine.slice(0, 4), mine.slice(4, 10)), 0, false);
+    replica.addUnsaved(List.of(mine.slice(0, 4), mine.slice(4, 10)), 0, false);
     Edit theirs = new Replica().insert(ANA, 0, "not guided", 0);
-    assertThat(copy.firstDifference(theirs.slice(5, 10))).isZero();
+    assertThat(replica.firstDifference(theirs.slice(5, 10))).isZero();
 
-    assertThat(copy.addSaved(theirs.slice(0, 5))).isTrue();
-    assertThat(copy.saved().count(ANA)).isZero();
-    assertThat(copy.addSaved(theirs.slice(5, 10))).isTrue();
+    assertThat(replica.addSaved(theirs.slice(0, 5))).isTrue();
+    assertThat(replica.saved().count(ANA)).isZero();
+    assertThat(replica.addSaved(theirs.slice(5, 10))).isTrue();
 
     assertThat(savedText()).isEqualTo("not guided");
-    assertThat(copy.digest()).isEqualTo(CHECKSUM.of(theirs));
+    assertThat(replica.digest()).isEqualTo(CHECKSUM.of(theirs));
   }
 
   @Test
@@ -159,7 +159,7 @@ class WriteQuorumTest {
   void nobodyBuildsOnAnotherAuthorsUnsavedWords() {
     offer(type(ANA, "Verdict: "));
 
-    ApplyResult result = copy.addUnsaved(type(ANA_AFTER_RESTART, "guilty"), 0, true);
+    ApplyResult result = replica.addUnsaved(type(ANA_AFTER_RESTART, "guilty"), 0, true);
 
     assertThat(result).isInstanceOf(ApplyResult.Missing.class);
   }
@@ -170,37 +170,37 @@ class WriteQuorumTest {
     Edit bystander = offer(type(new Replica(), BEN, "Weather: fine"));
     Edit winner = type(new Replica(), ANA, "exempt");
 
-    assertThat(copy.addSaved(winner)).isTrue();
+    assertThat(replica.addSaved(winner)).isTrue();
 
     assertThat(savedText()).isEqualTo("exempt");
-    assertThat(copy.unsaved(_ -> true)).containsExactly(bystander);
-    assertThat(copy.quarantined()).containsExactly(ANA);
-    assertThat(copy.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander));
+    assertThat(replica.unsaved(_ -> true)).containsExactly(bystander);
+    assertThat(replica.quarantined()).containsExactly(ANA);
+    assertThat(replica.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander));
   }
 
   @Test
-  void theFirstForgedCharacterIsFoundAcrossSavedAndUnsavedWords() {
+  void theFirstDifferingCharacterIsFoundAcrossSavedAndUnsavedWords() {
     Edit verdict = offer(type(ANA, "not guilty"));
-    copy.addSaved(verdict.slice(0, 5));
+    replica.addSaved(verdict.slice(0, 5));
 
-    assertThat(copy.firstDifference(verdict)).isEqualTo(-1);
-    assertThat(copy.firstDifference(type(new Replica(), ANA, "now guilty"))).isEqualTo(2);
-    assertThat(copy.firstDifference(type(new Replica(), ANA, "not guided"))).isEqualTo(7);
+    assertThat(replica.firstDifference(verdict)).isEqualTo(-1);
+    assertThat(replica.firstDifference(type(new Replica(), ANA, "now guilty"))).isEqualTo(2);
+    assertThat(replica.firstDifference(type(new Replica(), ANA, "not guided"))).isEqualTo(7);
   }
 
   @Test
   void aShortDeleteIsComparedOnlyAsFarAsItsFirstDifference() {
     int agreed = 100_000;
-    copy.addSaved(type(BEN, "x".repeat(agreed)));
-    copy.addSaved(new Edit.Delete(ANA, 0, null, new IdRange(BEN, 0, agreed), false));
+    replica.addSaved(type(BEN, "x".repeat(agreed)));
+    replica.addSaved(new Edit.Delete(ANA, 0, null, new IdRange(BEN, 0, agreed), false));
     for (int step = agreed; step < 2 * agreed; step++) {
-      copy.addSaved(new Edit.Delete(ANA, step, null, new IdRange(BEN, 0, 1), false));
+      replica.addSaved(new Edit.Delete(ANA, step, null, new IdRange(BEN, 0, 1), false));
     }
-    var forged = new Edit.Delete(ANA, 0, null, new IdRange(BEN, 0, 2 * agreed), false);
+    var conflicting = new Edit.Delete(ANA, 0, null, new IdRange(BEN, 0, 2 * agreed), false);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    int different = copy.firstDifference(forged);
+    int different = replica.firstDifference(conflicting);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(agreed);
     assertThat(different).isEqualTo(agreed);
@@ -211,27 +211,27 @@ class WriteQuorumTest {
   }
 
   /// Key by key, so that any number of the steps may be saved.
-  private static Edit type(Replica replica, Author author, String text) {
-    int from = replica.history().count(author);
+  private static Edit type(Replica typist, Author author, String text) {
+    int from = typist.history().count(author);
     text.chars()
-        .forEach(key -> replica.insert(author, replica.length(), Character.toString(key), 0));
-    return replica.history().editsOf(author, from, from + text.length()).getFirst();
+        .forEach(key -> typist.insert(author, typist.length(), Character.toString(key), 0));
+    return typist.history().editsOf(author, from, from + text.length()).getFirst();
   }
 
   @Test
   void aLogProvesThatWhatAnotherAuthorBuiltOnWasSaved() {
-    assertThat(copy.addLogged(type(ANA, "Verdict: "), 0)).isTrue();
-    assertThat(copy.addLogged(type(BEN, "guilty"), 0)).isTrue();
+    assertThat(replica.addLogged(type(ANA, "Verdict: "), 0)).isTrue();
+    assertThat(replica.addLogged(type(BEN, "guilty"), 0)).isTrue();
 
-    assertThat(copy.saved().count(ANA)).isEqualTo("Verdict: ".length());
-    assertThat(copy.saved().count(BEN)).isZero();
+    assertThat(replica.saved().count(ANA)).isEqualTo("Verdict: ".length());
+    assertThat(replica.saved().count(BEN)).isZero();
   }
 
   private Edit offer(Edit edit) {
-    assertThat(copy.addUnsaved(edit, 0, false)).isInstanceOf(ApplyResult.Applied.class);
+    assertThat(replica.addUnsaved(edit, 0, false)).isInstanceOf(ApplyResult.Applied.class);
     writeQuorum.onProgress(edit.author());
     writeQuorum.settle();
-    copy.checkInvariants();
+    replica.checkInvariants();
     return edit;
   }
 
@@ -239,17 +239,17 @@ class WriteQuorumTest {
   private void pledge(int slot, Edit edit) {
     writeQuorum.vote(slot, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), true);
     writeQuorum.settle();
-    copy.checkInvariants();
+    replica.checkInvariants();
   }
 
   private void vote(int slot, Edit edit) {
     writeQuorum.vote(slot, new Vote(edit.author(), edit.end(), CHECKSUM.of(edit)), false);
     writeQuorum.settle();
-    copy.checkInvariants();
+    replica.checkInvariants();
   }
 
   private String savedText() {
-    List<Edit> saved = copy.saved().lacking(Version.EMPTY, Integer.MAX_VALUE);
+    List<Edit> saved = replica.saved().lacking(Version.EMPTY, Integer.MAX_VALUE);
     return Replica.load(List.of(Batch.encode(saved))).text();
   }
 }

@@ -14,7 +14,7 @@ class DiskLayoutTest {
     assertThat(hex(DiskLayout.batch("budget", Section.LOG, 258)))
         .isEqualTo("735b627564676574000200000102");
     assertThat(hex(DiskLayout.digest("budget", 1).key())).isEqualTo("645b1d627564676574");
-    assertThat(hex(DiskLayout.fact(Fact.FIT, 17))).isEqualTo("6e053137");
+    assertThat(hex(DiskLayout.fact(Fact.COMPLETE, 17))).isEqualTo("6e053137");
   }
 
   @Test

@@ -60,7 +60,7 @@ class PartialUploadsTest implements Clock {
   }
 
   @Test
-  void aLaterLinkTakesUpOnlyATransactionThatBeginsTheSame() {
+  void aLaterSubscriptionResumesOnlyATransactionThatBeginsTheSame() {
     Laptop dead = new Laptop("ana", 1, "guilty").send(3);
     uploads.forget(dead);
 
