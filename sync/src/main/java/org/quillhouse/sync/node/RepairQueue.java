@@ -30,7 +30,8 @@ final class RepairQueue {
     int left;
     boolean failed;
 
-    CopyRequest(String peer, int atOnce, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
+    CopyRequest(
+        String peer, int atOnce, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
       this.peer = peer;
       this.atOnce = atOnce;
       this.isWanted = isWanted;

@@ -45,7 +45,8 @@ public final class HomeAffinity {
       String home = homes.get((first + i) % homes.size());
       OptionalInt laptops = laptopsOn.apply(home);
       if (laptops.isPresent()) {
-        return Optional.of(home).filter(_ -> !home.equals(self) && laptops.getAsInt() < MAX_LAPTOPS_ON_HOME);
+        return Optional.of(home)
+            .filter(_ -> !home.equals(self) && laptops.getAsInt() < MAX_LAPTOPS_ON_HOME);
       }
     }
     return Optional.empty();

@@ -95,8 +95,7 @@ public final class WriteQuorum {
     boolean progressed = !decided.isEmpty();
     while (progressed) {
       long before = replica.saved().steps();
-      decided.removeIf(
-          progress -> replica.save(progress, agreed(progress.author)));
+      decided.removeIf(progress -> replica.save(progress, agreed(progress.author)));
       progressed = !decided.isEmpty() && replica.saved().steps() > before;
     }
   }
@@ -149,8 +148,7 @@ public final class WriteQuorum {
     if (progress == null || vote.count() > progress.applied()) {
       return false;
     }
-    if (vote.count() > progress.saved()
-        && progress.sumAt(vote.count()) == vote.checksum()) {
+    if (vote.count() > progress.saved() && progress.sumAt(vote.count()) == vote.checksum()) {
       int withTwoVotesBefore = Math.max(secondHighest(ballot.confirmed), progress.saved());
       ballot.confirmed[slot] = Math.max(ballot.confirmed[slot], vote.count());
       int[] kind = pledged ? ballot.pledged : ballot.voted;

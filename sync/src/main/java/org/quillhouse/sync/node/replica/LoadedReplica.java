@@ -35,9 +35,7 @@ public record LoadedReplica(
     int pledgeRecords = 0;
     while (reservation.tryFollow(replica)) {
       if (!entries.hasNext()) {
-        replica
-            .allProgress()
-            .forEach(progress -> progress.markDurable(progress.applied()));
+        replica.allProgress().forEach(progress -> progress.markDurable(progress.applied()));
         return Optional.of(
             new LoadedReplica(replica, pages, reservation, logRecords, pledgeRecords));
       }

@@ -151,9 +151,7 @@ public final class StoryLog implements GroupCommit.Writer {
     var pledgers = List.copyOf(pledging);
     // Steps that have been saved meanwhile are as good as pledged, and the asker may not know yet.
     List<Vote> pledged =
-        pledgers.stream()
-            .map(progress -> progress.voteAt(progress.bound()))
-            .toList();
+        pledgers.stream().map(progress -> progress.voteAt(progress.bound())).toList();
     pledging.clear();
     forgetUnwritten();
     writing = true;
@@ -209,12 +207,10 @@ public final class StoryLog implements GroupCommit.Writer {
     }
   }
 
-  private void gatherPledges(
-      List<Disk.Change> changes, Collection<AuthorProgress> pledgers) {
+  private void gatherPledges(List<Disk.Change> changes, Collection<AuthorProgress> pledgers) {
     if (!pledgers.isEmpty()) {
       var counts = new HashMap<Author, Integer>();
-      pledgers.forEach(
-          progress -> counts.put(progress.author, progress.pledged()));
+      pledgers.forEach(progress -> counts.put(progress.author, progress.pledged()));
       byte[] key = DiskLayout.batch(story, Section.PLEDGED, pledgeRecords++);
       changes.add(DiskLayout.put(key, Version.of(counts)::write));
     }

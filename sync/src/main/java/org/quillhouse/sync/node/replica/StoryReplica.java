@@ -432,8 +432,7 @@ public final class StoryReplica implements KnownSteps {
     AuthorProgress progress = progressByAuthor.get(vote.author());
     return progress != null
         && vote.count() <= progress.applied()
-        && (vote.count() <= progress.saved()
-            || progress.sumAt(vote.count()) == vote.checksum());
+        && (vote.count() <= progress.saved() || progress.sumAt(vote.count()) == vote.checksum());
   }
 
   public boolean hasOnDisk(Vote vote) {
@@ -461,8 +460,7 @@ public final class StoryReplica implements KnownSteps {
     for (AuthorProgress progress : progressByAuthor.values()) {
       progress.checkInvariants();
       checkState(
-          progress.saved() == saved.count(progress.author),
-          "the history has other steps saved");
+          progress.saved() == saved.count(progress.author), "the history has other steps saved");
       checkState(
           unsettled.contains(progress) == progress.saved() < progress.applied(),
           "an author is misfiled");
@@ -506,8 +504,7 @@ public final class StoryReplica implements KnownSteps {
       Edit edit, long order, long arrivedMillis, boolean fromLaptop, int graceMillis) {
     AuthorProgress progress = progressOf(edit.author());
     digest -= progress.appliedSum();
-    usage.countUnsaved(
-        progress.addUnsaved(edit, order, arrivedMillis, fromLaptop, graceMillis), 1);
+    usage.countUnsaved(progress.addUnsaved(edit, order, arrivedMillis, fromLaptop, graceMillis), 1);
     usage.recount(progress);
     digest += progress.appliedSum();
     unsettled.add(progress);
@@ -527,8 +524,7 @@ public final class StoryReplica implements KnownSteps {
       step = own.end();
     }
     return split == to
-        || progress.sumAt(to) - progress.sumAt(split)
-            == checksum.of(edit.slice(split, to));
+        || progress.sumAt(to) - progress.sumAt(split) == checksum.of(edit.slice(split, to));
   }
 
   private static Edit from(Edit edit, int number) {

@@ -394,7 +394,9 @@ final class EditAdmission {
     String user = parts.getFirst().author().user();
     return story.spaceLimits.judge(
         parts,
-        subscriber.isLaptop() ? subscriber.isFromEditor() : story.spaceLimits.editors().contains(user));
+        subscriber.isLaptop()
+            ? subscriber.isFromEditor()
+            : story.spaceLimits.editors().contains(user));
   }
 
   private Outcome refuse(Subscriber subscriber, Edit first, StorySpaceLimits.Excess excess) {

@@ -31,8 +31,7 @@ final class PledgeRound {
 
   /// @param isTimed whether the steps came from a laptop on this node, so that the wait says
   ///   something about how late third votes are
-  private record Wait(
-      AuthorProgress progress, int count, long untilMillis, boolean isTimed) {}
+  private record Wait(AuthorProgress progress, int count, long untilMillis, boolean isTimed) {}
 
   private final HostedStory story;
   private final StoryReplica replica;
@@ -79,8 +78,7 @@ final class PledgeRound {
     boolean any = false;
     var overdue = new ArrayList<Vote>();
     for (AuthorProgress progress : replica.unsettled()) {
-      int count =
-          Math.max(story.writeQuorum.withTwoVotes(progress.author), progress.pledged());
+      int count = Math.max(story.writeQuorum.withTwoVotes(progress.author), progress.pledged());
       if (count > progress.saved()) {
         any = true;
         AuthorProgress.Unsaved next = progress.next();

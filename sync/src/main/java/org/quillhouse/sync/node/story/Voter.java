@@ -76,10 +76,7 @@ final class Voter {
     var pledges = new ArrayList<Vote>();
     for (Vote vote : asked) {
       AuthorProgress progress = story.replica.find(vote.author());
-      int count =
-          progress == null
-              ? 0
-              : Math.max(progress.saved(), progress.pledgedOnDisk());
+      int count = progress == null ? 0 : Math.max(progress.saved(), progress.pledgedOnDisk());
       if (inSync && progress != null && count >= vote.count()) {
         pledges.add(progress.voteAt(Math.max(progress.saved(), vote.count())));
       }

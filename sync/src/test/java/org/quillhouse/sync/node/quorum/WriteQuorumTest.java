@@ -213,8 +213,7 @@ class WriteQuorumTest {
   /// Key by key, so that any number of the steps may be saved.
   private static Edit type(Replica typist, Author author, String text) {
     int from = typist.history().count(author);
-    text.chars()
-        .forEach(key -> typist.insert(author, typist.length(), Character.toString(key), 0));
+    text.chars().forEach(key -> typist.insert(author, typist.length(), Character.toString(key), 0));
     return typist.history().editsOf(author, from, from + text.length()).getFirst();
   }
 
