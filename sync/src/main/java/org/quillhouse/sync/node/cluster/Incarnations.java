@@ -39,8 +39,8 @@ public final class Incarnations {
 
   /// Call it right after the new incarnation is begun, so that one write records both.
   void restore(NodeMetadata metadata) {
-    history.addAll(metadata.earlierIncarnations);
-    history.add(metadata.progress);
+    history.addAll(metadata.earlierIncarnations());
+    history.add(metadata.progress());
     if (history.size() > MAX_INCARNATIONS) {
       history.removeFirst();
     }

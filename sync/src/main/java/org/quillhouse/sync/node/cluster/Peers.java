@@ -35,8 +35,8 @@ public final class Peers {
   }
 
   public void restore(List<Member> configured, NodeMetadata metadata) {
-    metadata.peerProgress.forEach((name, progress) -> get(name).restore(progress));
-    use(metadata.members.isEmpty() ? configured : metadata.members);
+    metadata.peerProgress().forEach((name, progress) -> get(name).restore(progress));
+    use(metadata.members().isEmpty() ? configured : metadata.members());
   }
 
   public Peer get(String name) {

@@ -55,19 +55,19 @@ public final class ShardTable {
   /// Call it right after the new incarnation is begun, so that one write records both.
   public void restore(List<Placement> first, NodeMetadata metadata, List<ShardDigests> digests) {
     incarnations.restore(metadata);
-    disk = metadata.lostDisk ? DiskState.REPLACED : DiskState.ORIGINAL;
+    disk = metadata.lostDisk() ? DiskState.REPLACED : DiskState.ORIGINAL;
     for (Placement placement : first) {
       int index = placement.shard();
-      Placement latest = metadata.placements.getOrDefault(index, placement);
+      Placement latest = metadata.placement(index).orElse(placement);
       shards.add(
           new Shard(
               latest, metadata, digests.get(index), context, commit, placementStore, cluster));
     }
-    if (metadata.copiedFolder) {
+    if (metadata.copiedFolder()) {
       shards.forEach(Shard::onFolderCopied);
-      if (!metadata.progress.equals(DiskProgress.NONE)) {
+      if (!metadata.progress().equals(DiskProgress.NONE)) {
         noteLostDisk(DiskState.REPLACED);
-        if (metadata.complete.isEmpty()) {
+        if (!metadata.hasMarks()) {
           onRestoredFolderAccepted();
         }
       }
@@ -155,6 +155,6 @@ public final class ShardTable {
 
   private void noteLostDisk(DiskState next) {
     disk = next;
-    commit.add(new Disk.Put(DiskLayout.fact(Fact.LOST_DISK), DiskLayout.NOTHING));
+    commit.add(DiskLayout.lostDisk());
   }
 }

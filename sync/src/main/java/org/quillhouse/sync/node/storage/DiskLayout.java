@@ -63,19 +63,10 @@ public final class DiskLayout {
     void onShardDeleted(int shard);
   }
 
-  @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
-  public static final byte[] FACTS = {'n'};
+  /// The value of a complete mark that came in a copied folder. An ordinary mark has no value.
+  static final byte RESTORED_MARK = 1;
 
-  @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
-  public static final byte[] DIGESTS = {'d'};
-
-  @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
-  public static final byte[] NOTHING = {};
-
-  /// The value of a shard's complete mark that came in a copied folder. An ordinary one has no
-  /// value.
-  @SuppressWarnings("MutablePublicArray") // A key or a value for the disk, never written to.
-  public static final byte[] RESTORED_MARK = {1};
+  private static final byte[] NOTHING = {};
 
   private DiskLayout() {}
 
@@ -83,8 +74,21 @@ public final class DiskLayout {
   public static List<Disk.Change> firstMarks(String node, List<Member> founders) {
     return Placement.first(founders).stream()
         .filter(placement -> placement.hasHome(node))
-        .<Disk.Change>map(placement -> new Disk.Put(completeMark(placement.shard()), NOTHING))
+        .<Disk.Change>map(placement -> markComplete(placement.shard()))
         .toList();
+  }
+
+  public static Disk.Put markComplete(int shard) {
+    return new Disk.Put(completeMark(shard), NOTHING);
+  }
+
+  public static Disk.Put markRestored(int shard) {
+    return new Disk.Put(completeMark(shard), new byte[] {RESTORED_MARK});
+  }
+
+  /// Records that this node has lost a disk at some time, so that it never counts as fresh (R11).
+  public static Disk.Put lostDisk() {
+    return new Disk.Put(fact(Fact.LOST_DISK), NOTHING);
   }
 
   public static byte[] completeMark(int shard) {
@@ -93,11 +97,11 @@ public final class DiskLayout {
 
   /// A disk with no entries under this prefix claims nothing, so it cannot be too old.
   public static byte[] factsPrefix() {
-    return FACTS.clone();
+    return new byte[] {'n'};
   }
 
   /// What to write to a copied folder before its node starts (R16).
-  public static Disk.Change copiedFolder() {
+  public static Disk.Put copiedFolder() {
     return new Disk.Put(fact(Fact.COPIED_FOLDER), NOTHING);
   }
 
@@ -116,9 +120,9 @@ public final class DiskLayout {
   /// Whether a peer's disk remembers more of `node` than that node's own has. Each is given by its
   /// entries under [#factsPrefix].
   public static boolean remembersMore(List<Disk.Entry> peer, String node, List<Disk.Entry> own) {
-    DiskProgress remembered = NodeMetadata.read(peer.iterator()).peerProgress.get(node);
+    DiskProgress remembered = NodeMetadata.read(peer.iterator()).peerProgress().get(node);
     return remembered != null
-        && remembered.compareTo(NodeMetadata.read(own.iterator()).progress) > 0;
+        && remembered.compareTo(NodeMetadata.read(own.iterator()).progress()) > 0;
   }
 
   public static byte[] storyPrefix(String story) {
@@ -148,6 +152,10 @@ public final class DiskLayout {
   /// Whether the value of this key, under a [#storyPrefix], is a batch.
   public static boolean holdsEdits(byte[] key) {
     return sectionOf(key).compareTo(Section.QUARANTINED) < 0;
+  }
+
+  public static byte[] allDigestsPrefix() {
+    return new byte[] {'d'};
   }
 
   public static byte[] digestsPrefix(int shard) {

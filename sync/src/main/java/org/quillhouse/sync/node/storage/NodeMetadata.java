@@ -1,10 +1,12 @@
 package org.quillhouse.sync.node.storage;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.quillhouse.sync.Member;
@@ -16,23 +18,70 @@ import org.quillhouse.text.codec.ByteReader;
 
 /// What a node reads of itself and the cluster when it starts. An empty disk gives the defaults.
 public final class NodeMetadata {
-  public DiskProgress progress = DiskProgress.NONE;
-  public List<DiskProgress> earlierIncarnations = List.of();
-  public boolean lostDisk;
-  public boolean copiedFolder;
-  public List<Member> members = List.of();
-  public final Map<String, DiskProgress> peerProgress = new TreeMap<>();
-  public final Map<Integer, Placement> placements = new HashMap<>();
-  public final Set<Integer> complete = new HashSet<>();
-  public final Set<Integer> restored = new HashSet<>();
+  private DiskProgress progress = DiskProgress.NONE;
+  private List<DiskProgress> earlierIncarnations = List.of();
+  private boolean lostDisk;
+  private boolean copiedFolder;
+  private List<Member> members = List.of();
+  private final Map<String, DiskProgress> peerProgress = new TreeMap<>();
+  private final Map<Integer, Placement> placements = new HashMap<>();
+  private final Set<Integer> complete = new HashSet<>();
+  private final Set<Integer> restored = new HashSet<>();
+  private final Map<Integer, Integer> joining = new HashMap<>();
 
-  /// For each shard that this node has asked to join, the number of the placement that it proposed.
-  public final Map<Integer, Integer> joining = new HashMap<>();
+  private NodeMetadata() {}
 
   public static NodeMetadata read(Iterator<Disk.Entry> entries) {
     var metadata = new NodeMetadata();
     entries.forEachRemaining(metadata::add);
     return metadata;
+  }
+
+  public DiskProgress progress() {
+    return progress;
+  }
+
+  public List<DiskProgress> earlierIncarnations() {
+    return earlierIncarnations;
+  }
+
+  public boolean lostDisk() {
+    return lostDisk;
+  }
+
+  public boolean copiedFolder() {
+    return copiedFolder;
+  }
+
+  public List<Member> members() {
+    return members;
+  }
+
+  /// How far each peer's disk had got when this node last heard of it (R11).
+  public Map<String, DiskProgress> peerProgress() {
+    return Collections.unmodifiableMap(peerProgress);
+  }
+
+  /// Empty while the shard has its first placement.
+  public Optional<Placement> placement(int shard) {
+    return Optional.ofNullable(placements.get(shard));
+  }
+
+  public boolean hasMarks() {
+    return !complete.isEmpty();
+  }
+
+  public boolean isComplete(int shard) {
+    return complete.contains(shard);
+  }
+
+  public boolean isRestored(int shard) {
+    return restored.contains(shard);
+  }
+
+  /// The number of the placement by which this node asked to join the shard, or 0.
+  public int proposed(int shard) {
+    return joining.getOrDefault(shard, 0);
   }
 
   private void add(Disk.Entry entry) {
@@ -50,7 +99,7 @@ public final class NodeMetadata {
       case PLACEMENT -> placements.put(Integer.valueOf(name), ValueCodecs.readPlacement(in));
       case COMPLETE -> {
         complete.add(Integer.valueOf(name));
-        if (entry.value().length > 0 && in.readByte() == DiskLayout.RESTORED_MARK[0]) {
+        if (entry.value().length > 0 && in.readByte() == DiskLayout.RESTORED_MARK) {
           restored.add(Integer.valueOf(name));
         }
       }

@@ -24,6 +24,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.node.storage.ShardDigests;
@@ -33,6 +34,7 @@ import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
+import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.text.Checksum;
 
 /// Node `a`'s real [Cluster], in a cluster of three. The test plays the other two nodes, and
@@ -54,7 +56,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   final List<CopyOrder> copyOrders = new ArrayList<>();
 
   /// What the node finds on its disk when it starts.
-  final NodeMetadata metadata = new NodeMetadata();
+  private final List<Put> facts = new ArrayList<>();
 
   private final NodeContext context =
       new NodeContext(FOUNDERS.getFirst(), new Checksum(7), this, new SplittableRandom(1), this);
@@ -127,12 +129,23 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   /// Starts on a disk that an earlier incarnation left with a whole copy of [#SHARD].
   void restart() {
-    metadata.progress = new DiskProgress(INCARNATION - 1, 5);
-    metadata.complete.add(SHARD);
+    var progress = new DiskProgress(INCARNATION - 1, 5);
+    facts.add(
+        DiskLayout.put(
+            DiskLayout.fact(DiskLayout.Fact.PROGRESS),
+            out -> ValueCodecs.writeProgress(out, progress)));
+    facts.add(DiskLayout.markComplete(SHARD));
     start();
   }
 
+  void restartInCopiedFolder() {
+    facts.add(DiskLayout.copiedFolder());
+    restart();
+  }
+
   void start() {
+    var metadata =
+        NodeMetadata.read(facts.stream().map(put -> new Entry(put.key(), put.value())).iterator());
     commit.beginIncarnation(INCARNATION, context::markReady);
     cluster
         .shards()

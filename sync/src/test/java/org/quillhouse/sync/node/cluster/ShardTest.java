@@ -53,8 +53,7 @@ class ShardTest {
 
   @Test
   void aCopiedFolderNeverTakesSilenceForAnAnswer() {
-    node.metadata.copiedFolder = true;
-    node.restart();
+    node.restartInCopiedFolder();
     node.b.connect();
     node.pass(200);
     node.b.matches(Completeness.COMPLETE);
