@@ -3,7 +3,6 @@ package org.quillhouse.sync.node;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
@@ -18,59 +17,8 @@ import org.quillhouse.text.edit.Id;
 /// The edits are by [#USER], and the statement says which editor approved.
 final class SignOffWriter {
   static final String USER = "(sign-off)";
-  private static final int TIMEOUT_MILLIS = 2_500;
   private static final int LOOK_AGAIN_MILLIS = 10;
   private static final int MAX_NEXT_IDS = 1_024;
-
-  private final class Entry {
-    private final String statement;
-    private @Nullable Consumer<Boolean> asker;
-    private Runnable withdraw = () -> {};
-
-    Entry(String statement, Consumer<Boolean> asker) {
-      this.statement = statement;
-      this.asker = asker;
-      context.realClock().schedule(TIMEOUT_MILLIS, () -> answer(false));
-    }
-
-    void enter(HostedStory story) {
-      if (asker == null) {
-        return;
-      }
-      Id step = nextStep(story);
-      var edit = new Edit.SignOff(step.author(), step.number(), null, statement);
-      story.addOwn(edit);
-      awaitSaved(story, edit);
-    }
-
-    /// A read's probes reach the homes after the edit does, so the read quorum is usually met just
-    /// as the edit is saved.
-    private void awaitSaved(HostedStory story, Edit edit) {
-      if (isSaved(story, edit)) {
-        answer(true);
-      } else if (asker != null && !story.isDropped()) {
-        withdraw = story.whenCurrent(() -> onReadQuorum(story, edit));
-      }
-    }
-
-    private void onReadQuorum(HostedStory story, Edit edit) {
-      if (isSaved(story, edit)) {
-        answer(true);
-      } else {
-        context.clock().schedule(LOOK_AGAIN_MILLIS, () -> awaitSaved(story, edit));
-      }
-    }
-
-    private void answer(boolean saved) {
-      if (asker != null) {
-        Consumer<Boolean> once = asker;
-        asker = null;
-        withdraw.run();
-        withdraw = () -> {};
-        once.accept(saved);
-      }
-    }
-  }
 
   private final NodeContext context;
   private final StoryCache stories;
@@ -86,9 +34,37 @@ final class SignOffWriter {
 
   void enter(String story, String statement, Consumer<Boolean> asker) {
     if (context.isReady()) {
-      stories.with(story, new Entry(statement, asker)::enter);
+      var answer = new PendingAnswer<>(context, asker, false);
+      stories.with(story, loaded -> add(loaded, statement, answer));
     } else {
       asker.accept(false);
+    }
+  }
+
+  private void add(HostedStory story, String statement, PendingAnswer<Boolean> answer) {
+    if (answer.isPending()) {
+      Id step = nextStep(story);
+      var edit = new Edit.SignOff(step.author(), step.number(), null, statement);
+      story.addOwn(edit);
+      awaitSaved(story, edit, answer);
+    }
+  }
+
+  /// A read's probes reach the homes after the edit does, so the read quorum is usually met just as
+  /// the edit is saved.
+  private void awaitSaved(HostedStory story, Edit edit, PendingAnswer<Boolean> answer) {
+    if (isSaved(story, edit)) {
+      answer.give(true);
+    } else if (!story.isDropped()) {
+      answer.awaitReadQuorum(story, () -> onReadQuorum(story, edit, answer));
+    }
+  }
+
+  private void onReadQuorum(HostedStory story, Edit edit, PendingAnswer<Boolean> answer) {
+    if (isSaved(story, edit)) {
+      answer.give(true);
+    } else {
+      context.clock().schedule(LOOK_AGAIN_MILLIS, () -> awaitSaved(story, edit, answer));
     }
   }
 

@@ -3,7 +3,6 @@ package org.quillhouse.sync.node;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.cluster.ShardTable;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -14,41 +13,7 @@ import org.quillhouse.sync.node.story.StoryCache;
 /// Answers one-off reads of a story, such as those over HTTP, each exactly once and within 2.5 s.
 /// At most 10,000 may wait. For the node's thread.
 final class StoryReads {
-  private static final int TIMEOUT_MILLIS = 2_500;
   private static final int MAX_WAITING = 10_000;
-
-  private final class Read<T> {
-    private @Nullable Consumer<ReadResult<T>> asker;
-    private Runnable withdraw = () -> {};
-
-    Read(Consumer<ReadResult<T>> asker) {
-      this.asker = asker;
-      waiting++;
-      // On the clock that goes on after a failure, so that an answer always comes.
-      context.realClock().schedule(TIMEOUT_MILLIS, () -> answer(new ReadResult.NotNow<>()));
-    }
-
-    void answer(ReadResult<T> result) {
-      if (asker != null) {
-        Consumer<ReadResult<T>> once = asker;
-        asker = null;
-        waiting--;
-        withdraw.run();
-        withdraw = () -> {};
-        once.accept(result);
-      }
-    }
-
-    void answer(boolean exists, T content) {
-      answer(exists ? new ReadResult.Found<>(content) : new ReadResult.NoSuchStory<>());
-    }
-
-    void awaitReadQuorum(HostedStory story, Function<HostedStory, T> part) {
-      if (asker != null) {
-        withdraw = story.whenCurrent(() -> answer(story.saved().weight() > 0, part.apply(story)));
-      }
-    }
-  }
 
   private final NodeContext context;
   private final StoryCache stories;
@@ -64,8 +29,13 @@ final class StoryReads {
   /// Gives `part` of a story once it has all that was saved before.
   <T> void saved(String id, Function<HostedStory, T> part, Consumer<ReadResult<T>> asker) {
     if (admits(asker)) {
-      var read = new Read<>(asker);
-      stories.with(id, () -> read.asker != null, story -> read.awaitReadQuorum(story, part));
+      var read = begin(asker);
+      stories.with(
+          id,
+          read::isPending,
+          story ->
+              read.awaitReadQuorum(
+                  story, () -> read.give(resultOf(story.saved().weight() > 0, part.apply(story)))));
     }
   }
 
@@ -73,17 +43,34 @@ final class StoryReads {
     if (!admits(asker)) {
       return;
     }
-    var read = new Read<>(asker);
+    var read = begin(asker);
     HostedStory story = stories.find(id);
     if (story != null) {
       boolean exists = story.saved().weight() > 0 || story.hasUnsaved();
-      read.answer(exists, story.allBatches());
+      read.give(resultOf(exists, story.allBatches()));
     } else if (shards.get(Shards.of(id)).isStored()) {
       context.read(
-          DiskLayout.storyPrefix(id), DiskLayout::batches, all -> read.answer(!all.isEmpty(), all));
+          DiskLayout.storyPrefix(id),
+          DiskLayout::batches,
+          all -> read.give(resultOf(!all.isEmpty(), all)));
     } else {
-      read.answer(new ReadResult.NoSuchStory<>());
+      read.give(new ReadResult.NoSuchStory<>());
     }
+  }
+
+  private <T> PendingAnswer<ReadResult<T>> begin(Consumer<ReadResult<T>> asker) {
+    waiting++;
+    return new PendingAnswer<>(
+        context,
+        result -> {
+          waiting--;
+          asker.accept(result);
+        },
+        new ReadResult.NotNow<>());
+  }
+
+  private static <T> ReadResult<T> resultOf(boolean exists, T content) {
+    return exists ? new ReadResult.Found<>(content) : new ReadResult.NoSuchStory<>();
   }
 
   private <T> boolean admits(Consumer<ReadResult<T>> asker) {
