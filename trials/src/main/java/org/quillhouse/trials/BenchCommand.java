@@ -11,6 +11,7 @@ import org.quillhouse.trials.bench.InterferenceBench;
 import org.quillhouse.trials.bench.OpenBench;
 import org.quillhouse.trials.bench.OverloadBench;
 import org.quillhouse.trials.bench.ReconnectBench;
+import org.quillhouse.trials.bench.SaturationBench;
 import org.quillhouse.trials.bench.SearchBench;
 import org.quillhouse.trials.bench.SlowLinkBench;
 import org.quillhouse.trials.bench.text.TextBench;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Command;
       SlowLinkBench.class,
       ElectionNightBench.class,
       CapacityBench.class,
+      SaturationBench.class,
       AgedClusterBench.class,
       SearchBench.class,
       InterferenceBench.class,

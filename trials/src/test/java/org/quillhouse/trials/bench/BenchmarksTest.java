@@ -78,7 +78,7 @@ final class BenchmarksTest {
   @Test
   void aKeyIsTimedFromWhenItWasDueToTheLastWatcherInAnyPart() {
     var ana = new RunRecording.Writer("hot", "ana");
-    var typed = new RunRecording.Typed(ana, true, at(1_000), at(1_400), at(1_500));
+    var typed = new RunRecording.Typed(ana, true, at(1_000), at(1_400), at(1_500), new long[0]);
     var near =
         new RunRecording(
             List.of(typed), List.of(new RunRecording.Seen(ana, at(1_600))), List.of(), 0, 0, 0, 0);

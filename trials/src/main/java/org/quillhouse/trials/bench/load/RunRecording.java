@@ -18,7 +18,9 @@ public record RunRecording(
   /// One laptop in one story.
   public record Writer(String story, String user) {}
 
-  public record Typed(Writer writer, boolean hot, long[] due, long[] pressed, long[] saved) {}
+  /// @param refusals when the laptop was refused, with an entry for each time
+  public record Typed(
+      Writer writer, boolean hot, long[] due, long[] pressed, long[] saved, long[] refusals) {}
 
   public record Seen(Writer writer, long[] last) {
     Seen later(Seen other) {
