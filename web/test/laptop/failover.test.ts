@@ -85,6 +85,29 @@ test.each([
   expect(fixture.dialled).toHaveLength(dials);
 });
 
+test.each([
+  { node: "does not answer a ping is left", pongId: 0, dials: 2 },
+  { node: "answers a ping is kept", pongId: 2, dials: 1 },
+])("when a busy stream stops, a node that $node", async ({ pongId, dials }) => {
+  const [pong, live, edits] = [3, 6, 7];
+  const fixture = new LaptopFixture();
+  await (await fixture.tab(new Machine(undefined, "a1"))).open("budget");
+  const first = fixture.last;
+  first.welcome();
+  first.say(pong, 1);
+  first.say(live, 1, 0);
+  for (let batches = 0; batches < 200; batches++) {
+    fixture.pass(5);
+    first.say(edits, 1, ...new ByteWriter().writeBytes(encodeBatch([])).toBytes());
+  }
+
+  fixture.pass(30);
+  first.say(pong, pongId);
+  fixture.pass(30);
+
+  expect(fixture.dialled).toHaveLength(dials);
+});
+
 test("when a cut heals, only the first of a tab's dials goes on to a handshake", async () => {
   const fixture = new LaptopFixture();
   await fixture.tab(new Machine(undefined, "a1"));

@@ -9,6 +9,8 @@ import org.quillhouse.sync.laptop.LaptopFixture.Call;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
 
 /// When a laptop leaves its node, and where it goes. The story's homes are a2, b2 and c2.
 class LaptopFailsOverTest {
@@ -135,6 +137,37 @@ class LaptopFailsOverTest {
     assertThat(fixture.calls).hasSize(1);
     fixture.pass(1);
     assertThat(fixture.calls.getLast().node).doesNotStartWith("a");
+  }
+
+  @Test
+  void aWatcherOfAQuietStoryMovesToAHome() {
+    first.laptop.onClosed();
+    fixture.pass(100);
+
+    assertThat(fixture.calls.getLast().node).isIn("b2", "c2");
+  }
+
+  @Test
+  void aWatcherOfABusyStoryLeavesASilentNodeAfterFiftyMilliseconds() {
+    hearABusyStream();
+
+    fixture.pass(49);
+    assertThat(fixture.calls).hasSize(1);
+    fixture.pass(1);
+    assertThat(fixture.calls.getLast().node).doesNotStartWith("a");
+  }
+
+  @Test
+  void whenTheTypingStopsAWatcherAsksOnceAndStays() {
+    hearABusyStream();
+    int heard = first.heard.size();
+
+    fixture.pass(30);
+    answerThePing();
+    hearHeartbeats(5, () -> {});
+
+    assertThat(first.heard).hasSize(heard + 1);
+    assertThat(fixture.calls).hasSize(1);
   }
 
   @Test
@@ -291,6 +324,14 @@ class LaptopFailsOverTest {
       first.acknowledge();
     }
     answerThePing();
+  }
+
+  private void hearABusyStream() {
+    answerThePing();
+    for (int batches = 0; batches < 200; batches++) {
+      fixture.pass(5);
+      first.say(new Reply.Edits(1, Batch.encode(List.of(), new AuthorTable())));
+    }
   }
 
   private void answerThePing() {
