@@ -2,6 +2,7 @@ package org.quillhouse.trials.bench;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.harness.Barrier;
 import org.quillhouse.trials.bench.harness.BenchFailure;
 import org.quillhouse.trials.bench.harness.ClusterBenchmark;
@@ -9,6 +10,7 @@ import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.Testbed;
 import org.quillhouse.trials.bench.load.OutageRun;
 import org.quillhouse.trials.bench.load.OutageRun.Fault;
+import org.quillhouse.trials.cluster.LoadBalancer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,28 +19,57 @@ import picocli.CommandLine.Option;
     name = "failover",
     description = {
       "desk, while the busiest node fails and returns, and then a whole rack does (60 s).",
-      "With --dir it types for --seconds, and the faults are yours to cause once it says",
-      "\"measuring\". Bring every node back before the end."
+      "With --dir, run each node under trials/outages, which causes the faults."
     })
 public final class FailoverBench extends ClusterBenchmark {
   @Option(
       names = "--fault",
       split = ",",
-      description =
-          "kill, pause or both (the default). With --dir, the one that you will cause, which"
-              + " picks the target: also power, disk or partition.")
+      description = "kill, pause or both (the default). With --dir also cut, power, disk and loss.")
   List<Fault> faults = List.of(Fault.KILL, Fault.PAUSE);
+
+  @Option(
+      names = "--balancer",
+      arity = "0..1",
+      paramLabel = "URL",
+      description = "Laptops dial only the load balancer at URL, or one that is started here.")
+  @Nullable String balancer;
+
+  @Option(
+      names = "--begin-at",
+      paramLabel = "EPOCH_SECOND",
+      description = "With --dir: when the first fault's measuring begins.")
+  @Nullable Long beginAt;
+
+  @Option(
+      names = "--every",
+      paramLabel = "SECONDS",
+      description = "With --dir: the time from one fault's beginning to the next (default: 90).")
+  int everySeconds = 90;
+
+  private long faultsRun;
 
   @Override
   public List<Measurements> runAll(Barrier barrier) throws IOException {
-    if (options.dir == null ? !faults.stream().allMatch(Fault::isLocal) : faults.size() != 1) {
-      throw new BenchFailure("--fault is kill or pause, or with --dir any one fault");
+    if (options.dir == null ? !faults.stream().allMatch(Fault::isLocal) : beginAt == null) {
+      throw new BenchFailure("--fault is kill or pause, or any fault with --dir and --begin-at");
     }
-    return super.runAll(barrier);
+    return onCluster(
+        barrier,
+        options.nodes(),
+        testbed -> {
+          try (var own = "".equals(balancer) ? new LoadBalancer(testbed.cluster()) : null) {
+            testbed.useBalancer(own == null ? balancer : own.asNode().url());
+            return repeat(testbed);
+          }
+        });
   }
 
   @Override
   public void run(Testbed testbed, Measurements measurements) {
-    faults.forEach(fault -> new OutageRun(testbed, fault).run(measurements, null));
+    for (Fault fault : faults) {
+      Long at = beginAt == null ? null : Long.valueOf(beginAt + everySeconds * faultsRun++);
+      new OutageRun(testbed, fault).run(measurements, null, at);
+    }
   }
 }

@@ -3,32 +3,32 @@ package org.quillhouse.trials.bench.load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.harness.BenchFailure;
 import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.ResourceUsage;
 import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.RunLatencies.Latencies;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 
 /// One run of the desk while nodes fail, as `failover` and `aged` make it.
 ///
-/// On its own cluster the busiest node fails and returns, then a rack does, and then a second rack
-/// fails and returns only once the typing has stopped, so that its catching up can be timed. With
-/// `--dir` the operator causes the faults, and all nodes must be back by the end.
+/// First a home of the hot story fails and returns, since those are the busiest nodes. Then another
+/// rack does. That rack fails once more, and returns only when the typing has stopped, so that its
+/// catching up can be timed. On its own cluster the run causes the faults. With `--dir`,
+/// `trials/outages` causes them on each server, by the same timetable.
 public final class OutageRun {
-  /// A kind of failure, with the longest that it may keep any edit from being saved.
+  /// A kind of failure.
   public enum Fault {
-    KILL(250),
-    PAUSE(500),
-    POWER(500),
-    DISK(500),
-    PARTITION(1_000);
-
-    private final double worstSaveMillis;
-
-    Fault(double worstSaveMillis) {
-      this.worstSaveMillis = worstSaveMillis;
-    }
+    KILL,
+    PAUSE,
+    CUT,
+    POWER,
+    DISK,
+    LOSS;
 
     /// Whether a signal can cause it.
     public boolean isLocal() {
@@ -36,126 +36,187 @@ public final class OutageRun {
     }
   }
 
-  private static final int SECONDS = 60;
+  /// How long the typing lasts on the run's own cluster, where a rack is slow to start.
+  private static final int LOCAL_SECONDS = 60;
+
+  /// With `--dir`, the last outage ends this long after the typing. The audit must fit in between.
+  private static final int AUDIT_SECONDS = 8;
+
+  /// A key that was due this long before a failure may still be held up by it.
+  private static final double LEAD_SECONDS = 0.5;
+
+  private static final double CALM_SECONDS = 2;
 
   /// The moments are in seconds of the measured time.
-  record Outage(String what, List<String> nodes, double from, double to) {}
+  record Outage(String what, List<String> nodes, double from, double back) {}
 
   private final Testbed testbed;
   private final Fault fault;
   private final String label;
+  private final int seconds;
+  private final List<Node> victim;
+  private final List<Node> rack;
   private final List<Outage> outages = new ArrayList<>();
 
   public OutageRun(Testbed testbed, Fault fault) {
     this.testbed = testbed;
     this.fault = fault;
     label = fault.name().toLowerCase(Locale.ROOT) + ": ";
+    seconds =
+        testbed.cluster() instanceof LocalCluster ? LOCAL_SECONDS : testbed.options().seconds();
+    List<Node> nodes = testbed.cluster().nodes();
+    List<String> racks = nodes.stream().map(Node::rack).distinct().toList();
+    rack = nodes.stream().filter(node -> node.rack().equals(racks.get(1))).toList();
+    victim = nodes.stream().filter(node -> node.rack().equals(racks.get(2))).limit(1).toList();
   }
 
   /// @param readyMillis the target for a node's start, if there is one
-  public void run(Measurements measurements, @Nullable Double readyMillis) {
-    try (var run = new LoadRun(testbed, LoadShape.desk().scaled(testbed.options().scale()))) {
+  /// @param epochSecond when the measuring must begin, if the servers follow a timetable
+  public void run(
+      Measurements measurements, @Nullable Double readyMillis, @Nullable Long epochSecond) {
+    LoadShape shape = LoadShape.desk().scaled(testbed.options().scale());
+    try (var run = new LoadRun(testbed, shape, victim.getFirst())) {
       run.arrive();
-      RunLatencies latencies;
-      if (testbed.cluster() instanceof LocalCluster cluster) {
-        latencies = withOwnFaults(cluster, run, measurements, readyMillis);
+      if (epochSecond != null) {
+        run.beginAt(epochSecond, seconds);
       } else {
-        run.begin(testbed.options().seconds());
-        measurements.attach(label + "began, epoch ms", System.currentTimeMillis());
-        latencies = run.end();
-        run.answerCheck().checkAll();
+        run.begin(seconds);
       }
-      measurements.atMost(
-          label + "worst save of any edit",
-          "ms",
-          latencies.of(_ -> true).saved().worst(),
-          fault.worstSaveMillis);
-      measurements.atMost(
-          label + "worst wait of any watcher",
-          "ms",
-          latencies.of(_ -> true).seen().worst(),
-          2_000.0);
-      outages.forEach(outage -> add(measurements, outage, latencies));
-      latencies.addLatencies(measurements, label + "hot story, ", true, null);
-      latencies.addLatencies(measurements, label + "other stories, ", false, null);
+      double nodeReadyMillis = failAndReturn(run, "the busiest node", victim, 0.1, 0.25);
+      failAndReturn(run, "a rack", rack, 0.45, 0.6);
+      if (run.second() > 0.85 * seconds) {
+        throw new BenchFailure("a rack took so long to return that it cannot fail again");
+      }
+      run.sleepUntil(0.85 * seconds);
+      run.stopMetering();
+      double againAt = fail(run, "the rack again", rack, 0.9);
+      RunLatencies latencies = run.end();
+      run.answerCheck().checkLaptops();
+      double matchMillis = healAndMatch(run);
+
+      for (int i = 0; i < outages.size(); i++) {
+        double next = i + 1 < outages.size() ? outages.get(i + 1).from() : againAt;
+        add(measurements, outages.get(i), next - LEAD_SECONDS, latencies);
+      }
+      measurements.atMost(label + "all match after a heal, within", "ms", matchMillis, 2_000.0);
+      if (fault == Fault.KILL) {
+        measurements.atMost(
+            label + "a node is ready after its start", "ms", nodeReadyMillis, readyMillis);
+      }
+      measurements.add(
+          label + "laptops that had gone back to the rack",
+          "",
+          latencies.moves(namesOf(rack)::contains, againAt, Double.MAX_VALUE));
+      List<String> byLoad = run.warmUpLoads().stream().map(ResourceUsage.Load::node).toList();
+      measurements.add(
+          label + "the failed node's place by CPU",
+          "",
+          byLoad.indexOf(victim.getFirst().name()) + 1);
       measurements.add(label + "refusals", "", latencies.refusals());
       latencies.addCosts(measurements, label, null);
       measurements.attach(label + "outages", outages);
     }
   }
 
-  private RunLatencies withOwnFaults(
-      LocalCluster cluster, LoadRun run, Measurements measurements, @Nullable Double readyMillis) {
-    run.begin(SECONDS);
-    List<Node> busiest = List.of(cluster.node(run.warmUpLoads().getFirst().node()));
-    fail(cluster, run, "the busiest node", busiest, 3, 22);
-    run.sleepUntil(10);
-    double nodeReadyMillis = bringBack(cluster, busiest);
-    List<Node> rack = rackOf(cluster.nodes().getFirst());
-    fail(cluster, run, "a rack", rack, 22, 55);
-    run.sleepUntil(30);
-    bringBack(cluster, rack);
-    if (run.second() > 50) {
-      throw new BenchFailure(
-          "a rack took over 20 s to return, which leaves no time to fail another");
-    }
-    List<Node> other = rackOf(cluster.nodes().get(1));
-    fail(cluster, run, "another rack", other, 55, Double.MAX_VALUE);
-    RunLatencies latencies = run.end();
-    run.answerCheck().checkLaptops();
-    bringBack(cluster, other);
-    long healedNanos = System.nanoTime();
-    run.answerCheck().checkHomes(other);
-    double matchMillis = (System.nanoTime() - healedNanos) / 1e6;
-    run.answerCheck().checkHomes(cluster.nodes());
-    measurements.atMost(
-        label + "all copies match after a heal, within", "ms", matchMillis, 2_000.0);
-    if (fault == Fault.KILL) {
-      measurements.atMost(
-          label + "a node is ready after its start", "ms", nodeReadyMillis, readyMillis);
-    }
-    return latencies;
+  /// The moments are shares of the measured time. Returns how many milliseconds the nodes took to
+  /// be ready.
+  private double failAndReturn(LoadRun run, String what, List<Node> nodes, double at, double back) {
+    double from = fail(run, what, nodes, at);
+    run.sleepUntil(back * seconds);
+    double returnedAt = run.second();
+    outages.add(new Outage(what, namesOf(nodes), from, returnedAt));
+    bringBack(nodes);
+    return 1000 * (run.second() - returnedAt);
   }
 
-  private void fail(
-      LocalCluster cluster, LoadRun run, String what, List<Node> nodes, double at, double next) {
-    run.sleepUntil(at);
-    List<String> names = nodes.stream().map(Node::name).toList();
-    testbed.say(label + what + " fails " + names);
-    outages.add(new Outage(what, names, run.second(), next));
+  /// Returns the second at which they failed.
+  private double fail(LoadRun run, String what, List<Node> nodes, double at) {
+    run.sleepUntil(at * seconds);
+    testbed.say(label + what + " fails " + namesOf(nodes));
+    if (!(testbed.cluster() instanceof LocalCluster cluster)) {
+      return at * seconds;
+    }
+    double from = run.second();
     if (fault == Fault.KILL) {
       cluster.kill(nodes);
     } else {
       cluster.pause(nodes);
     }
+    return from;
   }
 
-  /// Returns how many milliseconds it took until they were all ready.
-  private double bringBack(LocalCluster cluster, List<Node> nodes) {
+  private void bringBack(List<Node> nodes) {
     testbed.say(label + "bringing back " + nodes.size());
-    long beganNanos = System.nanoTime();
-    if (fault == Fault.KILL) {
-      nodes.forEach(cluster::start);
-    } else {
-      cluster.resume(nodes);
+    if (testbed.cluster() instanceof LocalCluster cluster) {
+      if (fault == Fault.KILL) {
+        nodes.forEach(cluster::start);
+      } else {
+        cluster.resume(nodes);
+      }
     }
-    nodes.forEach(cluster::awaitReady);
-    return (System.nanoTime() - beganNanos) / 1e6;
+    nodes.forEach(testbed.cluster()::awaitReady);
   }
 
-  private void add(Measurements measurements, Outage outage, RunLatencies latencies) {
-    // A key that was due just before the failure may be the one that waits longest.
-    var keys =
-        latencies.of(key -> outage.from() - 1 <= key.second() && key.second() < outage.to() - 1);
+  /// Returns how many milliseconds the rack took to match, from the heal or, if its nodes had to be
+  /// started, from when they were ready.
+  private double healAndMatch(LoadRun run) {
+    if (!(testbed.cluster() instanceof LocalCluster)) {
+      if (run.second() > seconds + AUDIT_SECONDS) {
+        throw new BenchFailure("the rack was back before the audit had ended");
+      }
+      run.sleepUntil(seconds + AUDIT_SECONDS);
+    }
+    double healedAt = run.second();
+    bringBack(rack);
+    if (fault == Fault.KILL || fault == Fault.POWER) {
+      healedAt = run.second();
+    }
+    run.answerCheck().checkHomes(rack);
+    testbed.barrier().awaitOthers();
+    double matchMillis = 1000 * (run.second() - healedAt);
+    run.answerCheck().checkHomes(testbed.cluster().nodes());
+    return matchMillis;
+  }
+
+  private void add(Measurements measurements, Outage outage, double until, RunLatencies latencies) {
     String name = label + outage.what();
-    measurements.add(name + ", worst save", "ms", keys.saved().worst());
-    double liveMillis = latencies.liveAgainMillis(outage.nodes(), outage.from());
-    measurements.atMost(name + ", watchers live again", "ms", liveMillis, 2_000.0);
+    double from = outage.from() - LEAD_SECONDS;
+    for (boolean hotOnly : List.of(true, false)) {
+      Latencies calm = latencies.of(dueIn(hotOnly, from - CALM_SECONDS, from));
+      Latencies down = latencies.of(dueIn(hotOnly, from, outage.back()));
+      Latencies returning = latencies.of(dueIn(hotOnly, outage.back(), until));
+      String where = hotOnly ? ", hot story, " : ", any story, ";
+      double target = testbed.isBehindBalancer() ? 1_000 : hotOnly ? 100 : 250;
+      for (boolean seen : List.of(false, true)) {
+        ToDoubleFunction<Latencies> worst = keys -> (seen ? keys.seen() : keys.saved()).worst();
+        String what = where + (seen ? "seen" : "saved");
+        double calmMillis = worst.applyAsDouble(calm);
+        measurements.add(name + what + " in calm", "ms", calmMillis);
+        measurements.atMost(
+            name + " fails" + what + " above calm",
+            "ms",
+            Math.max(0, worst.applyAsDouble(down) - calmMillis),
+            target);
+        measurements.atMost(
+            name + " returns" + what + " above calm",
+            "ms",
+            Math.max(0, worst.applyAsDouble(returning) - calmMillis),
+            target);
+      }
+    }
+    Predicate<String> failed = outage.nodes()::contains;
+    measurements.add(name + ", moves off it", "", latencies.moves(failed, from, outage.back()));
+    measurements.add(
+        name + ", other moves meanwhile",
+        "",
+        latencies.moves(failed.negate(), from, outage.back()));
   }
 
-  private List<Node> rackOf(Node member) {
-    return testbed.cluster().nodes().stream()
-        .filter(node -> node.rack().equals(member.rack()))
-        .toList();
+  private static Predicate<RunLatencies.Key> dueIn(boolean hotOnly, double from, double to) {
+    return key -> (key.hot() || !hotOnly) && from <= key.second() && key.second() < to;
+  }
+
+  private static List<String> namesOf(List<Node> nodes) {
+    return nodes.stream().map(Node::name).toList();
   }
 }

@@ -32,6 +32,6 @@ public record RunRecording(
     }
   }
 
-  /// A laptop that had been on `node` since `cameAt` lost it, and was live again at `liveAt`.
-  public record Move(String node, long cameAt, long liveAt) {}
+  /// A laptop that left `node` was live again at `liveAt`.
+  public record Move(String node, long liveAt) {}
 }
