@@ -2,8 +2,11 @@ package org.quillhouse.trials.bench;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.harness.Barrier;
 import org.quillhouse.trials.bench.harness.ClusterBenchmark;
 import org.quillhouse.trials.bench.harness.Measurements;
@@ -15,23 +18,41 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /// `quillhouse bench capacity`. It doubles the laptops until a run misses the target, and then
-/// bisects three times. Nodes that share a machine share its cores, so only separate machines can
-/// show what more nodes hold.
+/// bisects. Each laptop has the same work at every size. Nodes that share a machine share its
+/// cores, so only separate machines can show what more nodes hold.
 @Command(
     name = "capacity",
     description = "The most laptops that are held at a seen p99 of 100 ms, by the number of nodes.")
 public final class CapacityBench extends ClusterBenchmark {
-  private static final double SEEN_P99_MILLIS = 100;
-  private static final int HALVINGS = 3;
+  /// A cluster of `to` nodes should hold `times` as many laptops as one of `from`.
+  public record Growth(int from, int to, double times) {}
 
-  /// Twice what one core of Hocuspocus holds under the same load.
-  private static final double LAPTOPS_A_CORE = 2_500;
+  public static final List<Growth> GROWTH = List.of(new Growth(3, 30, 8), new Growth(30, 90, 2.5));
+
+  private static final double SEEN_P99_MILLIS = 100;
 
   enum Load {
-    DESK,
-    /// Every laptop types 3 keys a second, 2.1 of them to a small story, as Hocuspocus was
-    /// measured.
-    YARDSTICK
+    /// Hocuspocus's: every laptop types 3 keys a second, 2.1 of them to a small story.
+    YARDSTICK(250),
+    /// Whole desks, since part of one has a smaller hot story and so less work for each laptop.
+    DESK(LoadShape.desk().laptops());
+
+    private final int step;
+
+    Load(int step) {
+      this.step = step;
+    }
+
+    LoadShape of(int laptops) {
+      return switch (this) {
+        case YARDSTICK -> LoadShape.rivalsDesk(laptops);
+        case DESK -> LoadShape.desks(laptops / step);
+      };
+    }
+
+    int roundDown(int laptops) {
+      return laptops / step * step;
+    }
   }
 
   /// One run of the search. `held` says whether it met the target.
@@ -43,16 +64,25 @@ public final class CapacityBench extends ClusterBenchmark {
       description = "The clusters to start, one after another (default: 3,9,30). Not with --dir.")
   List<Integer> sizes = List.of(3, 9, 30);
 
-  @Option(names = "--load", description = "desk (the default) or yardstick.")
-  Load load = Load.DESK;
+  @Option(names = "--load", description = "yardstick (Hocuspocus's, the default) or desk.")
+  Load load = Load.YARDSTICK;
 
-  @Option(names = "--from", description = "The laptops to begin with (default: 1,050).")
-  int from = 1_050;
+  @Option(names = "--from", description = "The laptops to begin with (default: 1,250).")
+  int from = 1_250;
 
   @Option(
       names = "--most",
       description = "The most that one part can run, for its files and heap (default: 4,200).")
   int most = 4_200;
+
+  @Option(names = "--halvings", description = "How often to bisect after a miss (default: 3).")
+  int halvings = 3;
+
+  @Option(
+      names = "--rival",
+      paramLabel = "LAPTOPS",
+      description = "Hocuspocus's laptops for each busy core here. The target is twice that.")
+  @Nullable Double rivalLaptops;
 
   @Override
   public List<Measurements> runAll(Barrier barrier) throws IOException {
@@ -66,71 +96,80 @@ public final class CapacityBench extends ClusterBenchmark {
             return true;
           });
     }
-    for (Measurements run : runs) {
-      var held = run.all().stream().filter(figure -> figure.unit().equals("laptops")).toList();
-      if (held.size() > 1 && held.getFirst().value() > 0) {
-        boolean asTargeted = load == Load.DESK && sizes.getFirst() == 3 && sizes.getLast() == 30;
-        run.atLeast(
-            "%d nodes against %d".formatted(sizes.getLast(), sizes.getFirst()),
-            "times",
-            held.getLast().value() / held.getFirst().value(),
-            asTargeted ? Double.valueOf(8) : null);
-      }
-    }
+    runs.forEach(CapacityBench::addGrowth);
     return runs;
   }
 
   @Override
   public void run(Testbed testbed, Measurements measurements) {
     var attempts = new ArrayList<Attempt>();
-    int limit = most * testbed.barrier().parts();
+    int limit = load.roundDown(most * testbed.barrier().parts());
     var best = new Attempt(0, 0, 0, 0, true);
     int missed = 0;
-    for (int halvings = 0; halvings < HALVINGS && best.laptops() < limit; ) {
-      int laptops = Math.min(limit, Math.max(from, 2 * best.laptops()));
-      if (missed > 0) {
-        laptops = (best.laptops() + missed) / 2;
-        halvings++;
-      }
+    int laptops = Math.min(limit, Math.max(load.step, load.roundDown(from)));
+    for (int halved = 0; laptops > best.laptops() && halved <= halvings; ) {
       attempts.add(attempt(testbed, laptops));
       if (attempts.getLast().held()) {
         best = attempts.getLast();
       } else {
         missed = laptops;
       }
+      if (missed == 0) {
+        laptops = Math.min(limit, 2 * laptops);
+      } else {
+        laptops = load.roundDown((best.laptops() + missed) / 2);
+        halved++;
+      }
     }
-    String label = testbed.cluster().nodes().size() + " nodes: ";
-    measurements.atLeast(label + "held", "laptops", best.laptops(), null);
+    int nodes = testbed.cluster().nodes().size();
+    String label = nodes + " nodes: ";
+    measurements.atLeast(heldBy(nodes), "laptops", best.laptops(), null);
     measurements.add(
         label + "the search ended at --most, not at a miss", "1 = yes", missed == 0 ? 1 : 0);
     measurements.add(label + "seen p99 there", "ms", best.seenP99());
     measurements.add(
-        label + "generator's lateness p99 at the last try", "ms", attempts.getLast().lateP99());
+        label + "generator's lateness p99 at the last try",
+        "ms",
+        attempts.isEmpty() ? 0 : attempts.getLast().lateP99());
     measurements.atLeast(
         label + "laptops for each busy server core",
         "",
         best.serverCores() == 0 ? 0 : best.laptops() / best.serverCores(),
-        load == Load.YARDSTICK ? Double.valueOf(LAPTOPS_A_CORE) : null);
+        rivalLaptops == null ? null : 2 * rivalLaptops);
     measurements.attach(label + "attempts", attempts);
   }
 
+  /// The name of the figure that says how many laptops so many nodes held.
+  public static String heldBy(int nodes) {
+    return nodes + " nodes: held";
+  }
+
   private Attempt attempt(Testbed testbed, int laptops) {
-    LoadShape shape =
-        switch (load) {
-          case DESK -> LoadShape.desks((double) laptops / LoadShape.desk().laptops());
-          case YARDSTICK ->
-              new LoadShape(
-                  new LoadShape.Hot(0, 0, 0, 0, false),
-                  new LoadShape.Ordinary((int) Math.ceil(laptops / 2.1), laptops, 3, 0, false));
-        };
-    RunLatencies latencies = LoadRun.run(testbed, shape);
+    RunLatencies latencies = LoadRun.run(testbed, load.of(laptops));
     double p99 =
         Math.max(
             latencies.of(RunLatencies.Key::hot).seen().p99(),
             latencies.of(k -> !k.hot()).seen().p99());
-    boolean held = testbed.barrier().agree(p99 <= SEEN_P99_MILLIS ? 1 : 0) == 1;
-    testbed.say("%,d laptops: %s".formatted(laptops, held ? "held" : "not held"));
+    // A node that is too busy to report its CPU would make the cluster look cheaper.
+    boolean allRead = latencies.nodesRead() == testbed.cluster().nodes().size();
+    boolean held = testbed.barrier().agree(p99 <= SEEN_P99_MILLIS && allRead ? 1 : 0) == 1;
+    testbed.say(
+        "%,d laptops: %s (seen p99 %.0f ms, %.2f cores)"
+            .formatted(laptops, held ? "held" : "not held", p99, latencies.serverCores()));
     return new Attempt(
         laptops, p99, latencies.of(_ -> true).late().p99(), latencies.serverCores(), held);
+  }
+
+  private static void addGrowth(Measurements run) {
+    Map<String, Double> values = new HashMap<>();
+    run.all().forEach(figure -> values.put(figure.name(), figure.value()));
+    for (Growth growth : GROWTH) {
+      double small = values.getOrDefault(heldBy(growth.from()), 0.0);
+      Double large = values.get(heldBy(growth.to()));
+      if (small > 0 && large != null) {
+        String name = "%d nodes against %d".formatted(growth.to(), growth.from());
+        run.atLeast(name, "times", large / small, growth.times());
+      }
+    }
   }
 }

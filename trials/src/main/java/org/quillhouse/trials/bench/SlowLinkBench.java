@@ -142,6 +142,7 @@ public final class SlowLinkBench extends ClusterBenchmark {
     measurements.add("saved p50", "ms", saved.median());
     measurements.add("saved p99", "ms", saved.p99());
     measurements.add("saved worst", "ms", saved.worst());
-    measurements.add("connections made anew, for 2 drops", "", recording.moves().size());
+    measurements.atMost(
+        "connections made anew, for 2 drops", "", recording.moves().size(), (double) MINUTES);
   }
 }

@@ -56,7 +56,11 @@ public class ClusterDirectory implements AutoCloseable {
     this.dir = dir.toAbsolutePath();
     JsonNode description = describe(this.dir);
     nodes = nodesOf(description);
-    ca = description.path("ca").isString() ? Path.of(description.get("ca").asString()) : null;
+    // The folder may have been copied from another machine, where it had another path.
+    ca =
+        description.path("ca").isString()
+            ? this.dir.resolve(Path.of(description.get("ca").asString()).getFileName())
+            : null;
     http = NodeClient.builder(ca).connectTimeout(HTTP_TIMEOUT).build();
     issuer = new Tokens(new ClusterFolder(this.dir).secret(), InstantSource.system());
     adminToken = token("trials", "admin");

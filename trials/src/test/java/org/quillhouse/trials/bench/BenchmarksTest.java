@@ -18,7 +18,10 @@ import org.quillhouse.trials.bench.harness.BenchOptions;
 import org.quillhouse.trials.bench.harness.BenchReport;
 import org.quillhouse.trials.bench.harness.BoundedWaits;
 import org.quillhouse.trials.bench.harness.HardwareBaseline;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.ResourceUsage;
 import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.RivalSeating;
 import org.quillhouse.trials.bench.load.RunLatencies;
 import org.quillhouse.trials.bench.load.RunRecording;
 import org.quillhouse.trials.cluster.Launcher;
@@ -40,7 +43,7 @@ final class BenchmarksTest {
   void twoPartsOfASmallDeskGiveOneReport(@TempDir Path scratch) {
     try (var ports = PortBlock.claim()) {
       String line =
-          "bench desk --scale 0.01 --runs 1 --seconds 3 --warm-up 1 --json"
+          "bench desk --scale 0.01 --runs 1 --seconds 3 --warm-up 1 --path-seconds 1 --json"
               + " --dir %s --scratch %s --meet 127.0.0.1:%d --part "
                   .formatted(cluster.dir(), scratch, ports.first());
 
@@ -50,6 +53,7 @@ final class BenchmarksTest {
 
       BenchReport report = JsonMapper.shared().readValue(printed.getFirst(), BenchReport.class);
       assertThat(printed.getLast()).isEmpty();
+      assertThat(report.setup().paths()).isNotNull();
       assertThat(report.fullSize()).isFalse();
       assertThat(report.figures())
           .anyMatch(row -> row.name().equals("hot story: seen p99") && row.median() > 0);
@@ -93,6 +97,42 @@ final class BenchmarksTest {
     assertThat(
             List.of(latencies.late().worst(), latencies.saved().worst(), latencies.seen().worst()))
         .containsExactly(0.4, 0.5, 0.9);
+  }
+
+  @Test
+  void aNodeThatMissedTheFirstReadingIsNotChargedForItsWholeLife() {
+    var first = cluster.nodes().getFirst();
+    var late = cluster.nodes().getLast();
+    long tenSeconds = 10_000_000_000L;
+    var before = new ResourceUsage(List.of(new ResourceUsage.OfNode(first, 0, 30, 200)));
+    var after =
+        new ResourceUsage(
+            List.of(
+                new ResourceUsage.OfNode(first, tenSeconds, 35, 200),
+                new ResourceUsage.OfNode(late, tenSeconds, 38, 200)));
+
+    assertThat(after.since(before)).containsExactly(new ResourceUsage.Load(first.name(), 0.5, 200));
+  }
+
+  @Test
+  void theRivalsLoadGivesALaptopTheSameDeliveriesAtAnySize() {
+    for (int times : List.of(1, 4, 40)) {
+      List<Integer> audiences = RivalSeating.audiences(1_250 * times);
+
+      assertThat(audiences.stream().mapToInt(size -> size).sum()).isEqualTo(1_250 * times);
+      // What `npm run desk 1250` prints as deliveriesPerS.
+      assertThat(audiences.stream().mapToInt(size -> 3 * size * (size - 1)).sum())
+          .isEqualTo(18_108 * times);
+    }
+  }
+
+  @Test
+  void eachRunIsHeldToItsOwnTarget() {
+    var quiet = new Measurements.Figure("seen p99", "ms", 21, false, 20.0);
+    var noisy = new Measurements.Figure("seen p99", "ms", 30, false, 33.0);
+
+    assertThat(BenchReport.Row.of(List.of(quiet, noisy, noisy)).verdict())
+        .isEqualTo("MISSED in the worst run");
   }
 
   private static long[] at(long micros) {

@@ -62,6 +62,22 @@ public final class BenchOptions {
       description = "Where part 1 listens for the others, which send it their measurements.")
   @Nullable String meet;
 
+  @Option(
+      names = "--path-seconds",
+      description = "How long several parts first test the network with bare sockets (default: 5).")
+  int pathSeconds = 5;
+
+  @Option(
+      names = "--machines",
+      paramLabel = "TEXT",
+      description = "For the report: what the nodes and the laptops run on.")
+  @Nullable String machines;
+
+  @Option(
+      names = "--commit",
+      description = "For the report: the commit that is measured (default: this checkout's).")
+  @Nullable String commit;
+
   public long seed() {
     return seed;
   }

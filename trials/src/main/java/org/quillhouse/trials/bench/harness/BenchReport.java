@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.harness.Measurements.Figure;
 
@@ -16,6 +18,7 @@ import org.quillhouse.trials.bench.harness.Measurements.Figure;
 /// @param details what each run attached
 public record BenchReport(
     String benchmark,
+    Setup setup,
     long seed,
     int nodes,
     double scale,
@@ -26,18 +29,59 @@ public record BenchReport(
     List<Map<String, Object>> details) {
   private static final String LAYOUT = "%-52s %7s %9s %9s %9s  %s";
 
-  /// With an even number of runs, `median` is the worse of the middle two.
+  /// One figure over all the runs. With an even number of them, `median` is the worse of the middle
+  /// two.
+  ///
+  /// @param target the median of `targets`
+  /// @param targets each run's own, since some follow that run's floor; empty if there is none
   public record Row(
       String name,
       String unit,
+      boolean moreIsBetter,
       double median,
       double worst,
       @Nullable Double target,
       String verdict,
-      List<Double> runs) {}
+      List<Double> runs,
+      List<Double> targets) {
+    public static Row of(List<Figure> runs) {
+      Figure first = runs.getFirst();
+      Comparator<Double> bestFirst =
+          first.moreIsBetter() ? Comparator.reverseOrder() : Comparator.naturalOrder();
+      List<Double> values = runs.stream().map(Figure::value).toList();
+      List<Double> sorted = values.stream().sorted(bestFirst).toList();
+      List<Double> targets = runs.stream().flatMap(run -> Stream.ofNullable(run.target())).toList();
+      long misses = runs.stream().filter(Figure::isMissed).count();
+      String verdict =
+          2 * misses >= runs.size() ? "MISSED" : misses > 0 ? "MISSED in the worst run" : "met";
+      return new Row(
+          first.name(),
+          first.unit(),
+          first.moreIsBetter(),
+          sorted.get(sorted.size() / 2),
+          sorted.getLast(),
+          targets.stream().sorted().skip(targets.size() / 2).findFirst().orElse(null),
+          targets.isEmpty() ? "" : verdict,
+          values,
+          targets.size() == runs.size() ? targets : List.of());
+    }
+
+    /// The runs again, so that the rows of several reports can be joined.
+    public List<Figure> toFigures() {
+      return IntStream.range(0, runs.size())
+          .mapToObj(i ->
+              new Figure(
+                  name,
+                  unit,
+                  runs.get(i),
+                  moreIsBetter,
+                  targets.isEmpty() ? target : targets.get(i)))
+          .toList();
+    }
+  }
 
   static BenchReport of(
-      String benchmark, BenchOptions options, int nodes, List<Measurements> runs) {
+      String benchmark, Setup setup, BenchOptions options, int nodes, List<Measurements> runs) {
     var byName = new LinkedHashMap<String, List<Figure>>();
     for (Measurements run : runs) {
       run.all().forEach(f -> byName.computeIfAbsent(f.name(), _ -> new ArrayList<>()).add(f));
@@ -45,13 +89,14 @@ public record BenchReport(
     var system = ManagementFactory.getOperatingSystemMXBean();
     return new BenchReport(
         benchmark,
+        setup,
         options.seed(),
         nodes,
         options.scale(),
         options.scale() == 1 && nodes == BenchOptions.FULL_NODES,
         system.getAvailableProcessors(),
         system.getSystemLoadAverage(),
-        byName.values().stream().map(BenchReport::row).toList(),
+        byName.values().stream().map(Row::of).toList(),
         runs.stream().map(Measurements::details).toList());
   }
 
@@ -68,6 +113,9 @@ public record BenchReport(
             details.size(),
             processors,
             loadAverage));
+    lines.add(
+        "Commit %s, TLS %s; machines: %s."
+            .formatted(setup.commit(), setup.tls() ? "on" : "off", setup.machines()));
     lines.add(checked);
     if (!fullSize) {
       lines.add("This is not the full size, for which the targets are set.");
@@ -89,25 +137,8 @@ public record BenchReport(
     return String.join("\n", lines);
   }
 
-  private static Row row(List<Figure> runs) {
-    Figure first = runs.getFirst();
-    Comparator<Double> bestFirst =
-        first.moreIsBetter() ? Comparator.reverseOrder() : Comparator.naturalOrder();
-    List<Double> values = runs.stream().map(Figure::value).toList();
-    List<Double> sorted = values.stream().sorted(bestFirst).toList();
-    double median = sorted.get(sorted.size() / 2);
-    Double target = first.target();
-    String verdict = "";
-    if (target != null) {
-      verdict =
-          bestFirst.compare(median, target) > 0
-              ? "MISSED"
-              : bestFirst.compare(sorted.getLast(), target) > 0 ? "MISSED in the worst run" : "met";
-    }
-    return new Row(first.name(), first.unit(), median, sorted.getLast(), target, verdict, values);
-  }
-
-  private static String number(@Nullable Double value) {
+  /// A figure to as many digits as its runs agree on, or nothing for null.
+  public static String number(@Nullable Double value) {
     if (value == null) {
       return "";
     }

@@ -3,9 +3,11 @@ package org.quillhouse.trials.bench.harness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -19,6 +21,7 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   private int nodes;
+  private @Nullable Setup setup;
 
   /// Makes one run, of which only the leading part's figures count.
   public abstract void run(Testbed testbed, Measurements measurements);
@@ -47,6 +50,7 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
       throws IOException {
     var testbed = new Testbed(options, barrier, size);
     nodes = testbed.cluster().nodes().size();
+    setup = Setup.of(testbed);
     T result;
     try {
       result = work.apply(testbed);
@@ -69,7 +73,8 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
     try (var barrier = new Barrier(options.part, options.meet)) {
       List<Measurements> runs = runAll(barrier);
       if (barrier.isLeader()) {
-        var report = BenchReport.of(spec.name(), options, nodes, runs);
+        var report =
+            BenchReport.of(spec.name(), Objects.requireNonNull(setup), options, nodes, runs);
         var out = spec.commandLine().getOut();
         out.println(
             options.json

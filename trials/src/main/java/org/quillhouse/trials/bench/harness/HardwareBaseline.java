@@ -44,6 +44,12 @@ public record HardwareBaseline(LatencyHistogram save, LatencyHistogram slowestTr
     return baseline;
   }
 
+  /// A target for a seen p99: `millis`, or on noisy machines `marginMillis` above the slowest round
+  /// trip's p99.
+  public double seenP99Target(double millis, double marginMillis) {
+    return Math.max(millis, slowestTrip.p99() + marginMillis);
+  }
+
   public static CompletableFuture<Samples> measure(Testbed testbed, long fromNanos, int seconds) {
     Path folder = testbed.newFolder();
     int sampleCount = (int) (seconds * 1_000_000_000L / EVERY_NANOS);
@@ -89,7 +95,8 @@ public record HardwareBaseline(LatencyHistogram save, LatencyHistogram slowestTr
     return samples;
   }
 
-  private static long roundTripMicros(String node) {
+  /// One TCP handshake, or 0 if it failed or took over 200 ms.
+  static long roundTripMicros(String node) {
     var url = URI.create(node);
     var address = new InetSocketAddress(url.getHost(), url.getPort());
     try (var socket = new Socket()) {

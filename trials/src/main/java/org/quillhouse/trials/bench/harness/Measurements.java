@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 public final class Measurements {
   /// One number, and the target that it is held to, if any.
   public record Figure(
-      String name, String unit, double value, boolean moreIsBetter, @Nullable Double target) {}
+      String name, String unit, double value, boolean moreIsBetter, @Nullable Double target) {
+    boolean isMissed() {
+      return target != null && (moreIsBetter ? value < target : value > target);
+    }
+  }
 
   private final List<Figure> all = new ArrayList<>();
   private final Map<String, Object> details = new LinkedHashMap<>();

@@ -49,6 +49,7 @@ public final class OfflineReporter implements LaptopListener, StoryWatcher {
     return Objects.requireNonNull(story);
   }
 
+  /// Types `count` keys, each in a new place, so that no two merge into one edit.
   public boolean typeOffline(Testbed testbed, LoadRun of, int count) {
     laptop = testbed.start(user(), number, this).join();
     story = laptop().open(of.hotStory(0), this).join();
@@ -57,7 +58,7 @@ public final class OfflineReporter implements LaptopListener, StoryWatcher {
     keys = count;
     var random = testbed.random(user());
     List<TypedSplice> typed =
-        BigStory.keystrokes(random, new ProseGenerator(random), story().length(), count);
+        BigStory.scatteredKeystrokes(random, new ProseGenerator(random), story().length(), count);
     return CompletableFuture.supplyAsync(() -> type(typed), laptop().thread()).join();
   }
 

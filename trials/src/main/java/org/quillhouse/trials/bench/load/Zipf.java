@@ -3,7 +3,8 @@ package org.quillhouse.trials.bench.load;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
-/// Draws stories by popularity: the n-th is chosen in proportion to 1/n^0.8.
+/// Draws stories by popularity: the n-th is chosen in proportion to 1/n^0.8. The ranks begin again
+/// with each desk's stories, or else more desks would have a larger audience in the first.
 final class Zipf {
   private static final double EXPONENT = 0.8;
 
@@ -11,8 +12,12 @@ final class Zipf {
 
   Zipf(int count) {
     cumulative = new double[count];
-    Arrays.setAll(cumulative, rank -> Math.pow(rank + 1, -EXPONENT));
+    Arrays.setAll(cumulative, story -> weight(story % LoadShape.DESK_STORIES));
     Arrays.parallelPrefix(cumulative, Double::sum);
+  }
+
+  static double weight(int rank) {
+    return Math.pow(rank + 1, -EXPONENT);
   }
 
   int draw(RandomGenerator random) {

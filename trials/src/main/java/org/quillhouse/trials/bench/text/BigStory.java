@@ -68,6 +68,19 @@ public record BigStory(String base, List<TypedSplice> bursts, List<TypedSplice> 
     return keys;
   }
 
+  /// The same, with each key at a random place.
+  public static List<TypedSplice> scatteredKeystrokes(
+      RandomGenerator random, ProseGenerator prose, int startLength, int count) {
+    var keys = new ArrayList<TypedSplice>(count);
+    for (int length = startLength; keys.size() < count; ) {
+      keys.add(
+          length > 0 && random.nextInt(10) == 0
+              ? new TypedSplice(random.nextInt(length--), 1, "", 0)
+              : new TypedSplice(random.nextInt(++length), 0, prose.next(1), 0));
+    }
+    return keys;
+  }
+
   /// The author that stands for a typist. Those of the desk are 0 to 149.
   public static Author author(int typist) {
     return new Author("typist-" + typist, new SplittableRandom(typist).nextLong());

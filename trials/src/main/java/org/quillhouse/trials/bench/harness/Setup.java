@@ -1,0 +1,43 @@
+package org.quillhouse.trials.bench.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.cluster.Launcher;
+
+/// Which code was measured, and on what. No figure means anything without it.
+///
+/// @param commit ends in `-dirty` if the checkout had changes
+/// @param machines the operator's description
+/// @param parts how many processes ran the laptops
+/// @param paths the test of the network before the first run, if there was one
+public record Setup(
+    String commit, String machines, boolean tls, int parts, PathCheck.@Nullable Result paths) {
+  static Setup of(Testbed testbed) {
+    BenchOptions options = testbed.options();
+    int cores = Runtime.getRuntime().availableProcessors();
+    return new Setup(
+        Objects.requireNonNullElseGet(options.commit, Setup::commitOfCheckout),
+        Objects.requireNonNullElse(
+            options.machines,
+            options.dir == null ? "one machine of " + cores + " cores" : "not described"),
+        testbed.cluster().ca() != null,
+        testbed.barrier().parts(),
+        testbed.paths());
+  }
+
+  private static String commitOfCheckout() {
+    var git =
+        new ProcessBuilder("git", "describe", "--always", "--dirty", "--exclude=*")
+            .directory(Launcher.root().toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD);
+    try {
+      String commit = new String(git.start().getInputStream().readAllBytes(), UTF_8).strip();
+      return commit.isEmpty() ? "unknown" : commit;
+    } catch (IOException _) {
+      return "unknown";
+    }
+  }
+}
