@@ -27,7 +27,7 @@ The [words](#words) that the entries share are at the end.
 | --- | --- |
 | [The engine](engine.md) | Edits have no leader, and Helix runs membership. A kill stalled the prototype for 27 ms, and Kafka for 3,400. |
 | [What a node keeps](replication.md) | Saved edits and a small unsaved layer, but no text. Reasoned, not measured. |
-| [One id with two contents](forged-ids.md) | Three votes or two pledges save an edit. It costs 2 to 3 ms, and no lost disk changes saved text. |
+| [One id with two contents](forged-ids.md) | Three votes or two pledges save an edit. No lost disk changes saved text. It costs 2 to 3 ms, and about 10 at p99; a faster design failed in the model. |
 | [The read quorum](read-quorum.md) | A read waits for all that two in-sync homes have on disk, or is refused. |
 | [Anti-entropy](anti-entropy.md) | Homes compare sums of digests every second. On 30 machines, copies matched within 2.6 s of a heal. |
 | [Held edits](held-edits.md) | Early edits wait, up to a bound in bytes; past it the sender is told to retry. |
