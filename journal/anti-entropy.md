@@ -48,7 +48,7 @@ R14).
 | Case | Result | Source |
 | --- | --- | --- |
 | 30 machines, with power cuts and partitions | Copies matched within 2.6 s of every heal | [fault runs](fault-runs.md) |
-| 3 nodes with 100,000 stories each (`bench aged`, one run) | Matched 385 ms after a heal; 2.8 s at a load average of 185 | [performance](../docs/performance.md) |
+| 3 nodes with 100,000 stories each (`bench aged`, one run) | Matched 385 ms after a heal; 2.8 s at a load average of 185 | `docs/performance.md` at efbf1d5 |
 | Refilling a wiped node with 100,000 stories (one run) | 65 s | [memory](memory.md) |
 
 ## What went wrong

@@ -66,4 +66,4 @@ each.
 - Sharding does not spread one hot story. Its three homes take every key, and its readers are spread
   over guests ([fan-out](fan-out.md)).
 - 30 nodes held 6.4 times as many laptops as 3 did, which missed the target of 8
-  ([performance](../docs/performance.md)).
+  (`docs/performance.md` at efbf1d5).

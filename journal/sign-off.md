@@ -122,7 +122,7 @@ node reached 448 MB, and 510 with a flight recording: slow pauses make G1 grow t
 live.
 
 Since a read is [a view of the node's own history](memory.md), the core no longer encodes the
-story's tail for it, and the index builds no tree. [Three runs](../docs/performance.md) have the p99
+story's tail for it, and the index builds no tree. Three runs of `bench beside` have the p99
 within 0.7 ms of a node with nothing else to do, and the worst key beside the index at 5 to 8 ms,
 against 27 to 40. The price is a walk of the whole story at each read: a sign-off and its fetch take
 about a third longer.

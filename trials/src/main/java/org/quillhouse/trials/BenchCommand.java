@@ -15,6 +15,7 @@ import org.quillhouse.trials.bench.SaturationBench;
 import org.quillhouse.trials.bench.SearchBench;
 import org.quillhouse.trials.bench.SlowLinkBench;
 import org.quillhouse.trials.bench.text.TextBench;
+import org.quillhouse.trials.results.PageCommand;
 import picocli.CommandLine.Command;
 
 /// `quillhouse bench NAME`. Every benchmark takes a seed, checks its answers before it reports a
@@ -39,5 +40,6 @@ import picocli.CommandLine.Command;
       InterferenceBench.class,
       OverloadBench.class,
       BrowserBench.class,
+      PageCommand.class,
     })
 final class BenchCommand {}

@@ -81,6 +81,7 @@ class ModulesTest {
           "cli.common",
           "trials",
           "trials.planted",
+          "trials.results",
           "trials.bench",
           "trials.bench.load",
           "trials.bench.fixture",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,6 +55,21 @@ public final class Launcher {
   public static Path root() {
     return Path.of(
         Objects.requireNonNull(System.getProperty("quillhouse.root"), "quillhouse.root is unset"));
+  }
+
+  /// The commit that is checked out, with `-dirty` after it if there are changes.
+  public static String commit() {
+    var git =
+        new ProcessBuilder("git", "describe", "--always", "--dirty", "--exclude=*")
+            .directory(root().toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD);
+    try {
+      String commit =
+          new String(git.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+      return commit.isEmpty() ? "unknown" : commit;
+    } catch (IOException _) {
+      return "unknown";
+    }
   }
 
   /// The JVM options that this process was given through its environment.

@@ -44,6 +44,10 @@ public record BenchReport(
       String verdict,
       List<Double> runs,
       List<Double> targets) {
+    public static final String MET = "met";
+    public static final String MISSED = "MISSED";
+    public static final String MISSED_IN_WORST = "MISSED in the worst run";
+
     public static Row of(List<Figure> runs) {
       Figure first = runs.getFirst();
       Comparator<Double> bestFirst =
@@ -52,8 +56,7 @@ public record BenchReport(
       List<Double> sorted = values.stream().sorted(bestFirst).toList();
       List<Double> targets = runs.stream().flatMap(run -> Stream.ofNullable(run.target())).toList();
       long misses = runs.stream().filter(Figure::isMissed).count();
-      String verdict =
-          2 * misses >= runs.size() ? "MISSED" : misses > 0 ? "MISSED in the worst run" : "met";
+      String verdict = 2 * misses >= runs.size() ? MISSED : misses > 0 ? MISSED_IN_WORST : MET;
       return new Row(
           first.name(),
           first.unit(),

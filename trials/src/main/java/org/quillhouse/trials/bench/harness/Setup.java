@@ -1,8 +1,5 @@
 package org.quillhouse.trials.bench.harness;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.cluster.Launcher;
@@ -19,25 +16,12 @@ public record Setup(
     BenchOptions options = testbed.options();
     int cores = Runtime.getRuntime().availableProcessors();
     return new Setup(
-        Objects.requireNonNullElseGet(options.commit, Setup::commitOfCheckout),
+        Objects.requireNonNullElseGet(options.commit, Launcher::commit),
         Objects.requireNonNullElse(
             options.machines,
             options.dir == null ? "one machine of " + cores + " cores" : "not described"),
         testbed.cluster().ca() != null,
         testbed.barrier().parts(),
         testbed.paths());
-  }
-
-  private static String commitOfCheckout() {
-    var git =
-        new ProcessBuilder("git", "describe", "--always", "--dirty", "--exclude=*")
-            .directory(Launcher.root().toFile())
-            .redirectError(ProcessBuilder.Redirect.DISCARD);
-    try {
-      String commit = new String(git.start().getInputStream().readAllBytes(), UTF_8).strip();
-      return commit.isEmpty() ? "unknown" : commit;
-    } catch (IOException _) {
-      return "unknown";
-    }
   }
 }

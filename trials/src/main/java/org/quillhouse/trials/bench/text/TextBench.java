@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.EditingTrace;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.trials.cluster.Launcher;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -21,7 +22,10 @@ import picocli.CommandLine.Spec;
 public final class TextBench implements Callable<Integer> {
   private static final int MANY = 100_000;
 
-  record Report(long seed, double loadAverage, List<ResultRow> rows, List<String> skipped) {}
+  record Setup(String commit, String machines) {}
+
+  record Report(
+      Setup setup, long seed, double loadAverage, List<ResultRow> rows, List<String> skipped) {}
 
   @Option(
       names = "--traces",
@@ -71,7 +75,9 @@ public final class TextBench implements Callable<Integer> {
     growth();
     double load = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
     if (json) {
-      print(Json.MAPPER.writeValueAsString(new Report(seed, load, rows, skipped)));
+      int cores = Runtime.getRuntime().availableProcessors();
+      var setup = new Setup(Launcher.commit(), "one machine of " + cores + " cores");
+      print(Json.MAPPER.writeValueAsString(new Report(setup, seed, load, rows, skipped)));
     } else {
       skipped.forEach(what -> print("Skipped " + what + "."));
       print("Seed %d, load average %.1f. Every text was checked.".formatted(seed, load));

@@ -1,0 +1,124 @@
+package org.quillhouse.trials.results;
+
+import static org.quillhouse.trials.bench.harness.BenchReport.number;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.quillhouse.trials.bench.CapacityBench;
+import org.quillhouse.trials.bench.harness.BenchReport.Row;
+
+/// The page's tables, in Markdown. A cell holds one figure.
+final class Tables {
+  static final String NOT_MEASURED = "Not measured on the current code.";
+
+  private Tables() {}
+
+  /// How many targets each series met and missed.
+  static String summary(List<Series> all) {
+    var lines = new ArrayList<String>();
+    lines.add("| Benchmark | Runs | Targets met | Missed in the worst run only | Missed |");
+    lines.add("| --- | --: | --: | --: | --: |");
+    for (Series series : all) {
+      var cells =
+          new ArrayList<>(List.of("`" + series.name() + "`", number((double) series.runs())));
+      for (String verdict : List.of(Row.MET, Row.MISSED_IN_WORST, Row.MISSED)) {
+        cells.add(
+            Long.toString(
+                series.rows().stream().filter(row -> row.verdict().equals(verdict)).count()));
+      }
+      lines.add(line(cells));
+    }
+    return all.isEmpty() ? NOT_MEASURED : String.join("\n", lines);
+  }
+
+  /// Every figure that has a target, so that no miss can be left out, and those that are `wanted`.
+  ///
+  /// @param others the same load on other systems, by their titles
+  static String figures(Series ours, Map<String, Series> others, Predicate<String> wanted) {
+    var lines = new ArrayList<String>();
+    lines.add("`%s`: %s.".formatted(ours.name(), caption(ours)));
+    others.forEach((title, other) -> lines.add("%s: %s.".formatted(title, caption(other))));
+    var heads = new ArrayList<>(List.of("Figure", "Unit", "Target", "Median run", "Worst run"));
+    others.keySet().forEach(title -> heads.addAll(List.of(title + ", median", title + ", worst")));
+    heads.add("Verdict");
+    lines.add("");
+    lines.add(line(heads));
+    lines.add("| --- | --- |" + " --: |".repeat(heads.size() - 3) + " --- |");
+    for (Row row : ours.rows()) {
+      if (row.target() != null || wanted.test(row.name())) {
+        lines.add(line(cells(row, others)));
+      }
+    }
+    return String.join("\n", lines);
+  }
+
+  /// What larger clusters held against smaller. The worst is the large cluster's worst run against
+  /// the small one's best.
+  static String growth(List<Series> sizes) {
+    var lines = new ArrayList<String>();
+    lines.add("| Laptops held | Target, times | Median runs | Worst runs | Verdict |");
+    lines.add("| --- | --: | --: | --: | --- |");
+    for (CapacityBench.Growth growth : CapacityBench.GROWTH) {
+      String what = "%d nodes against %d".formatted(growth.to(), growth.from());
+      Optional<Row> small = heldBy(growth.from(), sizes);
+      Optional<Row> large = heldBy(growth.to(), sizes);
+      if (small.isEmpty() || large.isEmpty()) {
+        lines.add(line(List.of(what, number(growth.times()), "", "", "not measured")));
+        continue;
+      }
+      double median = large.get().median() / small.get().median();
+      double worst = large.get().worst() / Collections.max(small.get().runs());
+      String verdict =
+          median < growth.times()
+              ? Row.MISSED
+              : worst < growth.times() ? Row.MISSED_IN_WORST : Row.MET;
+      lines.add(
+          line(
+              List.of(
+                  what,
+                  number(growth.times()),
+                  number(median),
+                  number(worst),
+                  emphasised(verdict))));
+    }
+    return String.join("\n", lines);
+  }
+
+  private static Optional<Row> heldBy(int nodes, List<Series> sizes) {
+    return sizes.stream()
+        .flatMap(series -> series.rowFor(CapacityBench.heldBy(nodes)).stream())
+        .filter(row -> row.median() > 0)
+        .findFirst();
+  }
+
+  private static List<String> cells(Row row, Map<String, Series> others) {
+    var cells = new ArrayList<>(List.of(row.name(), row.unit(), number(row.target())));
+    cells.addAll(List.of(number(row.median()), number(row.worst())));
+    for (Series other : others.values()) {
+      Optional<Row> theirs = other.rowFor(row.name());
+      cells.add(theirs.map(it -> number(it.median())).orElse(""));
+      cells.add(theirs.map(it -> number(it.worst())).orElse(""));
+    }
+    cells.add(emphasised(row.verdict()));
+    return cells;
+  }
+
+  private static String emphasised(String verdict) {
+    return verdict.startsWith(Row.MISSED)
+        ? "**" + verdict.toLowerCase(Locale.ROOT) + "**"
+        : verdict;
+  }
+
+  private static String caption(Series series) {
+    return (series.runs() == 1 ? "one run" : series.runs() + " runs") + " of " + series.setup();
+  }
+
+  private static String line(List<String> cells) {
+    return "| " + String.join(" | ", cells) + " |";
+  }
+}
