@@ -54,7 +54,7 @@ package in them, pinned to two cores, for their first 35 seconds; two runs each:
 Transitions would be paid again with every new session. They are also a second account of what a
 node has, which a rolled-back ZooKeeper makes wrong; and a step that waits for a shard that cannot
 move holds a place in the throttle. What we gave up is Helix's throttle and its external view.
-`ShardMover` has its own throttle, of 32 shards, and `quillhouse status` asks the nodes.
+`ShardMover` has its own throttle, of 1/8 of the shards, and `quillhouse status` asks the nodes.
 
 ### One way to recover
 

@@ -11,6 +11,7 @@ import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.membership.zookeeper.ZooKeeperFolder;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -57,6 +58,13 @@ final class InitCommand implements Runnable {
               + " both other homes of each shard.")
   boolean restoresSnapshots;
 
+  @Option(
+      names = "--shards",
+      paramLabel = "COUNT",
+      description =
+          "Into how many shards the stories are divided, for good: a power of two, and at least three for each node that there will ever be (1024).")
+  int shards = Shards.DEFAULT.count();
+
   @Override
   public void run() {
     check();
@@ -66,6 +74,7 @@ final class InitCommand implements Runnable {
     found(
         folder,
         nodes.stream().map(node -> node.member(secure)).toList(),
+        checkShards(),
         replaceAfter,
         restoresSnapshots);
     System.err.printf(
@@ -80,16 +89,18 @@ final class InitCommand implements Runnable {
   static void found(
       ClusterFolder folder,
       List<Member> founders,
+      Shards shards,
       Duration replaceAfter,
       boolean restoresSnapshots) {
     // The disks are made side by side, and SLF4J complains if it is set up in the middle of that.
     LoggerFactory.getILoggerFactory();
     folder.found(
         founders,
+        shards,
         replaceAfter,
         restoresSnapshots,
         config -> {
-          DataFolder.prepare(config, DiskLayout.firstMarks(config.self().name(), founders));
+          DataFolder.prepare(config, DiskLayout.firstMarks(config.self().name(), shards, founders));
           ZooKeeperFolder.prepare(config);
         });
   }
@@ -112,6 +123,14 @@ final class InitCommand implements Runnable {
           throw wrong(earlier.name() + " and " + node.name() + " must be ten ports apart");
         }
       }
+    }
+  }
+
+  private Shards checkShards() {
+    try {
+      return new Shards(shards);
+    } catch (IllegalArgumentException e) {
+      throw wrong(String.valueOf(e.getMessage()));
     }
   }
 

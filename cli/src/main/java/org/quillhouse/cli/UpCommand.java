@@ -26,6 +26,7 @@ import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -64,7 +65,7 @@ final class UpCommand implements Callable<Integer> {
     if (!folder.isFounded()) {
       wanted.forEach(member -> checkIsFree(NodeAddress.of(member.url())));
       System.err.printf("Making a cluster of %d nodes in %s%n", wanted.size(), folder.path());
-      InitCommand.found(folder, wanted, InitCommand.REPLACE_AFTER, false);
+      InitCommand.found(folder, wanted, Shards.DEFAULT, InitCommand.REPLACE_AFTER, false);
     }
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
     if ((count != null && count != nodes.size())

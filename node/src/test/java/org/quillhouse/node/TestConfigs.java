@@ -13,6 +13,7 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Shards;
 
 /// Real configurations, for testing one edge of a node without the rest.
 public final class TestConfigs {
@@ -27,7 +28,7 @@ public final class TestConfigs {
                     "n" + i, "r" + i, new NodeAddress("127.0.0." + i, freePorts(i)).url(tls)))
             .toList();
     var folder = new ClusterFolder(dir);
-    folder.found(members, Duration.ofMinutes(1), false, _ -> {});
+    folder.found(members, Shards.DEFAULT, Duration.ofMinutes(1), false, _ -> {});
     return folder.clusterFile().nodes().stream()
         .map(node -> NodeConfig.read(Path.of(node.config())))
         .toList();

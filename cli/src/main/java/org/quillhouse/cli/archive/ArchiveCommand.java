@@ -134,9 +134,10 @@ public final class ArchiveCommand implements Callable<Integer> {
             .findAny()
             .orElse(story);
     String stem = origin.substring(0, Math.min(origin.length(), MAX_STEM_LENGTH));
+    Shards shards = reader.shards();
     return IntStream.iterate(2, number -> number + 1)
         .mapToObj(number -> stem + "." + number)
-        .filter(id -> Shards.of(id) == Shards.of(story))
+        .filter(id -> shards.of(id) == shards.of(story))
         .filter(id -> known.stream().noneMatch(it -> it.successor().equals(id)))
         .filter(id -> reader.read(id).version().isEmpty())
         .findFirst()

@@ -26,7 +26,7 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
 
   /// All that was saved before the call. It is empty if there is no such story.
   History read(String story) {
-    List<String> homes = homesInSync(Shards.of(story));
+    List<String> homes = homesInSync(story);
     for (String home : homes) {
       Optional<BackupEntry> saved = fetch(savedRead(home, story));
       if (saved.isPresent()) {
@@ -46,16 +46,29 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
     return historyOf(disks);
   }
 
+  /// As the first node that answers has them.
+  Shards shards() {
+    return cluster.nodes().stream()
+        .flatMap(node -> admin.view(node.url()).join().stream())
+        .filter(view -> !view.shards().isEmpty())
+        .map(view -> new Shards(view.shards().size()))
+        .findFirst()
+        .orElseThrow(() -> new SetupException("no node answers; run it again"));
+  }
+
   /// The URLs of the homes that have caught up under the latest placement.
-  private List<String> homesInSync(int shard) {
+  private List<String> homesInSync(String story) {
     record Home(String url, NodeStatus.Shard shard) {}
     var asked =
         cluster.nodes().stream()
             .map(node ->
                 admin
                     .view(node.url())
-                    .thenApply(
-                        view -> view.map(it -> new Home(node.url(), it.shards().get(shard)))))
+                    .thenApply(view ->
+                        view.map(NodeStatus::shards)
+                            .filter(all -> !all.isEmpty())
+                            .map(all ->
+                                new Home(node.url(), all.get(new Shards(all.size()).of(story))))))
             .toList();
     List<Home> all = asked.stream().flatMap(answer -> answer.join().stream()).toList();
     int latest = all.stream().mapToInt(it -> it.shard().number()).max().orElse(0);

@@ -20,7 +20,6 @@ import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.sync.Shards;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +30,7 @@ import picocli.CommandLine.Parameters;
 /// down, and fails rather than leave a story out.
 @Command(name = "backup", description = "Copies a running cluster's stories and history to a file.")
 public final class BackupCommand implements Callable<Integer> {
-  private static final int SHARDS_AT_ONCE = 4;
+  private static final int GROUPS_AT_ONCE = 4;
   private static final int STORIES_A_REQUEST = 256;
 
   /// Stories are copied at different moments, one id prefix after another. This is the reverse of
@@ -56,16 +55,18 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     var folder = dir.folder();
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    ExecutorService workers = Executors.newFixedThreadPool(SHARDS_AT_ONCE);
+    ExecutorService workers = Executors.newFixedThreadPool(GROUPS_AT_ONCE);
     try (var admin = new AdminClient(folder);
         var file = new BackupFile(path, admin.archivedStories())) {
       var sources = new ShardSources(admin, folder.clusterFile());
       sources.locate();
+      while (sources.groups().isEmpty()) {
+        waitFor(0, began, sources);
+      }
       for (String prefix : PREFIXES) {
         var copies = new ArrayList<Future<Integer>>();
-        for (int next = 0; next < Shards.COUNT; next++) {
-          int shard = next;
-          copies.add(workers.submit(() -> copy(shard, prefix, sources, file)));
+        for (List<Integer> group : sources.groups()) {
+          copies.add(workers.submit(() -> copy(group, prefix, sources, file)));
         }
         for (Future<Integer> copy : copies) {
           copy.get();
@@ -85,13 +86,22 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private int copy(int shard, String prefix, ShardSources sources, BackupFile file)
+  private int copy(List<Integer> group, String prefix, ShardSources sources, BackupFile file)
       throws IOException, InterruptedException {
     Instant progressAt = Instant.now();
-    Optional<ShardSources.Contents> contents = sources.contentsOf(shard, prefix);
+    Optional<ShardSources.Contents> contents = sources.contentsOf(group, prefix);
+    if (contents.isEmpty() && group.size() > 1) {
+      // They may no longer have the same homes.
+      int copied = 0;
+      for (int each : group) {
+        copied += copy(List.of(each), prefix, sources, file);
+      }
+      return copied;
+    }
+    int shard = group.getFirst();
     while (contents.isEmpty()) {
       waitFor(shard, progressAt, sources);
-      contents = sources.contentsOf(shard, prefix);
+      contents = sources.contentsOf(group, prefix);
     }
     List<String> longer = PREFIXES.stream().filter(it -> it.length() > prefix.length()).toList();
     List<Wanted> wanted =

@@ -16,7 +16,6 @@ import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.disk.BulkLoader;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -25,7 +24,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/// Writes a backup's stories onto the disks of their homes, in a cluster that has never run.
+/// Writes a backup's stories onto the disks of their homes, in a cluster that has never run. A
+/// backup does not depend on the number of shards, so this is also how to change that.
 ///
 /// A node that started on half a restore would report its shards as in sync. So each `node.json` is
 /// renamed until every disk is complete, and an interrupted restore can be run again.
@@ -77,7 +77,7 @@ public final class RestoreCommand implements Runnable {
   }
 
   private long load(NodeConfig anyNode) throws IOException {
-    List<Placement> placements = Placement.first(anyNode.founders());
+    List<Placement> placements = Placement.first(anyNode.shards(), anyNode.founders());
     long checksumKey = anyNode.secret().checksumKey();
     disks.values().forEach(disk -> disk.add(DiskLayout.noStories()));
     long stories =
@@ -86,8 +86,8 @@ public final class RestoreCommand implements Runnable {
             _ -> {},
             entry -> {
               List<Disk.Change> entries =
-                  Backups.entriesOf(entry.story(), entry.batches(), checksumKey);
-              for (String home : placements.get(Shards.of(entry.story())).names()) {
+                  Backups.entriesOf(anyNode.shards(), entry.story(), entry.batches(), checksumKey);
+              for (String home : placements.get(anyNode.shards().of(entry.story())).names()) {
                 Objects.requireNonNull(disks.get(home), home).add(entries);
               }
             });

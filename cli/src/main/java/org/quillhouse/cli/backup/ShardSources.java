@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.backup.BackupEntry;
@@ -33,7 +35,10 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 final class ShardSources {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
-  /// A shard's stories, and a home to get them from.
+  /// So that the numbers fit in a name in a URL.
+  private static final int MAX_GROUP = 16;
+
+  /// Some shards' stories, and a home to get them from.
   record Contents(String url, List<Wanted> stories) {}
 
   private final AdminClient admin;
@@ -53,12 +58,30 @@ final class ShardSources {
         (url, answer) -> answer.join().ifPresentOrElse(this::learn, () -> countFailure(url)));
   }
 
-  /// Every story that was in the shard at this call. Empty unless two homes answer under the same
-  /// placement number.
-  Optional<Contents> contentsOf(int shard, String prefix) {
+  /// Every shard, in groups that have the same homes, of at most 1/64 of the shards. Empty until a
+  /// node has answered.
+  List<List<Integer>> groups() {
+    return new TreeMap<>(shards)
+        .values().stream()
+            .collect(
+                Collectors.groupingBy(
+                    shard -> Set.copyOf(shard.homes()),
+                    Collectors.mapping(NodeStatus.Shard::shard, Collectors.toList())))
+            .values()
+            .stream()
+            .flatMap(same ->
+                same.stream()
+                    .gather(Gatherers.windowFixed(Math.clamp(shards.size() / 64, 1, MAX_GROUP))))
+            .toList();
+  }
+
+  /// Every story that was in these shards at this call. Empty unless two homes answer under the
+  /// same placement number.
+  Optional<Contents> contentsOf(List<Integer> group, String prefix) {
+    String numbers = group.stream().map(String::valueOf).collect(Collectors.joining("-"));
     var inventories = new ArrayList<Inventory>();
-    for (String url : bestFirst(shard)) {
-      var request = admin.request(url + BackupRoutes.SHARDS + shard + "?prefix=" + prefix);
+    for (String url : bestFirst(group.getFirst())) {
+      var request = admin.request(url + BackupRoutes.SHARDS + numbers + "?prefix=" + prefix);
       Inventory inventory = admin.ask(request.build(), Inventory.class).join().orElse(null);
       if (inventory == null) {
         countFailure(url);

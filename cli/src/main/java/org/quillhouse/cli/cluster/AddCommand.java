@@ -3,8 +3,10 @@ package org.quillhouse.cli.cluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.NodeSpec;
@@ -17,6 +19,7 @@ import org.quillhouse.node.membership.Roster;
 import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Triples;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -81,10 +84,13 @@ final class AddCommand implements Callable<Integer> {
     ConfigFile model = anyConfig(cluster);
     var members = new ArrayList<>(roster.members());
     members.add(member);
+    var triples = new TreeMap<>(triplesOf(roster, cluster).with(member).byName());
+    roster.entries().forEach(entry -> triples.put(entry.member().name(), entry.triple()));
     var config =
         new ConfigFile(
             model.cluster(),
             name,
+            model.shards(),
             model.data(),
             model.secret(),
             model.tls(),
@@ -93,12 +99,26 @@ final class AddCommand implements Callable<Integer> {
             model.limits(),
             roster.zooKeeperHosts(),
             members,
+            triples,
             model.founders());
     ClusterFile.Entry entry = folder.writeNode(member, config);
     var entries = new ArrayList<>(cluster.nodes());
     entries.add(entry);
     folder.write(new ClusterFile(entries, cluster.ca()));
     return entry;
+  }
+
+  /// With the nodes that have been added and not yet started, which the roster does not know.
+  private static Triples triplesOf(Roster roster, ClusterFile cluster) {
+    var numbers = new HashMap<>(roster.triples().numbers());
+    for (ClusterFile.Entry entry : cluster.nodes()) {
+      Path config = Path.of(entry.config());
+      if (roster.find(entry.name()).isEmpty() && Files.exists(config)) {
+        numbers.put(
+            entry.member(), ConfigFile.read(config).triples().getOrDefault(entry.name(), 0));
+      }
+    }
+    return new Triples(numbers);
   }
 
   private void requireApartFrom(Member other) {
@@ -129,10 +149,10 @@ final class AddCommand implements Callable<Integer> {
         progress.sayAndPause("Waiting for " + name + " to start");
         continue;
       }
-      List<Member> staying = snapshot.roster().staying();
+      List<List<Member>> belongsOn = snapshot.roster().triples().homes(snapshot.shards());
       List<Placement> share =
           snapshot.placements().stream()
-              .filter(it -> Placement.preferred(it.shard(), staying).contains(member))
+              .filter(it -> belongsOn.get(it.shard()).contains(member))
               .toList();
       List<Placement> left = share.stream().filter(it -> !snapshot.isComplete(name, it)).toList();
       String line =

@@ -27,9 +27,13 @@ record ClusterSnapshot(Map<String, MembershipReport> reports) {
     return reports.containsKey(node);
   }
 
+  Shards shards() {
+    return new Shards(reports.values().iterator().next().shards().size());
+  }
+
   /// The newest placement of each shard.
   List<Placement> placements() {
-    return IntStream.range(0, Shards.COUNT)
+    return IntStream.range(0, shards().count())
         .mapToObj(shard ->
             reports.values().stream()
                 .map(report -> report.shards().get(shard).placement())

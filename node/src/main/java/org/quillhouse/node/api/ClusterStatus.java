@@ -180,10 +180,11 @@ public record ClusterStatus(
   private static boolean hasCopy(
       Map<String, NodeStatus> views, String node, NodeStatus.Shard newest) {
     NodeStatus view = views.get(node);
-    return view != null
-        && view.shards().stream()
-            .anyMatch(
-                s -> s.shard() == newest.shard() && s.number() == newest.number() && s.vouches());
+    if (view == null || newest.shard() >= view.shards().size()) {
+      return false;
+    }
+    NodeStatus.Shard own = view.shards().get(newest.shard());
+    return own.number() == newest.number() && own.vouches();
   }
 
   private static int widest(List<String> cells, String heading) {

@@ -10,6 +10,7 @@ import org.quillhouse.sync.node.env.Meter;
 ///
 /// @param ready what `/ready` says
 /// @param unreachable the members that do not answer this node in time
+/// @param shards all of them in order, or none until the node has read its disk
 public record NodeStatus(
     String node,
     boolean ready,

@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +27,8 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 /// What `quillhouse backup` asks of a node. One request is served at a time, and one story at a
 /// time, so a backup never takes more than one of the threads that read the disk.
 public final class BackupRoutes {
-  /// With a shard's number after it, gives a [Backups.Inventory].
+  /// With the numbers of some shards after it, as in `4-7-9`, gives one [Backups.Inventory] of them
+  /// all, with the sum of their placements' fingerprints.
   public static final String SHARDS = "/api/backup/shards/";
 
   /// Takes a list of [Wanted], and gives a [BackupEntry] for each of the first few.
@@ -53,7 +55,7 @@ public final class BackupRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.get(SHARDS + "{shard}", UserRole.ADMIN, concurrencyLimit.serving(this::inventory)),
+        Route.get(SHARDS + "{shards}", UserRole.ADMIN, concurrencyLimit.serving(this::inventory)),
         Route.post(STORIES, UserRole.ADMIN, concurrencyLimit.serving(this::entries)));
   }
 
@@ -63,19 +65,27 @@ public final class BackupRoutes {
   }
 
   private ApiResponse inventory(ApiRequest request) throws InterruptedException, CoreBusyException {
-    String shard = request.name("shard");
-    if (!shard.matches("[0-9]{1,3}") || Integer.parseInt(shard) >= Shards.COUNT) {
-      throw HttpProblem.badRequest("Shards are numbered from 0 to " + (Shards.COUNT - 1) + ".");
-    }
     String prefix = request.query().getOrDefault("prefix", List.of("")).getFirst();
-    Backups.Inventory all =
-        core.<Optional<Backups.Inventory>>await(
-                asker -> backups.list(Integer.parseInt(shard), asker))
-            .orElseThrow(() -> HttpProblem.notNow("This node is not in sync for the shard."));
-    return ApiResponse.json(
-        new Backups.Inventory(
-            all.placement(),
-            all.stories().stream().filter(it -> it.story().startsWith(prefix)).toList()));
+    long placements = 0;
+    var stories = new ArrayList<StoryDigest>();
+    for (int shard : shardsIn(request.name("shards"))) {
+      Backups.Inventory one =
+          core.<Optional<Backups.Inventory>>await(asker -> backups.list(shard, asker))
+              .orElseThrow(() -> HttpProblem.notNow("This node is not in sync for the shard."));
+      placements += one.placement();
+      one.stories().stream().filter(it -> it.story().startsWith(prefix)).forEach(stories::add);
+    }
+    return ApiResponse.json(new Backups.Inventory(placements, stories));
+  }
+
+  private List<Integer> shardsIn(String spelled) {
+    Shards shards = node.sharding();
+    List<String> numbers = List.of(spelled.split("-", -1));
+    if (!numbers.stream()
+        .allMatch(it -> it.matches("[0-9]{1,4}") && shards.contains(Integer.parseInt(it)))) {
+      throw HttpProblem.badRequest("Shards are numbered from 0 to " + (shards.count() - 1) + ".");
+    }
+    return numbers.stream().map(Integer::valueOf).toList();
   }
 
   private ApiResponse entries(ApiRequest request) throws InterruptedException, CoreBusyException {

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.Triples;
 
 /// The folder that `init` fills, from which an operator runs a cluster:
 ///
@@ -71,6 +73,7 @@ public final class ClusterFolder {
   /// @param prepareData is given each node's configuration, on several threads at once
   public void found(
       List<Member> founders,
+      Shards shards,
       Duration replaceAfter,
       boolean restoresSnapshots,
       Consumer<NodeConfig> prepareData) {
@@ -90,6 +93,7 @@ public final class ClusterFolder {
     } catch (IOException e) {
       throw new SetupException("cannot write to " + dir, e);
     }
+    Map<String, Integer> triples = Triples.of(founders).byName();
     var racks = new HashSet<String>();
     List<Member> zooKeeperHosts =
         founders.stream()
@@ -103,6 +107,7 @@ public final class ClusterFolder {
                   new ConfigFile(
                       id,
                       member.name(),
+                      shards.count(),
                       "data",
                       SECRET,
                       tls ? TLS_FILES : null,
@@ -111,6 +116,7 @@ public final class ClusterFolder {
                       Map.of(),
                       zooKeeperHosts,
                       founders,
+                      triples,
                       founders);
               ClusterFile.Entry entry = writeNode(member, file);
               prepareData.accept(NodeConfig.read(Path.of(entry.config())));

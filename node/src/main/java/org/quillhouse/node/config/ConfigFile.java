@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.quota.Limit;
 
 /// A node's `node.json`, field for field; [NodeConfig] says what each means, and calls `keepers`
@@ -18,6 +19,7 @@ import org.quillhouse.sync.quota.Limit;
 public record ConfigFile(
     String cluster,
     String name,
+    int shards,
     String data,
     String secret,
     @Nullable Tls tls,
@@ -26,6 +28,7 @@ public record ConfigFile(
     Map<String, Long> limits,
     List<Member> keepers,
     List<Member> members,
+    Map<String, Integer> triples,
     List<Member> founders) {
   static final String PROVIDER = "sign-in.json";
 
@@ -50,8 +53,10 @@ public record ConfigFile(
       return new NodeConfig(
           cluster,
           self,
+          new Shards(shards),
           List.copyOf(founders),
           List.copyOf(members),
+          Map.copyOf(triples),
           List.copyOf(keepers),
           folder.resolve(data),
           ClusterSecret.read(folder.resolve(secret)),
@@ -89,6 +94,12 @@ public record ConfigFile(
     checkMembers(keepers);
     checkMembers(members);
     checkMembers(founders);
+    require(
+        triples != null
+            && members.stream().map(Member::name).allMatch(triples::containsKey)
+            && triples.values().stream()
+                .allMatch(it -> it != null && it >= 0 && it < Shards.MAX_COUNT),
+        "triples must give each member a number");
     require(
         founders.stream().map(Member::rack).distinct().count() >= Placement.HOMES,
         "the founders must be in at least three racks");

@@ -6,14 +6,17 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.quota.Limit;
 
 /// All that one node is told before it starts. [ConfigFile] says how it is spelled on disk.
 ///
 /// @param clusterId drawn by `init`; keeps one cluster's nodes, tokens and data from another's
+/// @param shards chosen at `init`. Never changes.
 /// @param founders the nodes given to `init`, from which the first placement follows. Never
 ///   changes.
 /// @param members whom to dial until the disk or the cluster says otherwise; includes `self`
+/// @param triples the number of each member's triple, by its name
 /// @param zooKeeperHosts the members that run ZooKeeper, one in each of three racks
 /// @param data holds all that the node writes, and nothing that it needs in order to start
 /// @param tls null if traffic is plaintext
@@ -26,8 +29,10 @@ import org.quillhouse.sync.quota.Limit;
 public record NodeConfig(
     String clusterId,
     Member self,
+    Shards shards,
     List<Member> founders,
     List<Member> members,
+    Map<String, Integer> triples,
     List<Member> zooKeeperHosts,
     Path data,
     ClusterSecret secret,

@@ -12,13 +12,15 @@ import org.quillhouse.node.config.SetupException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/// `stamp.json`: the format of a data folder, and the cluster and node that it belongs to.
-record FolderIdentity(int format, String cluster, String node) {
+/// `stamp.json`: the format of a data folder, the cluster and node that it belongs to, and the
+/// number of shards that its keys were made for.
+record FolderIdentity(int format, String cluster, String node, int shards) {
   private static final String FILE = "stamp.json";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   static FolderIdentity of(NodeConfig config) {
-    return new FolderIdentity(FORMAT, config.clusterId(), config.self().name());
+    return new FolderIdentity(
+        FORMAT, config.clusterId(), config.self().name(), config.shards().count());
   }
 
   /// Empty if it is missing or damaged. Throws if the folder is in a format that is not known here.
@@ -34,11 +36,18 @@ record FolderIdentity(int format, String cluster, String node) {
       throw new SetupException(
           folder + " is in format " + format + ", and this Quillhouse reads format " + FORMAT);
     }
-    if (!format.isInt() || !json.path("cluster").isString() || !json.path("node").isString()) {
+    if (!format.isInt()
+        || !json.path("cluster").isString()
+        || !json.path("node").isString()
+        || !json.path("shards").isInt()) {
       return Optional.empty();
     }
     return Optional.of(
-        new FolderIdentity(FORMAT, json.path("cluster").asString(), json.path("node").asString()));
+        new FolderIdentity(
+            FORMAT,
+            json.path("cluster").asString(),
+            json.path("node").asString(),
+            json.path("shards").intValue()));
   }
 
   void write(Path folder) throws IOException {
@@ -51,6 +60,15 @@ record FolderIdentity(int format, String cluster, String node) {
     }
     if (!node.equals(expected.node)) {
       throw new SetupException(folder + " holds the data of " + node + ", not of " + expected.node);
+    }
+    if (shards != expected.shards) {
+      throw new SetupException(
+          folder
+              + " was made for "
+              + shards
+              + " shards, and the configuration says "
+              + expected.shards
+              + "; to change the number, restore a backup into a new cluster");
     }
   }
 }

@@ -84,7 +84,7 @@ final class HelixController implements AutoCloseable {
         throw new IllegalStateException("Helix could not set the cluster up");
       }
       admin.addStateModelDef(CLUSTER, HelixLayout.stateModel().getId(), HelixLayout.stateModel());
-      admin.addResource(CLUSTER, HelixLayout.RESOURCE, HelixLayout.resource());
+      admin.addResource(CLUSTER, HelixLayout.RESOURCE, HelixLayout.resource(config.shards()));
       session.tryCreate(HelixLayout.FOUNDED, "", CreateMode.PERSISTENT);
     }
     admin.setConfig(
@@ -111,7 +111,7 @@ final class HelixController implements AutoCloseable {
       }
       if (!HelixParticipant.isExpected(session, name)) {
         drop(name);
-        admin.addInstance(CLUSTER, HelixLayout.instance(entry.member()));
+        admin.addInstance(CLUSTER, HelixLayout.instance(entry.member(), entry.triple()));
       }
       if (entry.standing() == Roster.Standing.RETIRING
           && admin.getInstanceConfig(CLUSTER, name).isAssignable()) {

@@ -17,7 +17,6 @@ import org.apache.helix.model.ParticipantHistory;
 import org.apache.zookeeper.KeeperException;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.membership.zookeeper.ZooKeeperSession;
-import org.quillhouse.sync.Shards;
 
 /// This node's presence in Helix for the length of a session. While it lasts, Helix counts the node
 /// as alive and tells it the assignment. The membership thread calls it.
@@ -69,7 +68,7 @@ final class HelixParticipant implements IdealStateChangeListener, AutoCloseable 
     assignment =
         resources.stream()
             .flatMap(resource ->
-                IntStream.range(0, Shards.COUNT)
+                IntStream.range(0, resource.getNumPartitions())
                     .mapToObj(HelixLayout::partition)
                     .map(resource::getPreferenceList)
                     .map(homes -> Objects.requireNonNullElse(homes, List.<String>of())))

@@ -5,15 +5,19 @@ import static java.util.Comparator.naturalOrder;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.Triples;
 
 /// Every node that has ever been in the cluster, with its standing. It is a state-based CRDT.
 ///
@@ -34,11 +38,13 @@ public record Roster(List<Entry> entries) {
   }
 
   /// @param keeper whether it runs a member of ZooKeeper, until it begins to retire
-  public record Entry(Member member, Standing standing, boolean keeper) {
+  /// @param triple the number of its triple, as in [Triples]
+  public record Entry(Member member, Standing standing, boolean keeper, int triple) {
     public Entry {
       if (!Names.isValid(member.name()) || !Names.isValid(member.rack()) || standing == null) {
         throw new IllegalArgumentException("a node needs a valid name, a rack and a standing");
       }
+      Objects.checkIndex(triple, Shards.MAX_COUNT);
       NodeAddress.of(member.url());
     }
 
@@ -47,7 +53,8 @@ public record Roster(List<Entry> entries) {
       return new Entry(
           BinaryOperator.minBy(comparing(Member::toString)).apply(member, other.member),
           BinaryOperator.<Standing>maxBy(naturalOrder()).apply(standing, other.standing),
-          keeper || other.keeper);
+          keeper || other.keeper,
+          Math.max(triple, other.triple));
     }
 
     private boolean stays() {
@@ -67,7 +74,8 @@ public record Roster(List<Entry> entries) {
     for (Member member : config.members()) {
       boolean awaited = config.founders().contains(member) && !member.equals(config.self());
       Standing standing = awaited ? Standing.AWAITED : Standing.SERVING;
-      entries.add(new Entry(member, standing, config.zooKeeperHosts().contains(member)));
+      int triple = Objects.requireNonNull(config.triples().get(member.name()));
+      entries.add(new Entry(member, standing, config.zooKeeperHosts().contains(member), triple));
     }
     return new Roster(entries);
   }
@@ -78,11 +86,11 @@ public record Roster(List<Entry> entries) {
 
   /// This roster, with `member` advanced to `standing` if it has not got that far.
   public Roster with(Member member, Standing standing) {
-    return merge(new Roster(List.of(new Entry(member, standing, false))));
+    return merge(new Roster(List.of(new Entry(member, standing, false, 0))));
   }
 
   public Roster withZooKeeperHost(Member member) {
-    return merge(new Roster(List.of(new Entry(member, Standing.SERVING, true))));
+    return merge(new Roster(List.of(new Entry(member, Standing.SERVING, true, 0))));
   }
 
   public Optional<Entry> find(String name) {
@@ -101,6 +109,14 @@ public record Roster(List<Entry> entries) {
   /// Those who may be given shards.
   public List<Member> staying() {
     return select(Entry::stays);
+  }
+
+  /// The triples of those who are [#staying].
+  public Triples triples() {
+    return new Triples(
+        entries.stream()
+            .filter(Entry::stays)
+            .collect(Collectors.toMap(Entry::member, Entry::triple)));
   }
 
   /// Those who run ZooKeeper.

@@ -10,16 +10,17 @@ import java.util.TreeMap;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.Triples;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 
 /// Compares Helix's assignment with the placements, and picks the shards that this node should ask
-/// to join, at most 32 at once. It remembers only which shards have a turn now, so no lost or
-/// repeated event can leave it wrong. Each ZooKeeper session has its own, on the membership thread.
-/// A step looks at every shard once.
+/// to join, at most an eighth of them at once. It remembers only which shards have a turn now, so
+/// no lost or repeated event can leave it wrong. Each ZooKeeper session has its own, on the
+/// membership thread. A step looks at every shard once.
 final class ShardMover {
-  /// A shard that is being copied has only two complete replicas, so few are let into that state at
-  /// once.
-  static final int SHARDS_AT_ONCE = 32;
+  /// A shard that is being copied has only two complete replicas, so only one in this many is let
+  /// into that state at once.
+  private static final int SHARE_AT_ONCE = 8;
 
   /// A shard that cannot move must not keep the others waiting: these end its turn.
   private static final long ASKING_MILLIS = 3_000;
@@ -32,15 +33,22 @@ final class ShardMover {
   record View(List<ShardStatus> shards, Set<String> reachable) {}
 
   private final Member self;
+  private final Shards shards;
   private final long standInFromMillis;
   private final Map<Integer, Long> turnStartMillis = new TreeMap<>();
   private int lastTurn;
 
+  /// Where each shard would belong if every node of `triples` were alive.
+  private List<List<Member>> belongsOn = List.of();
+
+  private Triples triples = new Triples(Map.of());
+
   /// @param standInFromMillis until then this node takes only shards that would be its own if every
   ///   node were alive. After a night's shutdown, or the loss of a rack, Helix's wait has run out
   ///   for everybody, and the first node back would otherwise take all that its rack holds.
-  ShardMover(Member self, long standInFromMillis) {
+  ShardMover(Member self, Shards shards, long standInFromMillis) {
     this.self = self;
+    this.shards = shards;
     this.standInFromMillis = standInFromMillis;
   }
 
@@ -48,12 +56,16 @@ final class ShardMover {
     turnStartMillis
         .entrySet()
         .removeIf(turn -> isOver(view.shards().get(turn.getKey()), nowMillis - turn.getValue()));
+    if (belongsOn.isEmpty() || !triples.equals(roster.triples())) {
+      triples = roster.triples();
+      belongsOn = triples.homes(shards);
+    }
     var joins = new ArrayList<Join>();
     int first = lastTurn + 1;
     for (int i = 0; i < assignment.size(); i++) {
-      int shard = (first + i) % Shards.COUNT;
+      int shard = (first + i) % shards.count();
       boolean hasTurn = turnStartMillis.containsKey(shard);
-      if (hasTurn || turnStartMillis.size() < SHARDS_AT_ONCE) {
+      if (hasTurn || turnStartMillis.size() < shards.count() / SHARE_AT_ONCE) {
         Optional<String> leaving = leaving(shard, assignment.get(shard), roster, view, nowMillis);
         if (leaving.isPresent()) {
           joins.add(new Join(shard, leaving.get()));
@@ -83,9 +95,8 @@ final class ShardMover {
     if (!assigned.contains(self.name()) || placement.hasHome(self.name())) {
       return Optional.empty();
     }
-    List<Member> staying = roster.staying();
-    boolean standsIn = !Placement.preferred(shard, staying).contains(self);
-    if (!staying.contains(self) || (standsIn && nowMillis < standInFromMillis)) {
+    boolean standsIn = !belongsOn.get(shard).contains(self);
+    if (!triples.numbers().containsKey(self) || (standsIn && nowMillis < standInFromMillis)) {
       return Optional.empty();
     }
     List<String> homes = placement.names();

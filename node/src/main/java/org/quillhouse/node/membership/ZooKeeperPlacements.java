@@ -18,7 +18,7 @@ final class ZooKeeperPlacements {
   private static final String FOLDER = "/placements";
 
   private final ZooKeeperSession session;
-  private final int[] numbers = new int[Shards.COUNT];
+  private final int[] numbers = new int[Shards.MAX_COUNT];
   private final Set<String> changedPaths = ConcurrentHashMap.newKeySet();
 
   ZooKeeperPlacements(ZooKeeperSession session, Runnable onChange)

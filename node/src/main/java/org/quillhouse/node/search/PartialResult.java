@@ -16,7 +16,7 @@ record PartialResult(List<StorySummary> stories, List<Integer> covered) {
   record Request(SearchQuery question, List<Integer> shards) {
     Request {
       Objects.requireNonNull(question);
-      shards.forEach(shard -> Objects.checkIndex(shard, Shards.COUNT));
+      shards.forEach(shard -> Objects.checkIndex(shard, Shards.MAX_COUNT));
     }
   }
 }

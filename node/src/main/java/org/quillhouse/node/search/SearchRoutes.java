@@ -15,7 +15,6 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.sync.Member;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
@@ -103,7 +102,7 @@ final class SearchRoutes {
     try {
       ClusterView clusterView = core.ask(this::clusterView);
       List<ShardStatus> shards = clusterView.shards();
-      if (shards.size() < Shards.COUNT) {
+      if (shards.isEmpty()) {
         throw HttpProblem.notNow("This node is starting.");
       }
       var placements = shards.stream().map(ShardStatus::placement).toList();

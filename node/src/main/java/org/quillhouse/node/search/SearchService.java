@@ -32,7 +32,8 @@ public final class SearchService {
       ArchivedStories archived) {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes();
-    indexer = new Indexer(folder, watched.disk(), watched.changes(), node.heapBudget());
+    indexer =
+        new Indexer(folder, config.shards(), watched.disk(), watched.changes(), node.heapBudget());
     localSearch =
         new LocalSearch(
             core,

@@ -139,11 +139,23 @@ final class RocksDiskTest {
   @Test
   void aLaterFormatIsLeftAlone() throws IOException {
     write(put("a"));
-    Files.writeString(file("stamp.json"), "{\"format\":2}");
+    Files.writeString(file("stamp.json"), "{\"format\":3}");
 
     assertThatThrownBy(() -> read(""))
         .isInstanceOf(SetupException.class)
-        .hasMessageContaining("format 2");
+        .hasMessageContaining("format 3");
+    assertThat(config.data().resolve("store")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void aFolderMadeForAnotherNumberOfShardsIsLeftAlone() throws IOException {
+    write(put("a"));
+    Files.writeString(
+        file("stamp.json"), Files.readString(file("stamp.json")).replaceFirst("1024\\s*}", "256}"));
+
+    assertThatThrownBy(() -> read(""))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining("was made for 256 shards, and the configuration says 1024");
     assertThat(config.data().resolve("store")).isNotEmptyDirectory();
   }
 

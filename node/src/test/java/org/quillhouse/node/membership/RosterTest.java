@@ -42,7 +42,7 @@ class RosterTest {
     String spelled =
         """
         {"entries":[{"member":{"name":"old","rack":"a","url":"http://127.0.0.1:7400"},\
-        "standing":"SERVING","keeper":true}]}\
+        "standing":"SERVING","keeper":true,"triple":0}]}\
         """;
 
     assertThat(Json.MAPPER.writeValueAsString(BACKUP)).isEqualTo(spelled);

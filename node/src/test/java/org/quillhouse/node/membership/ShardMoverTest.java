@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.membership.Roster.Standing;
@@ -17,12 +16,13 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 
 class ShardMoverTest {
+  private static final Shards SHARDS = new Shards(256);
   private static final long WAIT_MILLIS = 60_000;
 
-  /// Named for their racks.
+  /// Named for their racks and triples.
   private static final List<Member> FOUNDERS = members("a1", "a2", "b1", "b2", "c1");
 
-  private final List<Placement> placements = new ArrayList<>(Placement.first(FOUNDERS));
+  private final List<Placement> placements = new ArrayList<>(Placement.first(SHARDS, FOUNDERS));
   private Roster roster = rosterOf(FOUNDERS, Standing.SERVING);
   private List<Member> alive = FOUNDERS;
   private List<Member> notYetInHelix = List.of();
@@ -30,25 +30,25 @@ class ShardMoverTest {
   @Test
   void aWholeClusterHasNothingToMove() {
     for (Member member : FOUNDERS) {
-      assertThat(step(new ShardMover(member, 0), member, 0)).isEmpty();
+      assertThat(step(new ShardMover(member, SHARDS, 0), member, 0)).isEmpty();
     }
   }
 
   @Test
   void aDeadNodeIsReplacedWithinItsRackAFewShardsAtATime() {
     alive = members("a2", "b1", "b2", "c1");
-    var mover = new ShardMover(member("a2"), 0);
+    var mover = new ShardMover(member("a2"), SHARDS, 0);
 
     assertThat(step(mover, member("a2"), 0))
-        .hasSize(ShardMover.SHARDS_AT_ONCE)
+        .hasSize(32)
         .allMatch(join -> join.replacing().equals("a1"));
-    assertThat(step(new ShardMover(member("b1"), 0), member("b1"), 0)).isEmpty();
+    assertThat(step(new ShardMover(member("b1"), SHARDS, 0), member("b1"), 0)).isEmpty();
   }
 
   @Test
   void theFirstNodeBackAfterAShutdownGivesTheOthersTime() {
     alive = members("a2", "b1", "b2", "c1");
-    var mover = new ShardMover(member("a2"), WAIT_MILLIS);
+    var mover = new ShardMover(member("a2"), SHARDS, WAIT_MILLIS);
 
     assertThat(step(mover, member("a2"), WAIT_MILLIS - 1)).isEmpty();
     assertThat(step(mover, member("a2"), WAIT_MILLIS)).isNotEmpty();
@@ -59,7 +59,7 @@ class ShardMoverTest {
     alive = members("a2", "b1", "b2", "c1");
     roster = rosterOf(FOUNDERS, Standing.AWAITED).merge(rosterOf(alive, Standing.SERVING));
 
-    assertThat(step(new ShardMover(member("a2"), 0), member("a2"), 0)).isEmpty();
+    assertThat(step(new ShardMover(member("a2"), SHARDS, 0), member("a2"), 0)).isEmpty();
   }
 
   @Test
@@ -67,13 +67,13 @@ class ShardMoverTest {
     alive = members("a2", "b1", "b2", "c1");
     notYetInHelix = members("a1");
 
-    assertThat(step(new ShardMover(member("a2"), 0), member("a2"), 0)).isEmpty();
+    assertThat(step(new ShardMover(member("a2"), SHARDS, 0), member("a2"), 0)).isEmpty();
   }
 
   @Test
   void shardsThatCannotMoveDoNotKeepTheOthersWaiting() {
     alive = members("a2", "b1", "b2", "c1");
-    var mover = new ShardMover(member("a2"), 0);
+    var mover = new ShardMover(member("a2"), SHARDS, 0);
     var asked = new HashSet<Integer>();
 
     for (long millis = 0; millis < 20_000; millis += 200) {
@@ -90,7 +90,7 @@ class ShardMoverTest {
 
     for (int round = 0; round < 30; round++) {
       for (Member member : alive) {
-        for (Join join : step(new ShardMover(member, WAIT_MILLIS), member, 0)) {
+        for (Join join : step(new ShardMover(member, SHARDS, WAIT_MILLIS), member, 0)) {
           Placement next = placements.get(join.shard()).replace(join.replacing(), member.name());
           assertThat(next.names().stream().map(name -> name.charAt(0))).doesNotHaveDuplicates();
           placements.set(join.shard(), next);
@@ -99,7 +99,7 @@ class ShardMoverTest {
     }
 
     for (Placement placement : placements) {
-      assertThat(placement.names()).hasSameElementsAs(assigned(placement.shard()));
+      assertThat(placement.names()).hasSameElementsAs(assignment().get(placement.shard()));
     }
   }
 
@@ -110,16 +110,23 @@ class ShardMoverTest {
             .toList();
     var reachable = Stream.concat(alive.stream(), notYetInHelix.stream());
     var view = new ShardMover.View(shards, reachable.map(Member::name).collect(toSet()));
-    var assignment = IntStream.range(0, Shards.COUNT).mapToObj(this::assigned).toList();
-    return mover.step(assignment, roster, view, nowMillis);
+
+    return mover.step(assignment(), roster, view, nowMillis);
   }
 
-  private List<String> assigned(int shard) {
-    return Placement.preferred(shard, alive).stream().map(Member::name).toList();
+  private List<List<String>> assignment() {
+    return roster.triples().among(alive).homes(SHARDS).stream()
+        .map(homes -> homes.stream().map(Member::name).toList())
+        .toList();
   }
 
   private static Roster rosterOf(List<Member> members, Standing standing) {
-    return new Roster(members.stream().map(it -> new Roster.Entry(it, standing, false)).toList());
+    return new Roster(
+        members.stream().map(it -> new Roster.Entry(it, standing, false, tripleOf(it))).toList());
+  }
+
+  private static int tripleOf(Member member) {
+    return member.name().charAt(1) - '1';
   }
 
   private static List<Member> members(String... names) {

@@ -65,7 +65,7 @@ public final class Backups {
   /// Gives the content that two homes agreed on or, if it has changed since, the saved story.
   public void read(StoryDigest agreed, Consumer<ReadResult<List<byte[]>>> asker) {
     String story = agreed.story();
-    if (!context.isReady() || !shards.get(Shards.of(story)).isStored()) {
+    if (!context.isReady() || !shards.get(context.shards().of(story)).isStored()) {
       reads.saved(story, HostedStory::savedBatches, asker);
       return;
     }
@@ -84,7 +84,8 @@ public final class Backups {
   /// What a home's disk holds of a story with these saved edits. Any thread may call it.
   ///
   /// @throws MalformedException if the edits are not a story
-  public static List<Disk.Change> entriesOf(String story, List<byte[]> batches, long checksumKey) {
+  public static List<Disk.Change> entriesOf(
+      Shards shards, String story, List<byte[]> batches, long checksumKey) {
     var replica = new StoryReplica(new Checksum(checksumKey));
     for (byte[] batch : batches) {
       for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
@@ -104,7 +105,7 @@ public final class Backups {
     entries.add(
         new Disk.Put(
             DiskLayout.batch(story, DiskLayout.Section.TAIL, 0), Batch.encode(pages.tail())));
-    entries.add(DiskLayout.digest(story, replica.digest()));
+    entries.add(DiskLayout.digest(shards, story, replica.digest()));
     return entries;
   }
 

@@ -3,7 +3,6 @@ package org.quillhouse.sync.node;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.cluster.ShardTable;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -48,7 +47,7 @@ final class StoryReads {
     if (story != null) {
       boolean exists = story.saved().weight() > 0 || story.hasUnsaved();
       read.give(resultOf(exists, story.allBatches()));
-    } else if (shards.get(Shards.of(id)).isStored()) {
+    } else if (shards.get(context.shards().of(id)).isStored()) {
       context.read(
           DiskLayout.storyPrefix(id),
           DiskLayout::batches,

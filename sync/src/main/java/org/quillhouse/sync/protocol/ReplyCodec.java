@@ -273,7 +273,7 @@ public final class ReplyCodec {
           case 39 ->
               new Listing(
                   readShard(in),
-                  ValueCodecs.readBelow(in, Shards.BUCKETS),
+                  ValueCodecs.readBelow(in, Shards.MAX_BUCKETS),
                   readList(in, ReplyCodec::readStoryDigest));
           case 40 -> new Holds(readShard(in), in.readLong());
           case 41 -> new Started(in.readString(), in.readVarint());

@@ -63,9 +63,10 @@ public sealed interface Request {
 
   /// A node's first message.
   ///
+  /// @param shards how many the sender was configured with
   /// @param incarnation of the sender, as in its [DiskProgress]
   /// @param remembered how far the greeted node's disk had got, as the sender remembers
-  record Greet(int protocol, Member from, long incarnation, DiskProgress remembered)
+  record Greet(int protocol, int shards, Member from, long incarnation, DiskProgress remembered)
       implements FromNode {}
 
   /// Asks for a [Reply.Report].

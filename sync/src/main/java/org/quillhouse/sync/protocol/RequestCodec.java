@@ -77,8 +77,9 @@ public final class RequestCodec {
         begin(out, 40, subscriptionId);
         out.writeAuthor(author);
       }
-      case Greet(int protocol, var from, long incarnation, var remembered) -> {
+      case Greet(int protocol, int shards, var from, long incarnation, var remembered) -> {
         begin(out, 32, protocol);
+        out.writeVarint(shards);
         ValueCodecs.writeMember(out, from);
         out.writeVarint(incarnation);
         ValueCodecs.writeProgress(out, remembered);
@@ -138,13 +139,14 @@ public final class RequestCodec {
           case 32 ->
               new Greet(
                   in.readInt(),
+                  in.readInt(),
                   ValueCodecs.readMember(in),
                   in.readVarint(),
                   ValueCodecs.readProgress(in));
           case 33 -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());
           case 34 -> new Announce(in.readInt(), readList(in, ValueCodecs::readPresence));
           case 35 -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
-          case 36 -> new ListBucket(readShard(in), ValueCodecs.readBelow(in, Shards.BUCKETS));
+          case 36 -> new ListBucket(readShard(in), ValueCodecs.readBelow(in, Shards.MAX_BUCKETS));
           case 37 -> new Handover(readShard(in), in.readLong());
           case 38 -> new Pace(in.readInt(), in.readBoolean());
           case 39 ->

@@ -84,7 +84,7 @@ public final class ValueCodecs {
   }
 
   static int readShard(ByteReader in) {
-    return readBelow(in, Shards.COUNT);
+    return readBelow(in, Shards.MAX_COUNT);
   }
 
   static int readBelow(ByteReader in, int limit) {

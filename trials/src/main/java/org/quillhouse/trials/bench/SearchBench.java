@@ -154,7 +154,7 @@ public final class SearchBench extends ClusterBenchmark {
   private void awaitIndexed(Testbed testbed) {
     long deadline = System.nanoTime() + INDEXING_SECONDS * 1_000_000_000L;
     for (int copies, tries = 0;
-        (copies = coveredCopies(testbed)) < Placement.HOMES * Shards.COUNT; ) {
+        (copies = coveredCopies(testbed)) < Placement.HOMES * Shards.DEFAULT.count(); ) {
       if (System.nanoTime() - deadline > 0) {
         throw new BenchFailure("the indexes did not catch up");
       }
@@ -169,7 +169,7 @@ public final class SearchBench extends ClusterBenchmark {
     Map<String, Object> everything =
         Map.of(
             "question", Map.of("words", "", "writer", "", "limit", 1),
-            "shards", IntStream.range(0, Shards.COUNT).toArray());
+            "shards", IntStream.range(0, Shards.DEFAULT.count()).toArray());
     String admin = testbed.cluster().adminToken();
     return testbed.cluster().nodes().stream()
         .map(node ->

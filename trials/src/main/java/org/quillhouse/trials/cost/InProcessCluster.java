@@ -21,6 +21,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
@@ -64,10 +65,10 @@ final class InProcessCluster implements Clock, NodeListener {
             .toList();
     for (Member member : members) {
       var disk = new MemoryDisk();
-      disk.apply(DiskLayout.firstMarks(member.name(), members));
+      disk.apply(DiskLayout.firstMarks(member.name(), Shards.DEFAULT, members));
       var node =
           new Node(
-              new NodeSettings(member, members, members, 1, heapBytes, limits),
+              new NodeSettings(member, Shards.DEFAULT, members, members, 1, heapBytes, limits),
               new NodePorts(
                   this,
                   new SplittableRandom(names.size()),

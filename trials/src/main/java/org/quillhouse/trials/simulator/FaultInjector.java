@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopMachine;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
@@ -198,7 +197,7 @@ final class FaultInjector {
         soon(() -> loseDisk(server, backup));
       }
       case LOSS_DURING_MOVE -> {
-        cluster.onNextGrant(Shards.of(story), placement -> forgetMove(story, placement));
+        cluster.onNextGrant(cluster.shards.of(story), placement -> forgetMove(story, placement));
         move(story, rack);
       }
       case LONE_WITNESS -> leaveOneWitness(story);
@@ -462,9 +461,9 @@ final class FaultInjector {
       add(rack);
     }
     var others = new ArrayList<>(cluster.servingIn(rack));
-    others.removeAll(cluster.assignment(Shards.of(story)));
+    others.removeAll(cluster.assignment(cluster.shards.of(story)));
     if (!others.isEmpty()) {
-      cluster.assign(Shards.of(story), random.pick(others));
+      cluster.assign(cluster.shards.of(story), random.pick(others));
     }
   }
 

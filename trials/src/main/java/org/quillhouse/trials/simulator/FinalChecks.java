@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
@@ -178,7 +177,9 @@ final class FinalChecks {
     }
     time.runFor(3 * EventQueue.SECOND);
     for (SimServer server : cluster.servers()) {
-      server.node().ifPresent(node -> IntStream.range(0, Shards.COUNT).forEach(node::recover));
+      server
+          .node()
+          .ifPresent(node -> IntStream.range(0, cluster.shards.count()).forEach(node::recover));
     }
     shardsSettle();
     Violation.unless(

@@ -3,6 +3,7 @@ package org.quillhouse.node.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ import org.quillhouse.node.membership.zookeeper.ZooKeeperSettings;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.Triples;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Folders;
@@ -102,7 +104,7 @@ class ChangingClusterTest {
   void aNodeThatStaysDeadIsReplacedWithinItsRackAndGetsItsShareBackLater() throws Exception {
     cluster.kill(cluster.node("n4"));
 
-    ProcessWaits.until("n1 to hold all of r1", () -> fitShards("n1") == Shards.COUNT);
+    ProcessWaits.until("n1 to hold all of r1", () -> fitShards("n1") == Shards.DEFAULT.count());
     typists.assertNothingIsLost();
 
     // What a backup of ZooKeeper would hold now, for a later step.
@@ -126,7 +128,7 @@ class ChangingClusterTest {
     Launcher.Result followed = run("add", "--node", node);
 
     long share = fitShards("n5");
-    assertThat(share).isBetween(96L, 160L);
+    assertThat(share).isEqualTo(512);
     assertThat(followed.stderr()).contains("n5 has copied %d of its %d".formatted(share, share));
   }
 
@@ -220,7 +222,7 @@ class ChangingClusterTest {
     lost.forEach(cluster::awaitReady);
     assertThat(cluster.text(cluster.node("n5"), "archived-0").status()).isEqualTo(503);
 
-    assertThat(run("recover").orThrow()).contains("Rebuilt 256 shards");
+    assertThat(run("recover").orThrow()).contains("Rebuilt 1024 shards");
     awaitJoined("n3", "n4", "n5");
   }
 
@@ -267,19 +269,25 @@ class ChangingClusterTest {
   private static void awaitSettled() {
     List<Member> members =
         cluster.nodes().stream().map(it -> new Member(it.name(), it.rack(), it.url())).toList();
+    var numbers = new HashMap<Member, Integer>();
+    for (Member member : members) {
+      var config = NodeConfig.read(cluster.node(member.name()).config());
+      numbers.put(member, config.triples().get(member.name()));
+    }
+    List<List<Member>> belongsOn = new Triples(numbers).homes(Shards.DEFAULT);
     for (Member member : members) {
       ProcessWaits.until(
           member.name() + " to hold just its share",
           () -> {
             List<ShardStatus> shards = shards(member.name());
             return !shards.isEmpty()
-                && shards.stream().allMatch(it -> isRight(it, member, members));
+                && shards.stream().allMatch(it -> isRight(it, member, belongsOn));
           });
     }
   }
 
-  private static boolean isRight(ShardStatus shard, Member member, List<Member> members) {
-    List<Member> homes = Placement.preferred(shard.placement().shard(), members);
+  private static boolean isRight(ShardStatus shard, Member member, List<List<Member>> belongsOn) {
+    List<Member> homes = belongsOn.get(shard.placement().shard());
     return homes.stream().allMatch(home -> shard.placement().hasHome(home.name()))
         && (homes.contains(member) ? shard.fit() : !shard.stored());
   }

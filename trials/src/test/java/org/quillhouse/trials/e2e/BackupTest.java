@@ -56,7 +56,7 @@ class BackupTest {
       assertThat(run("restore", old, file).stderr()).contains("has run before");
     }
 
-    try (LocalCluster fresh = LocalCluster.brief(4).init();
+    try (LocalCluster fresh = LocalCluster.brief(4).initOptions("--shards", "64").init();
         var users = new LaptopUsers(fresh, scratch.resolve("laptops"))) {
       byte[] whole = Files.readAllBytes(file);
       Path cut = Files.write(scratch.resolve("cut"), Arrays.copyOf(whole, whole.length - 1));

@@ -189,7 +189,7 @@ final class CommandsTest {
       assertThat(status.status()).isEqualTo(1);
       assertThat(status.stdout())
           .containsPattern("n2 +r2 +\\S+ +DOWN")
-          .contains("Rack r2: 0 of 1 nodes up", "256 lack n2");
+          .contains("Rack r2: 0 of 1 nodes up", "1024 lack n2");
 
       Map<Path, String> before = contents(n2.data());
       assertThat(run("inspect " + n2.data() + " --story budget"))

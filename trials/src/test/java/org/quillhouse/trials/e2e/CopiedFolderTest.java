@@ -39,7 +39,7 @@ final class CopiedFolderTest {
       cluster.restoreData(restored, dir.resolve("backup"));
       start(cluster, behind, restored);
       assertNotNow(cluster, behind, restored);
-      assertThat(cluster.metric(restored, WAITING)).isEqualTo(256);
+      assertThat(cluster.metric(restored, WAITING)).isEqualTo(1024);
       assertThat(status(cluster)).containsPattern("n3 .*copied folder: waits for both other homes");
 
       // A restart does not make it forget.
@@ -77,11 +77,11 @@ final class CopiedFolderTest {
       cluster.wipe(wiped);
 
       start(cluster, restored);
-      assertThat(cluster.metric(restored, WAITING)).isEqualTo(256);
+      assertThat(cluster.metric(restored, WAITING)).isEqualTo(1024);
       start(cluster, wiped, cluster.node("n1"));
       assertNotNow(cluster, restored);
 
-      assertThat(operate(cluster, "recover")).isEqualTo("Rebuilt 256 shards.\n");
+      assertThat(operate(cluster, "recover")).isEqualTo("Rebuilt 1024 shards.\n");
       assertThat(LaptopUsers.savedText(cluster, restored, STORY))
           .isEqualTo("Guilty. Correction: not guilty.");
     }
@@ -99,7 +99,7 @@ final class CopiedFolderTest {
       assertNotNow(cluster, first);
 
       assertThat(operate(cluster, "recover", "--trust-copy", "n1", "n2"))
-          .isEqualTo("n1 trusts its copy of 256 shards.\nn2 trusts its copy of 256 shards.\n");
+          .isEqualTo("n1 trusts its copy of 1024 shards.\nn2 trusts its copy of 1024 shards.\n");
       file(cluster, first, "ana", "Guilty.");
       // ZooKeeper's members have copied folders too, and may not rejoin yet.
       assertThat(cluster.metric(first, "quillhouse_joined")).isZero();
@@ -163,7 +163,7 @@ final class CopiedFolderTest {
   }
 
   private static void awaitThreeCopies(LocalCluster cluster) {
-    eventually(() -> assertThat(status(cluster)).contains("All 256 shards have three copies"));
+    eventually(() -> assertThat(status(cluster)).contains("All 1024 shards have three copies"));
   }
 
   private static String status(LocalCluster cluster) {

@@ -32,6 +32,7 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.protocol.DiskProgress;
 import org.quillhouse.sync.protocol.Protocol;
@@ -273,6 +274,7 @@ final class HostileInputTest {
     var greet =
         new Request.Greet(
             Protocol.PROTOCOL,
+            Shards.DEFAULT.count(),
             new Member("n2", "r2", cluster.node("n2").url()),
             0,
             DiskProgress.NONE);

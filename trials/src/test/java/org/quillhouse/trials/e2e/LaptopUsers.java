@@ -66,12 +66,12 @@ final class LaptopUsers implements AutoCloseable {
       var view =
           Json.MAPPER.readValue(cluster.get(node, "/api/status").join().body(), NodeStatus.class);
       assertThat(view.shards())
-          .hasSize(Shards.COUNT)
+          .hasSize(Shards.DEFAULT.count())
           .allMatch(it -> it.fit() || !it.homes().contains(node.name()));
     }
     eventually(() -> {
       Launcher.Result status = Launcher.run("status", "--dir", cluster.dir().toString());
-      assertThat(status.stdout()).contains("All 256 shards have three copies");
+      assertThat(status.stdout()).contains("All 1024 shards have three copies");
       assertThat(status.status()).as(status.stderr()).isZero();
     });
   }

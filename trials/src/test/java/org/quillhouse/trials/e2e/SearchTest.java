@@ -170,13 +170,14 @@ class SearchTest {
   void aShardThatMovesIsFoundOnItsNewHome() {
     cluster.kill(cluster.node("n4"));
     eventually(() ->
-        assertThat(cluster.metric(cluster.node("n1"), "quillhouse_shards_vouched")).isEqualTo(256));
+        assertThat(cluster.metric(cluster.node("n1"), "quillhouse_shards_vouched"))
+            .isEqualTo(1024));
     cluster.kill(cluster.node("n2"));
 
     // Asked directly, so that no other home can make up for what it lacks.
     var first = new AtomicReference<JsonNode>();
     eventually(
-        () -> assertThat(first.updateAndGet(_ -> partOf("n1")).path("covered")).hasSize(256));
+        () -> assertThat(first.updateAndGet(_ -> partOf("n1")).path("covered")).hasSize(1024));
     assertThat(Objects.requireNonNull(first.get()).findValuesAsString("id"))
         .hasSameElementsAs(BRIEFS);
   }
@@ -195,7 +196,7 @@ class SearchTest {
         """
         {"question": {"words": "in brief", "writer": "", "limit": 200}, "shards": %s}\
         """
-            .formatted(IntStream.range(0, 256).boxed().toList());
+            .formatted(IntStream.range(0, 1024).boxed().toList());
     var request =
         cluster
             .request(cluster.node(node), "/api/desk/part")

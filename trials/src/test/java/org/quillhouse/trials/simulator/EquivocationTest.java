@@ -32,6 +32,7 @@ class EquivocationTest {
   private final RunShape shape =
       new RunShape(
           3,
+          ScriptedWorld.SHARDS,
           1,
           List.of(STORY),
           0,

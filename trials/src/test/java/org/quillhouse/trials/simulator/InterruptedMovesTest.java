@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -22,7 +21,7 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 /// A home dies for good while a move is going wrong. The shard carries on by itself if the nodes
 /// that are left can show that they have all that was saved, and otherwise says "not now".
 class InterruptedMovesTest {
-  private static final int SHARD = Shards.of(STORY);
+  private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
   private static final int SCENES = 8;
 
   @ParameterizedTest(name = "seed {0}, one rival replaces the dead home: {1}")

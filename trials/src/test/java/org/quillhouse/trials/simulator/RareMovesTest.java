@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.text.Replica;
@@ -27,7 +26,7 @@ import org.quillhouse.trials.simulator.world.SimNetwork;
 /// nodes, and the story has been typed in.
 class RareMovesTest {
   private static final String STORY = "budget";
-  private static final int SHARD = Shards.of(STORY);
+  private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
 
   private final EventQueue time = new EventQueue(null);
   private final World world = ScriptedWorld.calm(STORY, time);

@@ -25,6 +25,7 @@ class ReplacedNodesTest {
       new World(
           new RunShape(
               3,
+              ScriptedWorld.SHARDS,
               1,
               List.of("budget"),
               0,

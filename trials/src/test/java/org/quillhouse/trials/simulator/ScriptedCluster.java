@@ -2,7 +2,6 @@ package org.quillhouse.trials.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -38,7 +37,21 @@ final class ScriptedCluster {
   /// @param nodes 3, or 6 for a spare node in each rack
   ScriptedCluster(int nodes, int seed) {
     Simulation.silenceLogs();
-    var shape = new RunShape(nodes, 1, List.of(STORY), 0, 10, 5, List.of(), 0, 0, 200, 1_000, 500);
+    var shape =
+        new RunShape(
+            nodes,
+            ScriptedWorld.SHARDS,
+            1,
+            List.of(STORY),
+            0,
+            10,
+            5,
+            List.of(),
+            0,
+            0,
+            200,
+            1_000,
+            500);
     world = new World(shape, new SeededRandom(seed), new EventQueue(null));
     hostileClient = new HostileClient(world);
     world.cluster.found(true);
@@ -99,7 +112,10 @@ final class ScriptedCluster {
   /// Returns whether `home` is in sync for the story's shard within this time.
   boolean awaitInSync(SimServer home, int millis) {
     return world.time.runUntil(
-        () -> home.node().filter(it -> it.shards().get(Shards.of(STORY)).vouches()).isPresent(),
+        () ->
+            home.node()
+                .filter(it -> it.shards().get(ScriptedWorld.SHARDS.of(STORY)).vouches())
+                .isPresent(),
         millis * EventQueue.MILLI);
   }
 

@@ -47,12 +47,15 @@ public final class PendingChanges {
     }
   }
 
+  private final Shards shards;
   private final Map<String, Change> stories = new ConcurrentHashMap<>();
 
   /// For each shard, how many reasons for doubt have not been looked into.
-  private final AtomicIntegerArray doubts = new AtomicIntegerArray(Shards.COUNT);
+  private final AtomicIntegerArray doubts;
 
-  PendingChanges() {
+  PendingChanges(Shards shards) {
+    this.shards = shards;
+    doubts = new AtomicIntegerArray(shards.count());
     doubtAll();
   }
 
@@ -64,7 +67,7 @@ public final class PendingChanges {
             if (stories.size() < MAX_STORIES) {
               return new Change(story, digest, nowMillis, nowMillis, null);
             }
-            doubt(Shards.of(story));
+            doubt(shards.of(story));
             return null;
           }
           long unreadSince = was.isRead() ? nowMillis : was.unreadSinceMillis();
@@ -75,7 +78,7 @@ public final class PendingChanges {
   }
 
   void onShardDeleted(int shard) {
-    stories.keySet().removeIf(story -> Shards.of(story) == shard);
+    stories.keySet().removeIf(story -> shards.of(story) == shard);
     doubt(shard);
   }
 
@@ -110,7 +113,7 @@ public final class PendingChanges {
   /// For an index that starts from nothing.
   void doubtAll() {
     stories.values().removeIf(change -> change.reading() != null);
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < shards.count(); shard++) {
       doubt(shard);
     }
   }

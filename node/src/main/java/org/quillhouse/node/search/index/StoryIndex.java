@@ -95,10 +95,12 @@ public final class StoryIndex implements Closeable {
   public record Found(List<StorySummary> summaries, boolean complete) {}
 
   private final Directory directory;
+  private final Shards shards;
   private final IndexWriter writer;
   private final SearcherManager searchers;
 
-  StoryIndex(Path folder) throws IOException {
+  StoryIndex(Path folder, Shards shards) throws IOException {
+    this.shards = shards;
     directory = new NIOFSDirectory(folder);
     writer =
         new IndexWriter(
@@ -127,7 +129,7 @@ public final class StoryIndex implements Closeable {
     var document = new Document();
     document.add(new StringField(ID, story.id(), Field.Store.NO));
     document.add(new BinaryDocValuesField(ID, new BytesRef(story.id())));
-    document.add(new StringField(SHARD, Integer.toString(Shards.of(story.id())), Field.Store.NO));
+    document.add(new StringField(SHARD, Integer.toString(shards.of(story.id())), Field.Store.NO));
     document.add(new NumericDocValuesField(DIGEST, digest));
     document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.NO));
     story.writers().forEach(user -> document.add(new StringField(WRITER, user, Field.Store.NO)));

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 
@@ -12,10 +13,11 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 /// heard of it. So the core knows nothing of search.
 public final class WatchedDisk implements Disk, DiskLayout.Observer {
   private final RocksDisk disk;
-  private final PendingChanges changes = new PendingChanges();
+  private final PendingChanges changes;
 
-  public WatchedDisk(RocksDisk disk) {
+  public WatchedDisk(Shards shards, RocksDisk disk) {
     this.disk = disk;
+    changes = new PendingChanges(shards);
   }
 
   public RocksDisk disk() {

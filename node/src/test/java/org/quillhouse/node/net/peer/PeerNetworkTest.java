@@ -99,8 +99,10 @@ final class PeerNetworkTest {
         new NodeConfig(
             n2.clusterId(),
             n2.self(),
+            n2.shards(),
             n2.founders(),
             n2.members(),
+            n2.triples(),
             n2.zooKeeperHosts(),
             n2.data(),
             n2.secret(),

@@ -15,6 +15,7 @@ import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.node.storage.ShardDigests;
 import org.quillhouse.sync.protocol.DiskProgress;
 import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.text.codec.MalformedException;
 
 /// Every [Shard] as this node knows it. It also detects, from what peers remember, that the node's
 /// own disk was rolled back (R11), which affects all shards at once.
@@ -38,6 +39,7 @@ public final class ShardTable {
   private final PlacementStore placementStore;
   private final Cluster cluster;
   private final List<Shard> shards = new ArrayList<>();
+  private final List<Shard> own = new ArrayList<>();
   private final List<Shard> catchingUp = new ArrayList<>();
   private final Incarnations incarnations;
 
@@ -75,7 +77,11 @@ public final class ShardTable {
     }
   }
 
+  /// @throws MalformedException if there is no such shard, which only a peer's message can cause
   public Shard get(int index) {
+    if (!context.shards().contains(index)) {
+      throw new MalformedException("shard " + index + ", of " + context.shards().count());
+    }
     return shards.get(index);
   }
 
@@ -88,18 +94,27 @@ public final class ShardTable {
     return shards.stream().map(Shard::placement).filter(each -> each.number() > 1).toList();
   }
 
-  /// The shards that this node was a home of but not in sync for, at the last tick. It is kept as a
-  /// list because the anti-entropy of every peer reads it on every tick.
+  /// The shards that this node was a home of at the last tick. Anti-entropy reads this for each
+  /// peer, so its work does not grow with the size of the cluster.
+  List<Shard> own() {
+    return own;
+  }
+
+  /// Those of them that it was not in sync for.
   List<Shard> catchingUp() {
     return catchingUp;
   }
 
   public void tick() {
+    own.clear();
     catchingUp.clear();
     for (Shard shard : shards) {
       shard.tick();
-      if (shard.isHome() && !shard.isInSync()) {
-        catchingUp.add(shard);
+      if (shard.isHome()) {
+        own.add(shard);
+        if (!shard.isInSync()) {
+          catchingUp.add(shard);
+        }
       }
     }
   }
@@ -114,7 +129,7 @@ public final class ShardTable {
   }
 
   void learn(Placement placement) {
-    Shard shard = shards.get(placement.shard());
+    Shard shard = get(placement.shard());
     if (placement.number() > shard.placement().number()) {
       // First, so that no peer gets a vote under a placement before it has heard of the placement.
       cluster.owner().tellNodes(new Reply.Moved(List.of(placement)));

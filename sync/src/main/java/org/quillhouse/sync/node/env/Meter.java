@@ -8,6 +8,7 @@ public enum Meter {
   STORIES_BYTES("What the stories in memory take"),
   LARGEST_STORY_BYTES("The most that a story in memory has of the limit bytes_per_story"),
   LARGEST_STORY_AUTHORS("The most that a story in memory has of the limit authors_per_story"),
+  SHARDS("Shards in the cluster"),
   SHARDS_HOME("Shards that this node is a home of"),
   SHARDS_VOUCHED("Shards for which this node is in sync"),
   SHARDS_COPIED("Shards that wait for both other homes, because the data folder is a copy"),

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Checksum;
 
 /// What every part of a node shares: its identity, clock, randomness, meters and disk.
@@ -25,6 +26,7 @@ public final class NodeContext {
   }
 
   private final Member self;
+  private final Shards shards;
   private final Checksum checksum;
   private final Clock realClock;
   private final Clock clock = new StoppingClock();
@@ -34,8 +36,14 @@ public final class NodeContext {
   private State state = State.STARTING;
 
   public NodeContext(
-      Member self, Checksum checksum, Clock realClock, RandomGenerator random, Disk disk) {
+      Member self,
+      Shards shards,
+      Checksum checksum,
+      Clock realClock,
+      RandomGenerator random,
+      Disk disk) {
     this.self = self;
+    this.shards = shards;
     this.checksum = checksum;
     this.realClock = realClock;
     this.random = random;
@@ -48,6 +56,10 @@ public final class NodeContext {
 
   public String name() {
     return self.name();
+  }
+
+  public Shards shards() {
+    return shards;
   }
 
   public Checksum checksum() {

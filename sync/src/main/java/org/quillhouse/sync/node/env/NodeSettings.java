@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.env;
 import java.util.List;
 import java.util.Map;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.quota.Limit;
 
 /// What a node knows before it has read its disk or met anyone.
@@ -15,6 +16,7 @@ import org.quillhouse.sync.quota.Limit;
 /// @param limits those that differ from their defaults
 public record NodeSettings(
     Member self,
+    Shards shards,
     List<Member> founders,
     List<Member> members,
     long checksumKey,

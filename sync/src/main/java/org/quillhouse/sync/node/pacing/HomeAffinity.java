@@ -40,7 +40,7 @@ public final class HomeAffinity {
     }
     // Every node tries them in the same order, and each home comes first for a third of its
     // stories.
-    int first = Shards.bucketOf(story);
+    int first = Math.floorMod(Shards.hash(story) >>> 32, homes.size());
     for (int i = 0; i < homes.size(); i++) {
       String home = homes.get((first + i) % homes.size());
       OptionalInt laptops = laptopsOn.apply(home);

@@ -141,7 +141,7 @@ public final class StoryLog implements GroupCommit.Writer {
       gatherPledges(changes, pledging);
     }
     long digest = replica.digest();
-    changes.add(DiskLayout.digest(story, digest));
+    changes.add(DiskLayout.digest(context.shards(), story, digest));
 
     var reached = new ArrayList<Vote>(authors.size());
     for (Author author : authors) {

@@ -23,11 +23,13 @@ import org.quillhouse.text.edit.Author;
 /// What is where on a node's [Disk].
 ///
 /// ```text
-/// n FACT name                    what the node knows of itself and the cluster: see Fact
-/// d shard bucket story           the story's digest, for anti-entropy
-/// s shard story 0 SECTION index  the story's edits, as batches in an order in which they apply
-/// x shard story 0 time           edits that were set aside (R5), kept for an operator to read
+/// n FACT name                       what the node knows of itself and the cluster: see Fact
+/// d shard bucket story              the story's digest, for anti-entropy
+/// s position story 0 SECTION index  its edits, as batches in an order in which they apply
+/// x position story 0 time           edits that were set aside (R5), kept for an operator to read
 /// ```
+///
+/// A shard and a position (see [Shards]) take two bytes each.
 public final class DiskLayout {
   /// The kinds of record that a node reads when it starts. Their order is part of the format.
   public enum Fact {
@@ -68,11 +70,14 @@ public final class DiskLayout {
 
   private static final byte[] NOTHING = {};
 
+  /// The length of a [#bucketPrefix].
+  private static final int BUCKET_BYTES = 4;
+
   private DiskLayout() {}
 
   /// What `init` puts on a founder's disk: with no stories yet, all its shards are complete (R11).
-  public static List<Disk.Change> firstMarks(String node, List<Member> founders) {
-    return Placement.first(founders).stream()
+  public static List<Disk.Change> firstMarks(String node, Shards shards, List<Member> founders) {
+    return Placement.first(shards, founders).stream()
         .filter(placement -> placement.hasHome(node))
         .<Disk.Change>map(placement -> markComplete(placement.shard()))
         .toList();
@@ -159,7 +164,7 @@ public final class DiskLayout {
   }
 
   public static byte[] digestsPrefix(int shard) {
-    return new byte[] {'d', (byte) shard};
+    return prefix('d', shard);
   }
 
   /// Each story's digest, from the entries under a [#digestsPrefix].
@@ -175,7 +180,7 @@ public final class DiskLayout {
         var entry = new Disk.Entry(key, value);
         observer.onStoryWritten(storyOf(entry), digestOf(entry));
       } else if (change instanceof Disk.DeleteRange(byte[] from, byte[] _) && from[0] == 'd') {
-        observer.onShardDeleted(Byte.toUnsignedInt(from[1]));
+        observer.onShardDeleted(shardOf(from));
       }
     }
   }
@@ -193,31 +198,32 @@ public final class DiskLayout {
   }
 
   public static byte[] bucketPrefix(int shard, int bucket) {
-    return new byte[] {'d', (byte) shard, (byte) bucket};
+    return ByteBuffer.allocate(BUCKET_BYTES).put(digestsPrefix(shard)).put((byte) bucket).array();
   }
 
-  public static Disk.Put digest(String story, long digest) {
-    byte[] key = join(bucketPrefix(Shards.of(story), Shards.bucketOf(story)), story);
+  public static Disk.Put digest(Shards shards, String story, long digest) {
+    byte[] key = join(bucketPrefix(shards.of(story), shards.bucketOf(story)), story);
     return new Disk.Put(key, ByteBuffer.allocate(Long.BYTES).putLong(digest).array());
   }
 
-  static int shardOf(Disk.Entry digest) {
-    return Byte.toUnsignedInt(digest.key()[1]);
+  static int shardOf(byte[] digestKey) {
+    return ByteBuffer.wrap(digestKey).getShort(1);
   }
 
   static String storyOf(Disk.Entry digest) {
-    return new String(digest.key(), 3, digest.key().length - 3, UTF_8);
+    return new String(digest.key(), BUCKET_BYTES, digest.key().length - BUCKET_BYTES, UTF_8);
   }
 
   static long digestOf(Disk.Entry digest) {
     return ByteBuffer.wrap(digest.value()).getLong();
   }
 
-  public static List<Disk.Change> deleteShard(int shard) {
-    // The byte after the shard is a bucket or a story's first letter, so it is never 0xff.
+  public static List<Disk.Change> deleteShard(Shards shards, int shard) {
     return List.of(
-        new Disk.DeleteRange(new byte[] {'d', (byte) shard}, new byte[] {'d', (byte) shard, -1}),
-        new Disk.DeleteRange(new byte[] {'s', (byte) shard}, new byte[] {'s', (byte) shard, -1}));
+        new Disk.DeleteRange(digestsPrefix(shard), digestsPrefix(shard + 1)),
+        new Disk.DeleteRange(
+            prefix('s', shards.firstPositionOf(shard)),
+            prefix('s', shards.firstPositionOf(shard + 1))));
   }
 
   public static byte[] fact(Fact fact) {
@@ -246,11 +252,14 @@ public final class DiskLayout {
     return new Disk.Put(key, out.toBytes());
   }
 
+  private static byte[] prefix(char space, int number) {
+    return new byte[] {(byte) space, (byte) (number >> 8), (byte) number};
+  }
+
   private static ByteBuffer keyOf(char space, String story, int moreBytes) {
     byte[] name = story.getBytes(UTF_8);
-    return ByteBuffer.allocate(3 + name.length + moreBytes)
-        .put((byte) space)
-        .put((byte) Shards.of(story))
+    return ByteBuffer.allocate(4 + name.length + moreBytes)
+        .put(prefix(space, Shards.positionOf(story)))
         .put(name)
         .put((byte) 0);
   }

@@ -13,8 +13,14 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 /// Sums can be kept up to date by adding each change, so comparing two shards costs one number when
 /// they are equal, however many stories they have.
 public final class ShardDigests {
-  private final long[] buckets = new long[Shards.BUCKETS];
+  private final Shards shards;
+  private final long[] buckets;
   private long total;
+
+  public ShardDigests(Shards shards) {
+    this.shards = shards;
+    buckets = new long[shards.buckets()];
+  }
 
   public static List<StoryDigest> list(Iterator<Disk.Entry> entries) {
     var stories = new ArrayList<StoryDigest>();
@@ -24,16 +30,16 @@ public final class ShardDigests {
   }
 
   /// Adds up every story's digest, for all shards.
-  public static List<ShardDigests> sum(Iterator<Disk.Entry> entries) {
-    var shards = new ArrayList<ShardDigests>();
-    while (shards.size() < Shards.COUNT) {
-      shards.add(new ShardDigests());
+  public static List<ShardDigests> sum(Shards shards, Iterator<Disk.Entry> entries) {
+    var sums = new ArrayList<ShardDigests>();
+    while (sums.size() < shards.count()) {
+      sums.add(new ShardDigests(shards));
     }
     entries.forEachRemaining(entry -> {
-      ShardDigests shard = shards.get(DiskLayout.shardOf(entry));
+      ShardDigests shard = sums.get(DiskLayout.shardOf(entry.key()));
       shard.change(DiskLayout.storyOf(entry), 0, DiskLayout.digestOf(entry));
     });
-    return shards;
+    return sums;
   }
 
   public long total() {
@@ -51,7 +57,7 @@ public final class ShardDigests {
   public void change(String story, long from, long to) {
     // Weighted by the id, or the same edits in two stories could stand in for each other.
     long change = (to - from) * (Shards.hash(story) | 1);
-    buckets[Shards.bucketOf(story)] += change;
+    buckets[shards.bucketOf(story)] += change;
     total += change;
   }
 

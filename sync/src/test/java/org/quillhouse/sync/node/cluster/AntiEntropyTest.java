@@ -7,7 +7,6 @@ import static org.quillhouse.sync.node.cluster.ClusterFixture.STORY;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.storage.ShardDigests;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.Reply;
@@ -15,7 +14,7 @@ import org.quillhouse.sync.protocol.Request;
 
 /// R12. The node has restarted and has caught up with `c`, so it votes once a round with `b` ends.
 class AntiEntropyTest {
-  private static final int BUCKET = Shards.bucketOf(STORY);
+  private static final int BUCKET = ClusterFixture.SHARDS.bucketOf(STORY);
 
   private final ClusterFixture node = new ClusterFixture();
 
@@ -100,7 +99,7 @@ class AntiEntropyTest {
   }
 
   private ClusterFixture.CopyOrder peerHasTheStory() {
-    var digests = new ShardDigests();
+    var digests = new ShardDigests(ClusterFixture.SHARDS);
     digests.change(STORY, 0, 42);
     node.b.summarize(Completeness.COMPLETE, digests.all());
     node.b.reply(new Reply.Listing(SHARD, BUCKET, List.of(new Reply.StoryDigest(STORY, 42))));

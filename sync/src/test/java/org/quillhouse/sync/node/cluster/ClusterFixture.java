@@ -41,7 +41,8 @@ import org.quillhouse.text.Checksum;
 /// decides when time passes, when the disk finishes a write, and when a story has been copied.
 final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   static final String STORY = "verdict";
-  static final int SHARD = Shards.of(STORY);
+  static final Shards SHARDS = new Shards(256);
+  static final int SHARD = SHARDS.of(STORY);
   static final long INCARNATION = 100;
 
   private static final List<Member> FOUNDERS =
@@ -59,7 +60,8 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   private final List<Put> facts = new ArrayList<>();
 
   private final NodeContext context =
-      new NodeContext(FOUNDERS.getFirst(), new Checksum(7), this, new SplittableRandom(1), this);
+      new NodeContext(
+          FOUNDERS.getFirst(), SHARDS, new Checksum(7), this, new SplittableRandom(1), this);
   private final GroupCommit commit = new GroupCommit(context, _ -> {});
   private final Cluster cluster = new Cluster(context, commit, this::dial, (_, _, _) -> {}, this);
   private final PriorityQueue<Task> tasks =
@@ -150,7 +152,9 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     cluster
         .shards()
         .restore(
-            Placement.first(FOUNDERS), metadata, ShardDigests.sum(Collections.emptyIterator()));
+            Placement.first(SHARDS, FOUNDERS),
+            metadata,
+            ShardDigests.sum(SHARDS, Collections.emptyIterator()));
     cluster.peers().restore(FOUNDERS, metadata);
     pass(NodeContext.TICK_MILLIS);
   }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.Triples;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Authenticator;
@@ -28,6 +29,7 @@ import org.quillhouse.sync.quota.Limit;
 public final class SimCluster {
   public static final List<String> RACKS = List.of("a", "b", "c");
 
+  public final Shards shards;
   public final SimPlacementStore placementStore;
 
   /// Users whose tokens are turned down for the time being.
@@ -41,7 +43,6 @@ public final class SimCluster {
   /// The members that are assigned shards: all but those that are retiring or known to be dead.
   private final List<Member> serving = new ArrayList<>();
 
-  private final Map<Integer, List<Member>> assignments = new HashMap<>();
   private final List<Placement> firstPlacements;
 
   /// By shard, all that the placement store has ever granted.
@@ -49,17 +50,22 @@ public final class SimCluster {
 
   private final Map<Integer, Consumer<Placement>> onNextGrant = new HashMap<>();
   private List<Member> members;
+  private Triples triples;
+  private List<List<Member>> assignments;
   private int revision;
 
   SimCluster(World world) {
     this.world = world;
+    shards = world.shape.shards();
     placementStore = new SimPlacementStore(world.time, world.random.fork());
     checksumKey = world.random.nextLong();
     founders =
         IntStream.range(0, world.shape.nodes()).mapToObj(i -> member(i, RACKS.get(i % 3))).toList();
-    firstPlacements = Placement.first(founders);
+    firstPlacements = Placement.first(shards, founders);
+    triples = Triples.of(founders);
     members = founders;
     serving.addAll(founders);
+    assignments = new ArrayList<>(triples.homes(shards));
   }
 
   /// @param marked whether `init` has put the first marks on the disks
@@ -67,7 +73,7 @@ public final class SimCluster {
     for (Member founder : founders) {
       SimServer server = build(founder);
       if (marked) {
-        server.durableState().apply(DiskLayout.firstMarks(founder.name(), founders));
+        server.durableState().apply(DiskLayout.firstMarks(founder.name(), shards, founders));
       }
     }
     servers().forEach(SimServer::start);
@@ -100,7 +106,7 @@ public final class SimCluster {
   }
 
   public List<Member> assignment(int shard) {
-    return assignments.computeIfAbsent(shard, _ -> Placement.preferred(shard, serving));
+    return assignments.get(shard);
   }
 
   /// The newest placement that any running node knows, or else the first.
@@ -109,7 +115,7 @@ public final class SimCluster {
         .flatMap(server -> server.node().stream())
         .map(node -> node.placementOf(story))
         .max(Comparator.comparingInt(Placement::number))
-        .orElseGet(() -> firstPlacements.get(Shards.of(story)));
+        .orElseGet(() -> firstPlacements.get(shards.of(story)));
   }
 
   void onGranted(Placement placement) {
@@ -141,12 +147,13 @@ public final class SimCluster {
   public boolean hasThreeHomesInSync(String story) {
     return placementOf(story).names().stream()
         .map(name -> server(name).node())
-        .allMatch(node -> node.isPresent() && node.get().shards().get(Shards.of(story)).vouches());
+        .allMatch(node -> node.isPresent() && node.get().shards().get(shards.of(story)).vouches());
   }
 
   public SimServer add(String rack) {
     Member member = member(servers.size(), rack);
     members = Stream.concat(members.stream(), Stream.of(member)).toList();
+    triples = triples.among(serving).with(member);
     serving.add(member);
     reassign();
     SimServer server = build(member);
@@ -162,7 +169,7 @@ public final class SimCluster {
 
   public void assign(int shard, Member member) {
     revision++;
-    assignments.put(
+    assignments.set(
         shard,
         assignment(shard).stream().map(m -> m.rack().equals(member.rack()) ? member : m).toList());
   }
@@ -178,7 +185,7 @@ public final class SimCluster {
       return Optional.of("a node is not running");
     }
     List<ShardStatus> first = views.values().iterator().next();
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int shard = 0; shard < shards.count(); shard++) {
       Placement placement = first.get(shard).placement();
       if (revision > 0
           && !assignment(shard).stream().allMatch(member -> placement.hasHome(member.name()))) {
@@ -211,7 +218,7 @@ public final class SimCluster {
 
   private void reassign() {
     revision++;
-    assignments.clear();
+    assignments = new ArrayList<>(triples.among(serving).homes(shards));
   }
 
   private SimServer build(Member member) {
@@ -220,6 +227,7 @@ public final class SimCluster {
             world,
             new NodeSettings(
                 member,
+                shards,
                 founders,
                 members,
                 checksumKey,

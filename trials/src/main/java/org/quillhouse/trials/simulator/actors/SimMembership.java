@@ -3,7 +3,6 @@ package org.quillhouse.trials.simulator.actors;
 import java.util.List;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.trials.simulator.world.EventQueue;
@@ -73,8 +72,8 @@ final class SimMembership {
     shards.forEach(shard -> writeBack(shard.placement()));
     int asked = 0;
     int firstShard = steps / STEPS_PER_TURN * SHARDS_AT_ONCE;
-    for (int i = 0; i < Shards.COUNT && asked < SHARDS_AT_ONCE; i++) {
-      Placement placement = shards.get((firstShard + i) % Shards.COUNT).placement();
+    for (int i = 0; i < cluster.shards.count() && asked < SHARDS_AT_ONCE; i++) {
+      Placement placement = shards.get((firstShard + i) % cluster.shards.count()).placement();
       if (!placement.hasHome(self.name()) && cluster.assignment(placement.shard()).contains(self)) {
         asked++;
         placement.names().stream()

@@ -25,6 +25,7 @@ public final class Oracle {
 
   private final Map<String, ReferenceText> references = new LinkedHashMap<>();
   private final Coverage coverage;
+  private final Shards shards;
   private final List<DurableState> disks = new ArrayList<>();
 
   /// For each story, the last contents of the disks that were lost. One of them may count as one of
@@ -35,6 +36,7 @@ public final class Oracle {
 
   public Oracle(RunShape shape, Coverage coverage) {
     this.coverage = coverage;
+    shards = shape.shards();
     shape.stories().forEach(story -> references.put(story, new ReferenceText(story)));
   }
 
@@ -65,7 +67,7 @@ public final class Oracle {
 
   /// As [#onAllRecovered], for the stories of one shard.
   public void onShardRecovered(int shard) {
-    if (lost.keySet().removeIf(story -> Shards.of(story) == shard)) {
+    if (lost.keySet().removeIf(story -> shards.of(story) == shard)) {
       checkDisks();
     }
   }

@@ -15,6 +15,7 @@ import org.quillhouse.sync.Shards;
 /// @param diskMicros the longest that a healthy disk takes for half of a write
 public record RunShape(
     int nodes,
+    Shards shards,
     int laptops,
     List<String> stories,
     int workloadMillis,
@@ -78,10 +79,15 @@ public record RunShape(
     int acts =
         large ? random.scaled(500, 3_000) : random.scaled(20, random.oneIn(50) ? 5_000 : 400);
 
+    // Few shards make a run fast, and make stories share them.
+    var shards =
+        new Shards(random.oneIn(50) ? Shards.DEFAULT.count() : random.pick(List.of(16, 64, 256)));
+
     return new RunShape(
         nodes,
+        shards,
         laptops,
-        stories(random, large ? random.scaled(1, 40) : random.scaled(1, 4)),
+        stories(random, shards, large ? random.scaled(1, 40) : random.scaled(1, 4)),
         workloadMillis,
         Math.max(1, workloadMillis * laptops / acts),
         !large && random.oneIn(16) ? random.scaled(20_000, 300_000) : random.scaled(5, 600),
@@ -128,11 +134,11 @@ public record RunShape(
   }
 
   /// In some runs all the stories share one shard.
-  private static List<String> stories(SeededRandom random, int count) {
-    int shard = random.oneIn(3) ? random.nextInt(Shards.COUNT) : -1;
+  private static List<String> stories(SeededRandom random, Shards shards, int count) {
+    int shard = random.oneIn(3) ? random.nextInt(shards.count()) : -1;
     return IntStream.iterate(random.nextInt(10_000), number -> number + 1)
         .mapToObj(number -> "s" + number)
-        .filter(story -> shard < 0 || Shards.of(story) == shard)
+        .filter(story -> shard < 0 || shards.of(story) == shard)
         .limit(count)
         .toList();
   }
