@@ -74,7 +74,7 @@ final class EquivocationAndLostDiskTest {
   }
 
   private static RawSocket offer(LocalCluster cluster, Node node, String text) throws IOException {
-    cluster.awaitListening(node);
+    cluster.awaitStarted(node);
     var raw = RawSocket.signedIn(node, cluster.token(EQUIVOCATOR.user(), "reporter"));
     var edit = new Edit.Insert(EQUIVOCATOR, 0, null, null, Side.RIGHT, text);
     raw.send(new Request.Open(SUBSCRIPTION_ID, STORY, Version.EMPTY));

@@ -50,8 +50,33 @@ class InterruptedMovesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
+  void whatTwoOldHomesSavedUnderOneRivalOutlivesTheDeathOfOne(int seed) {
+    var scene = new ScriptedCluster(6, seed);
+    saveUnderOneRivalAndLoseAHome(scene);
+
+    scene.partition();
+    scene.pass(5_000);
+
+    assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
   void whatTwoOldHomesSavedUnderOneRivalOutlivesGivingWay(int seed) {
     var scene = new ScriptedCluster(6, seed);
+    saveUnderOneRivalAndLoseAHome(scene);
+
+    // For a second, C's last report would let A overrule the rival, and nobody would give way.
+    scene.pass(1_100);
+    scene.partition();
+    scene.pass(5_000);
+
+    assertThat(nodeOf(scene.b).placementOf(STORY).hasHome(scene.spareBeside(scene.a).name()))
+        .isTrue();
+    assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+  }
+
+  private static void saveUnderOneRivalAndLoseAHome(ScriptedCluster scene) {
     SimServer besideA = scene.spareBeside(scene.a);
     SimServer besideB = scene.spareBeside(scene.b);
     Placement first = scene.world.cluster.placementOf(STORY);
@@ -67,11 +92,6 @@ class InterruptedMovesTest {
 
     // Only the newcomer of the placement that has saved is there to give way.
     scene.restartWith(besideA, besideA.durableState().copy());
-    scene.partition();
-    scene.pass(5_000);
-
-    assertThat(nodeOf(scene.b).placementOf(STORY).hasHome(besideA.name())).isTrue();
-    assertThat(scene.read(scene.b)).isEqualTo("not guilty");
   }
 
   @Test
