@@ -53,5 +53,14 @@ to 163, 190 to 196 and 1,670 to 1,697.
   the whole desk.
 - Behind a single load-balancer address a browser cannot choose its node, and is not steered. By the
   table, it loses little.
-- Nothing spreads a large audience again. After a rack has failed and returned, the hot story's
-  readers are on the other two until they next reconnect.
+
+## Spreading a large audience again
+
+At first nothing did: after a rack had failed and returned, the hot story's readers stayed on the
+other two. Now a node with many of a story's laptops asks one other node each second how many it has,
+and redirects a quarter of the difference (`AudienceSpreader`). The question makes that node load the
+story, and a slow answer is ignored, so nobody is sent to a node that is cold, cut off or overloaded.
+
+We did not build the two simpler designs. A laptop that went back by itself could not know whether
+its old node can reach a quorum. A count in the heartbeat would send laptops to a node that has yet to
+load two million characters. Laptops behind a balancer cannot choose a node, and are not spread.

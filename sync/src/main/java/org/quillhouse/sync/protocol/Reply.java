@@ -96,6 +96,9 @@ public sealed interface Reply {
   /// Answers a node's [Request.Ping], unless this node's disk is stuck.
   record Heartbeat(DiskProgress progress) implements ToNode {}
 
+  /// Answers a [Request.CountAudience]: so many laptops have the story open on this node.
+  record AudienceSize(String story, int laptops) implements ToNode {}
+
   /// Passes on placements (R13).
   record Moved(List<Placement> placements) implements ToNode {}
 

@@ -11,6 +11,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.protocol.Reply.Ack;
 import org.quillhouse.sync.protocol.Reply.Archived;
+import org.quillhouse.sync.protocol.Reply.AudienceSize;
 import org.quillhouse.sync.protocol.Reply.Chunk;
 import org.quillhouse.sync.protocol.Reply.Differs;
 import org.quillhouse.sync.protocol.Reply.Durable;
@@ -204,6 +205,11 @@ public final class ReplyCodec {
         out.writeVarint(bucket);
         writeList(out, stories, ReplyCodec::writeStoryDigest);
       }
+      case AudienceSize(String story, int laptops) -> {
+        out.writeByte(50);
+        out.writeString(story);
+        out.writeVarint(laptops);
+      }
       case Holds(int shard, long placement) -> {
         begin(out, 40, shard);
         out.writeLong(placement);
@@ -279,6 +285,7 @@ public final class ReplyCodec {
           case 41 -> new Started(in.readString(), in.readVarint());
           case 42 -> new Quarantined(in.readInt(), in.readAuthor(), in.readInt());
           case 48 -> new SignedOff(in.readInt());
+          case 50 -> new AudienceSize(in.readString(), in.readInt());
           default -> throw new MalformedException("unknown kind of reply: " + kind);
         };
     in.expectEnd();

@@ -94,6 +94,9 @@ public sealed interface Request {
   /// Has the node send [Reply.SignedOff] to its laptops that have the story open.
   record TellSignedOff(String story) implements FromNode {}
 
+  /// Asks for a [Reply.AudienceSize], once the node could answer an open of the story.
+  record CountAudience(String story) implements FromNode {}
+
   /// Asks for a [Reply.Listing].
   record ListBucket(int shard, int bucket) implements FromNode {}
 

@@ -8,6 +8,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.protocol.Request.Announce;
 import org.quillhouse.sync.protocol.Request.Close;
 import org.quillhouse.sync.protocol.Request.Compare;
+import org.quillhouse.sync.protocol.Request.CountAudience;
 import org.quillhouse.sync.protocol.Request.Editor;
 import org.quillhouse.sync.protocol.Request.Forward;
 import org.quillhouse.sync.protocol.Request.Greet;
@@ -109,6 +110,10 @@ public final class RequestCodec {
         out.writeByte(47);
         out.writeString(story);
       }
+      case CountAudience(String story) -> {
+        out.writeByte(50);
+        out.writeString(story);
+      }
       case ListBucket(int shard, int bucket) -> {
         begin(out, 36, shard);
         out.writeVarint(bucket);
@@ -156,6 +161,7 @@ public final class RequestCodec {
           case 41 -> new Forward(in.readInt(), in.readBytes(), readList(in, ByteReader::readLong));
           case 47 -> new TellSignedOff(in.readString());
           case 49 -> new Editor(in.readInt(), in.readString());
+          case 50 -> new CountAudience(in.readString());
           default -> throw new MalformedException("unknown kind of request: " + kind);
         };
     in.expectEnd();

@@ -17,7 +17,7 @@ public final class HomeAffinity {
   /// short-lived script to have left.
   public static final int AFTER_MILLIS = 1_000;
 
-  private static final int MAX_LAPTOPS_ON_HOME = 64;
+  public static final int MAX_LAPTOPS_ON_HOME = 64;
 
   /// Nodes decide independently and on stale reports, so only a node with at most this many of the
   /// story's laptops redirects them.
