@@ -226,7 +226,7 @@ At 1184281 we started every round at full size, on a machine that was also build
 simulators. That was a mistake. Its load average was 300 to 400, and a save took 349 ms at the median
 before any fault. In the 31st of 39 rounds the machine ran out of memory, and we stopped the run.
 
-The record of the first 30 rounds has 3.8 million saved edits. **FIVE_SECONDS was broken**: after
+The record of the first 30 rounds has 3.9 million saved edits. **FIVE_SECONDS was broken**: after
 `desk-cut`, 330 of 1,961 stories matched late, the last after 11.5 s. We think that this is the
 collapse past capacity, since all 4,200 laptops return at once, but did not confirm it. In the other
 rounds copies matched within 3.4 s. The checks that need the final texts could not run: NOTHING_LOST,
