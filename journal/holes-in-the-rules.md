@@ -146,3 +146,19 @@ lost it had a single source, and the shard stopped. No answer was wrong.
 
 Seed 188003106 found it. Since 676ad4f, deleting a shard keeps a request that may still be granted.
 `InterruptedMovesTest` stages it.
+
+## A newcomer is no witness
+
+Simulator seed 2132287 (at e950528) ended in an old read. Home A's disk was replaced, and A and B
+saved more edits while D began to replace C. Then A's original disk was put back, with its seal. It
+could reach only D, which had never met the other disk. So A took itself for a restarted home, D
+copied from it, and the two answered a read without those edits.
+
+A restarted home now counts the newest home as a witness only if that is complete, or if the home
+that it replaced has connected too. This costs no time, since A and a partial D are no quorum.
+
+A complete newcomer can also have missed the other disk. We reasoned through two ways to close that.
+Passing on second-hand news of incarnations fails, because a later one overwrites the one that
+matters. Trusting a newcomer only after A has met it complete can stop a shard for good when one
+node dies. It takes a disk that is restored with its seal, so `restoresSnapshots` covers it, and
+[design.md](../docs/design.md#outside-the-promises) lists it.

@@ -226,12 +226,15 @@ public final class AuthorProgress {
     savedSum = sumAt(end);
     saved = end;
     unsaved.pollFirstEntry();
-    nonInserts.remove(first.edit().number());
+    boolean isInsert = !nonInserts.remove(first.edit().number());
     if (first.edit().transactionSteps() > 0) {
       transactions.remove(first.edit().number());
     }
     if (end < first.edit().end()) {
       unsaved.put(end, first.from(end));
+      if (!isInsert) {
+        nonInserts.add(end);
+      }
     }
   }
 

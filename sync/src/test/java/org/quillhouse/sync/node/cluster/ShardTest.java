@@ -38,6 +38,23 @@ class ShardTest {
     assertThat(node.shard().isInSync()).isTrue();
   }
 
+  /// `c` may never have heard of a disk that ran in this one's place, and would copy from this one.
+  @Test
+  void aRestartedHomeDoesNotGoAheadWithANewcomerThatIsStillCopying() {
+    node.restart();
+    node.cluster().learn(node.shard().placement().replace("c", "d").replace("d", "c"));
+    node.pass(100);
+    node.c.connect();
+    node.c.matches(Completeness.PARTIAL);
+
+    node.pass(5_000);
+    assertThat(node.shard().isInSync()).isFalse();
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.PARTIAL);
+
+    node.c.matches(Completeness.COMPLETE);
+    assertThat(node.shard().isInSync()).isTrue();
+  }
+
   @Test
   void aProofEndsWithItsConnection() {
     node.restart();
