@@ -162,3 +162,10 @@ Passing on second-hand news of incarnations fails, because a later one overwrite
 matters. Trusting a newcomer only after A has met it complete can stop a shard for good when one
 node dies. It takes a disk that is restored with its seal, so `restoresSnapshots` covers it, and
 [design.md](../docs/design.md#outside-the-promises) lists it.
+
+## A late memory voided a finished copy
+
+In seeds 2130954 and 2045188 (at e950528) an empty or restored disk copied a shard in full. Then a
+node that had been cut off came back and remembered the earlier disk, so the home threw its marks
+away. Another home lost its disk at about that time, and the shard needed an operator. Marks that
+such a disk has earned by copying now stay.

@@ -40,7 +40,9 @@ public final class Incarnations {
   /// Call it right after the new incarnation is begun, so that one write records both.
   void restore(NodeMetadata metadata) {
     history.addAll(metadata.earlierIncarnations());
-    history.add(metadata.progress());
+    // An empty disk has nothing that an earlier incarnation could have been ahead of.
+    boolean isEmpty = metadata.progress().equals(DiskProgress.NONE) && !metadata.hasMarks();
+    history.add(isEmpty ? new DiskProgress(commit.incarnation(), 0) : metadata.progress());
     if (history.size() > MAX_INCARNATIONS) {
       history.removeFirst();
     }
@@ -54,6 +56,12 @@ public final class Incarnations {
             .anyMatch(past ->
                 past.incarnation() == remembered.incarnation()
                     && past.writes() >= remembered.writes());
+  }
+
+  /// Whether a peer remembers the node from before the first incarnation that this disk knows of.
+  boolean beginsAfter(DiskProgress remembered) {
+    return !remembered.equals(DiskProgress.NONE)
+        && remembered.incarnation() < history.getFirst().incarnation();
   }
 
   /// Forgets the earlier incarnations. The disk is being refilled, which restores all that they

@@ -28,7 +28,9 @@ public final class ShardTable {
   private enum DiskState {
     /// As far as anybody knows, the node has never run on another, so it may be a fresh founder.
     ORIGINAL,
-    /// The node has lost a disk at some time before this incarnation.
+    /// It began empty, a peer has just shown that there was one before it, and that is not durable.
+    RECORDING_REPLACEMENT,
+    /// The node has lost a disk at some time.
     REPLACED,
     /// A peer has just shown the disk to be rolled back, and a restart would not know that yet.
     RECORDING_ROLLBACK,
@@ -47,6 +49,7 @@ public final class ShardTable {
   private final Incarnations incarnations;
 
   private DiskState disk = DiskState.ORIGINAL;
+  private boolean startedInRestoredFolder;
 
   ShardTable(
       NodeContext context, GroupCommit commit, PlacementStore placementStore, Cluster cluster) {
@@ -68,7 +71,8 @@ public final class ShardTable {
           new Shard(
               latest, metadata, digests.get(index), context, commit, placementStore, cluster));
     }
-    if (metadata.copiedFolder()) {
+    startedInRestoredFolder = metadata.copiedFolder();
+    if (startedInRestoredFolder) {
       shards.forEach(Shard::onFolderCopied);
       if (!metadata.progress().equals(DiskProgress.NONE)) {
         noteLostDisk(DiskState.REPLACED);
@@ -139,9 +143,9 @@ public final class ShardTable {
     return disk != DiskState.ORIGINAL;
   }
 
-  /// Whether the disk has been found to be rolled back, and that is not yet durable.
+  /// Whether the disk has been found to be replaced or rolled back, and that is not yet durable.
   public boolean isRecordingRollback() {
-    return disk == DiskState.RECORDING_ROLLBACK;
+    return disk == DiskState.RECORDING_REPLACEMENT || disk == DiskState.RECORDING_ROLLBACK;
   }
 
   void learn(Placement placement) {
@@ -158,10 +162,13 @@ public final class ShardTable {
 
   /// Checks for a rollback, given that `peer` last knew this node's disk to be at `remembered`.
   public void checkDisk(String peer, DiskProgress remembered) {
+    if (disk == DiskState.ORIGINAL && incarnations.beginsAfter(remembered)) {
+      onEarlierDiskRemembered(peer);
+    }
     if (incarnations.includes(remembered)) {
       return;
     }
-    if (disk == DiskState.ORIGINAL || disk == DiskState.REPLACED) {
+    if (disk != DiskState.RECORDING_ROLLBACK && disk != DiskState.ROLLED_BACK) {
       LOG.log(Level.WARNING, "The disk is older than {0} remembers it, and will be refilled", peer);
       context.meters().count(Meter.OLD_DISKS_TOTAL);
       commit.after(() -> disk = DiskState.ROLLED_BACK);
@@ -182,6 +189,31 @@ public final class ShardTable {
   /// them.
   void onRestoredFolderAccepted() {
     incarnations.beginAgain();
+  }
+
+  /// A restored folder's first shard to catch up may be one that it had to copy whole. That counts
+  /// too.
+  void onShardCopied() {
+    if (startedInRestoredFolder) {
+      onRestoredFolderAccepted();
+    }
+  }
+
+  /// The node is no fresh founder. But whatever this disk has finished copying stays complete, or a
+  /// peer that connects late could void it just when another home has lost its disk.
+  private void onEarlierDiskRemembered(String peer) {
+    LOG.log(Level.WARNING, "{0} remembers an earlier disk, so this one will be refilled", peer);
+    context.meters().count(Meter.OLD_DISKS_TOTAL);
+    commit.after(() -> {
+      if (disk == DiskState.RECORDING_REPLACEMENT) {
+        disk = DiskState.REPLACED;
+      }
+    });
+    noteLostDisk(DiskState.RECORDING_REPLACEMENT);
+    cluster.owner().closeNodes();
+    shards.stream()
+        .filter(shard -> !shard.state().isComplete())
+        .forEach(Shard::onDiskFoundRolledBack);
   }
 
   private void noteLostDisk(DiskState next) {

@@ -109,6 +109,18 @@ class ShardTest {
   }
 
   @Test
+  void aLateMemoryOfAnEarlierDiskDoesNotVoidWhatAnEmptyOneHasCopied() {
+    startEmptyAndConnect();
+    node.b.matches(Completeness.COMPLETE);
+    node.c.matches(Completeness.COMPLETE);
+
+    node.cluster().shards().checkDisk("d", new DiskProgress(1, 5));
+
+    assertThat(node.shard().isInSync()).isTrue();
+    assertThat(node.cluster().shards().hasLostDisk()).isTrue();
+  }
+
+  @Test
   void twoLostDisksWaitForAnOperator() {
     startEmptyAndConnect();
     node.b.matches(Completeness.COMPLETE);
