@@ -53,6 +53,7 @@ test("replies are read as Java means them", () => {
     { kind: "forked", subscriptionId: 1, nonce: "0000000000000007", number: 300 },
     { kind: "archived", subscriptionId: 1, successor: "a.2", readable: false },
     { kind: "members", members },
+    { kind: "busy", gapMillis: 300 },
   ];
 
   expect(golden("sync", "replies.hex").map(decodeReply)).toEqual(replies);

@@ -32,6 +32,7 @@ export type Reply =
   | { kind: "members"; members: Member[] }
   | ({ kind: "rejected" } & Refusal)
   | { kind: "pong"; id: number }
+  | { kind: "busy"; gapMillis: number }
   | ({ subscriptionId: number } & SubscriptionReply);
 
 export interface Welcome {
@@ -79,6 +80,8 @@ function readReply(kind: number, input: ByteReader): Reply {
       return { kind: "rejected", ...readRefusal(input) };
     case 3:
       return { kind: "pong", id: input.readVarint() };
+    case 62:
+      return { kind: "busy", gapMillis: input.readInt() };
     case 14:
       return { kind: "members", members: readMembers(input) };
     default:

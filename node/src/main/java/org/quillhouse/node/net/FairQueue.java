@@ -3,6 +3,7 @@ package org.quillhouse.node.net;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.LongConsumer;
 
 /// Round-robin scheduling of laptops' messages on the core. Each user gets one message in turn, and
 /// a user's connections take turns at that. So a flood on any number of connections delays only its
@@ -29,14 +30,28 @@ public final class FairQueue {
   /// Well below the timeout after which other nodes treat this one as unreachable.
   private static final long LONGEST_SLICE_NANOS = 100_000_000;
 
-  private final SequencedMap<Object, ArrayDeque<Sender>> queue = new LinkedHashMap<>();
+  /// One user's connections, and since when the user has waited for a turn.
+  private record Place(ArrayDeque<Sender> senders, long sinceNanos) {}
+
+  private final SequencedMap<Object, Place> queue = new LinkedHashMap<>();
+  private LongConsumer onDelay = _ -> {};
   private int laptops;
   private long bytes;
   private long leftAtNanos;
   private boolean leftWaiting;
 
+  /// Has `listener` told, in each loop turn with messages, how many milliseconds the first user in
+  /// the queue has waited. A user's wait for their own messages is left out.
+  public void reportDelayTo(LongConsumer listener) {
+    onDelay = listener;
+  }
+
   public void join(Sender laptop) {
-    queue.computeIfAbsent(laptop.fairnessKey(), _ -> new ArrayDeque<>(2)).add(laptop);
+    queue
+        .computeIfAbsent(
+            laptop.fairnessKey(), _ -> new Place(new ArrayDeque<>(2), System.nanoTime()))
+        .senders()
+        .add(laptop);
     laptops++;
   }
 
@@ -54,6 +69,9 @@ public final class FairQueue {
 
   void serve() {
     long start = System.nanoTime();
+    if (!queue.isEmpty()) {
+      onDelay.accept((start - queue.firstEntry().getValue().sinceNanos()) / 1_000_000);
+    }
     long owedNanos = leftWaiting ? Math.min(start - leftAtNanos, LONGEST_SLICE_NANOS) : 0;
     for (int unserved = laptops; !queue.isEmpty(); unserved--) {
       leftAtNanos = System.nanoTime();
@@ -61,10 +79,11 @@ public final class FairQueue {
         break;
       }
       var first = queue.pollFirstEntry();
-      Sender laptop = first.getValue().remove();
+      ArrayDeque<Sender> senders = first.getValue().senders();
+      Sender laptop = senders.remove();
       laptops--;
-      if (!first.getValue().isEmpty()) {
-        queue.put(first.getKey(), first.getValue());
+      if (!senders.isEmpty()) {
+        queue.put(first.getKey(), new Place(senders, leftAtNanos));
       }
       if (laptop.handleNext()) {
         join(laptop);

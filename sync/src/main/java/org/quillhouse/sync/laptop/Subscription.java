@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
@@ -27,6 +29,10 @@ import org.quillhouse.text.history.Version;
 ///
 /// Offers are cut from the replica's history when the window has room, so nothing queues here, and
 /// all of this may be thrown away with the connection.
+///
+/// An offer costs the cluster about the same whether it holds one key or ten. So small offers are
+/// held back, as by Nagle's algorithm in TCP, while two are unacknowledged or a busy node has asked
+/// for a gap. The keys that are typed meanwhile merge into the next.
 final class Subscription implements NodeConnection.Stream {
 
   /// A catch-up may wait behind hundreds of others.
@@ -43,6 +49,14 @@ final class Subscription implements NodeConnection.Stream {
 
   private static final int MAX_TABLE_AUTHORS = 1024;
 
+  /// With one, a key would wait whenever the key before it is unsaved, which a p99 would show.
+  private static final int MAX_SMALL_OFFERS = 2;
+
+  /// Keys that are held back for a shorter gap are not worth reporting as refused.
+  private static final int NOTICEABLE_GAP_MILLIS = 500;
+
+  private static final String BUSY = "the desk is busy";
+
   /// @param dueAtMillis when it has surely arrived, behind all that went up before it
   /// @param isPart whether it ends inside a transaction, and so is answered by a receipt
   private record Offer(
@@ -55,6 +69,7 @@ final class Subscription implements NodeConnection.Stream {
   private final History history;
   private final int number;
   private final Download download;
+  private final CoalescingTimer afterGap;
   private final AuthorTable offerTable = new AuthorTable();
   private final ArrayDeque<Offer> inFlight = new ArrayDeque<>();
 
@@ -82,7 +97,9 @@ final class Subscription implements NodeConnection.Stream {
   private long progressAtMillis;
   private long catchUpAtMillis;
   private long elsewhereUntilMillis = Long.MIN_VALUE;
+  private long offeredAtMillis = Long.MIN_VALUE / 2;
   private int refusals;
+  private boolean toldBusy;
   private boolean refused;
   private boolean offerScheduled;
   private boolean ended;
@@ -95,6 +112,7 @@ final class Subscription implements NodeConnection.Stream {
     history = localStory.stored().replica().history();
     number = connection.add(this);
     download = new Download(clock, connection, number, localStory);
+    afterGap = new CoalescingTimer(clock, this::offer);
     progressAtMillis = clock.nowMillis();
     catchUpAtMillis = progressAtMillis;
     history
@@ -207,7 +225,11 @@ final class Subscription implements NodeConnection.Stream {
         return;
       }
       int weight = context.settings().offerWeight();
-      send(history.lackingOf(ready, weight));
+      List<Edit> edits = history.lackingOf(ready, weight);
+      if (isSmall(edits) && mustHoldSmallOffer()) {
+        return;
+      }
+      send(edits);
     }
   }
 
@@ -252,6 +274,26 @@ final class Subscription implements NodeConnection.Stream {
     }
   }
 
+  /// Whether more keys could still join these edits, at no cost to the node.
+  private boolean isSmall(List<Edit> edits) {
+    return EditLists.weight(edits) < Math.min(BULK_WEIGHT, context.settings().offerWeight() / 2);
+  }
+
+  /// If so, an acknowledgement or a timer will call [#offer] again.
+  private boolean mustHoldSmallOffer() {
+    long waitMillis = offeredAtMillis + connection.offerGapMillis() - clock.nowMillis();
+    if (waitMillis > 0) {
+      afterGap.runWithin(waitMillis);
+      if (!toldBusy && connection.offerGapMillis() >= NOTICEABLE_GAP_MILLIS) {
+        toldBusy = true;
+        context.listener().onRefused(localStory.story(), true, BUSY);
+      }
+      return true;
+    }
+    return inFlight.stream().filter(offer -> offer.weight() < BULK_WEIGHT).count()
+        >= MAX_SMALL_OFFERS;
+  }
+
   private void send(List<Edit> edits) {
     int weight = 0;
     for (Edit edit : edits) {
@@ -275,6 +317,8 @@ final class Subscription implements NodeConnection.Stream {
     inFlightBytes += bytes;
     long now = clock.nowMillis();
     long dueAtMillis = now + connection.uploadMillis();
+    offeredAtMillis = now;
+    toldBusy = false;
     inFlight.add(new Offer(Version.EMPTY.with(edits), weight, bytes, now, dueAtMillis, isPart));
     if (opens) {
       opening = inFlight.getLast();

@@ -29,6 +29,10 @@ public sealed interface Reply {
   /// Answers a [Request.Ping]. With id 0 it answers nothing, and only shows that the node is alive.
   record Pong(long id) implements Reply {}
 
+  /// The node is overloaded. Until it says otherwise, a laptop leaves `gapMillis` between one small
+  /// offer and the next on each subscription. A gap of 0 ends that.
+  record Busy(int gapMillis) implements Reply {}
+
   /// The story's homes, which a laptop prefers if it has to leave this node.
   record Homes(int subscriptionId, List<String> names) implements OnSubscription {}
 

@@ -12,6 +12,7 @@ import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.protocol.Reply.Ack;
 import org.quillhouse.sync.protocol.Reply.Archived;
 import org.quillhouse.sync.protocol.Reply.AudienceSize;
+import org.quillhouse.sync.protocol.Reply.Busy;
 import org.quillhouse.sync.protocol.Reply.Chunk;
 import org.quillhouse.sync.protocol.Reply.Differs;
 import org.quillhouse.sync.protocol.Reply.Durable;
@@ -97,6 +98,7 @@ public final class ReplyCodec {
         out.writeString(reason);
       }
       case Pong(long id) -> begin(out, 3, id);
+      case Busy(int gapMillis) -> begin(out, 62, gapMillis);
       case Homes(int subscriptionId, var names) -> {
         begin(out, 4, subscriptionId);
         writeList(out, names, ByteWriter::writeString);
@@ -234,6 +236,7 @@ public final class ReplyCodec {
                   readList(in, ValueCodecs::readMember));
           case 2 -> new Rejected(in.readBoolean(), in.readString());
           case 3 -> new Pong(in.readVarint());
+          case 62 -> new Busy(in.readInt());
           case 4 -> new Homes(in.readInt(), readList(in, ByteReader::readString));
           case 5 -> new Chunk(in.readInt(), in.readVarint(), in.readBoolean(), in.readBytes());
           case 6 -> new Live(in.readInt(), readList(in, ByteReader::readAuthor));

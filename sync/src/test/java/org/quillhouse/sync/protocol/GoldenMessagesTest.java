@@ -66,7 +66,8 @@ class GoldenMessagesTest {
             new Reply.Receipt(1, 7, 300, 2),
             new Reply.Forked(1, 7, 300),
             new Reply.Archived(1, "a.2", false),
-            new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))));
+            new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))),
+            new Reply.Busy(300));
     List<byte[]> golden = read("replies.hex");
 
     assertThat(replies.stream().map(ReplyCodec::encode)).containsExactlyElementsOf(golden);

@@ -106,6 +106,9 @@ public final class FaultsCommand implements Callable<Integer> {
     if (!Machines.canFailDisks()) {
       skip(rounds, Fault::failsWrites, "prlimit");
     }
+    if (!Machines.canConfine()) {
+      skip(rounds, Fault.SATURATION::equals, "taskset");
+    }
     if (!LoadBalancer.isInstalled()) {
       System.out.println("NOT TESTED, for want of haproxy: laptops behind a load balancer");
       rounds.removeIf(Fault.BALANCER_CUT::equals);

@@ -131,6 +131,7 @@ final class FaultInjector {
       case BLACKOUT ->
           cluster.servers().stream().filter(_ -> !random.oneIn(5)).forEach(this::crash);
       case NODE_PAUSE -> server.process().ifPresent(this::pause);
+      case BUSY_NODE -> keepBusy(server, random.scaled(30, 300), random.scaled(3, 100));
       case CLOCK_JUMP ->
           (random.oneIn(4) ? laptop : server.host).clockErrorMillis +=
               (random.nextBoolean() ? 1L : -1L) * random.scaled(100, 1_000_000_000);
@@ -510,6 +511,14 @@ final class FaultInjector {
   private void cut(SimNetwork.Cut cut) {
     world.network.cut(cut);
     later(() -> world.network.mend(cut));
+  }
+
+  /// Work takes no time here, so the node is only told that its laptops' messages have waited.
+  private void keepBusy(SimServer server, int delayMillis, int samples) {
+    if (samples > 0 && !over) {
+      server.node().ifPresent(node -> node.onQueueingDelay(delayMillis));
+      time.after(50_000, () -> keepBusy(server, delayMillis, samples - 1));
+    }
   }
 
   private void flap(SimNetwork.Cut cut, int times) {

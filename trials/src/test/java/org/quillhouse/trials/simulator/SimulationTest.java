@@ -53,6 +53,7 @@ class SimulationTest {
             "meter: slow_readers_total",
             "meter: stories_repaired_total",
             "sent: a page",
+            "sent: busy",
             "sent: company",
             "sent: forked",
             "sent: go elsewhere",

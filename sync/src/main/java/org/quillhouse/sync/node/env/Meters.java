@@ -12,6 +12,10 @@ public final class Meters {
     values[meter.ordinal()] += amount;
   }
 
+  public void set(Meter meter, long value) {
+    values[meter.ordinal()] = value;
+  }
+
   public long get(Meter meter) {
     return values[meter.ordinal()];
   }

@@ -84,6 +84,12 @@ public final class NodeContext {
     return meters;
   }
 
+  /// How much later than usual a peer's answer may be, because this node is overloaded. Asking
+  /// again for what is only queued would add to the load.
+  public long slackMillis() {
+    return meters.get(Meter.OFFER_GAP_MILLIS);
+  }
+
   public boolean isReady() {
     return state == State.READY;
   }

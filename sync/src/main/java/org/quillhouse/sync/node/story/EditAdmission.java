@@ -161,7 +161,8 @@ final class EditAdmission {
       return false;
     }
     long from = relayedBeforeMillis;
-    long to = context.clock().nowMillis() - RELAY_AFTER_MILLIS;
+    long to =
+        Math.max(from, context.clock().nowMillis() - RELAY_AFTER_MILLIS - context.slackMillis());
     relayedBeforeMillis = to;
     ToLongFunction<AuthorProgress.Unsaved> since =
         entry -> entry.arrivedMillis() + entry.graceMillis();

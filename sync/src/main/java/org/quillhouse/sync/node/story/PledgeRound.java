@@ -11,7 +11,7 @@ import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Meter;
-import org.quillhouse.sync.node.env.Meters;
+import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.pacing.HedgeDelay;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.StoryReplica;
@@ -37,18 +37,18 @@ final class PledgeRound {
   private final StoryReplica replica;
   private final Clock clock;
   private final HedgeDelay delay;
-  private final Meters meters;
+  private final NodeContext context;
   private final Queue<Wait> waits =
       new PriorityQueue<>(1, Comparator.comparingLong(Wait::untilMillis));
   private final CoalescingTimer timer;
   private long repeatAtMillis = Long.MIN_VALUE;
 
-  PledgeRound(HostedStory story, Clock clock, HedgeDelay delay, Meters meters) {
+  PledgeRound(HostedStory story, NodeContext context, HedgeDelay delay) {
     this.story = story;
     this.replica = story.replica;
-    this.clock = clock;
+    this.clock = context.clock();
     this.delay = delay;
-    this.meters = meters;
+    this.context = context;
     this.timer = new CoalescingTimer(clock, this::askForLate);
   }
 
@@ -83,7 +83,7 @@ final class PledgeRound {
         any = true;
         AuthorProgress.Unsaved next = progress.next();
         long dueMillis = Math.max(repeatAtMillis, next.arrivedMillis() + OVERDUE_MILLIS);
-        if (now >= dueMillis + next.graceMillis()) {
+        if (now >= dueMillis + next.graceMillis() + context.slackMillis()) {
           overdue.add(progress.voteAt(count));
         }
       }
@@ -146,7 +146,7 @@ final class PledgeRound {
 
   private void awaitThirdVote(AuthorProgress progress, int count, boolean isTimed) {
     boolean mayCome = story.upstreams.healthyHomes() == Placement.HOMES;
-    long waitMillis = mayCome ? delay.millis() : 0;
+    long waitMillis = mayCome ? delay.millis() + context.slackMillis() : 0;
     waits.add(new Wait(progress, count, clock.nowMillis() + waitMillis, isTimed && mayCome));
     timer.runWithin(waitMillis);
   }
@@ -172,7 +172,7 @@ final class PledgeRound {
   }
 
   private void ask(List<Vote> votes) {
-    meters.count(Meter.PLEDGE_ROUNDS_TOTAL);
+    context.meters().count(Meter.PLEDGE_ROUNDS_TOTAL);
     pledge(votes);
     story.upstreams.askToPledge(votes);
   }

@@ -63,10 +63,12 @@ public final class UrgentRequests {
     List<Timed> answers = withdrawals.stream().map(CompletableFuture::join).toList();
     long failed = answers.stream().filter(answer -> answer.status() != 200).count();
     double worst = answers.stream().mapToDouble(Timed::millis).max().orElse(0);
-    long unready = probes.stream().filter(probe -> probe.join().status() != 200).count();
+    List<Answer> unready =
+        probes.stream().map(CompletableFuture::join).filter(it -> it.status() != 200).toList();
+    unready.forEach(answer -> testbed.say("/ready: " + answer.status() + " " + answer.body()));
     measurements.atMost(label + "holds and kills that failed", "", (double) failed, 0.0);
     measurements.add(label + "a hold or a kill, worst", "ms", worst);
-    measurements.atMost(label + "failed probes of /ready", "", (double) unready, 0.0);
+    measurements.atMost(label + "failed probes of /ready", "", unready.size(), 0.0);
   }
 
   private Release release(Laptop laptop, String id, Node node) {

@@ -110,6 +110,8 @@ public final class Nemesis {
       case HALF_EDIT -> new InterruptedPaste(context, machines.cluster()).run();
       case LONG_MERGE -> new LongMerge(context, machines).run();
       case ATTACK -> new AttackRound(context, machines).run(homes);
+      case SATURATION ->
+          new SaturationRound(context, machines).run(racks.stream().map(context::any).toList());
       case FLOOD -> new OverloadFault(context, machines).run(victim, racks);
     }
   }

@@ -43,7 +43,8 @@ public enum Fault {
   HALF_EDIT(Kind.PROCESSES),
   ATTACK(Kind.PROCESSES),
   LONG_MERGE(Kind.PROCESSES),
-  FLOOD(Kind.PROCESSES);
+  FLOOD(Kind.PROCESSES),
+  SATURATION(Kind.PROCESSES);
 
   private enum Kind {
     PROCESSES,

@@ -47,6 +47,10 @@ public final class Machines {
     return Launcher.run(new ProcessBuilder("sh", "-c", "command -v prlimit")).status() == 0;
   }
 
+  public static boolean canConfine() {
+    return Launcher.run(new ProcessBuilder("sh", "-c", "command -v taskset")).status() == 0;
+  }
+
   public LocalCluster cluster() {
     return cluster;
   }
@@ -168,6 +172,35 @@ public final class Machines {
               new ProcessBuilder("prlimit", "--fsize=1", "--pid=" + cluster.process(node).pid()))
           .orThrow();
     }
+  }
+
+  /// Makes the nodes share one processor until [#releaseProcessors].
+  public void confineToOneProcessor(List<Node> nodes) {
+    note("confine to one processor", nodes);
+    setProcessors(nodes, ownProcessors().split("[,-]", 2)[0]);
+  }
+
+  public void releaseProcessors(List<Node> nodes) {
+    note("give their processors back to", nodes);
+    setProcessors(nodes, ownProcessors());
+  }
+
+  /// `taskset` fails if a thread ends while it works, and the threads after that one are left out.
+  private void setProcessors(List<Node> nodes, String list) {
+    for (Node node : nodes) {
+      String pid = Long.toString(cluster.process(node).pid());
+      int status;
+      do {
+        status = Launcher.run(new ProcessBuilder("taskset", "-apc", list, pid)).status();
+      } while (status != 0 && cluster.isRunning(node));
+    }
+  }
+
+  /// A list such as `0-3,8`.
+  private static String ownProcessors() {
+    String pid = Long.toString(ProcessHandle.current().pid());
+    String line = Launcher.run(new ProcessBuilder("taskset", "-pc", pid)).orThrow().strip();
+    return line.substring(line.lastIndexOf(' ') + 1);
   }
 
   /// Makes every write wait until [#releaseDisk].

@@ -78,6 +78,8 @@ public final class MessageTap implements SimSocket.Observer {
     } else if (reply instanceof Reply.Members(var latest)) {
       toldMembers = latest;
       coverage.count("sent: new members");
+    } else if (reply instanceof Reply.Busy) {
+      coverage.count("sent: busy");
     } else if (reply instanceof Reply.Pong) {
       Violation.unless(
           toldMembers.equals(members.get()), () -> node + " keeps new members from a laptop");

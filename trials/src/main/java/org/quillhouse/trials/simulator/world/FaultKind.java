@@ -17,6 +17,8 @@ public enum FaultKind {
   /// Most nodes crash at once.
   BLACKOUT,
   NODE_PAUSE,
+  /// A node finds a queue in front of it, and sheds load.
+  BUSY_NODE,
   CLOCK_JUMP,
   SLOW_DISK,
   STUCK_DISK,
