@@ -90,12 +90,13 @@ public final class OutageRun {
       run.sleepUntil(0.85 * seconds);
       run.stopMetering();
       double againAt = fail(run, "the rack again", rack, 0.9);
+      outages.add(new Outage("the rack again", namesOf(rack), againAt, seconds));
       RunLatencies latencies = run.end();
       run.answerCheck().checkLaptops();
       double matchMillis = healAndMatch(run);
 
       for (int i = 0; i < outages.size(); i++) {
-        double next = i + 1 < outages.size() ? outages.get(i + 1).from() : againAt;
+        double next = i + 1 < outages.size() ? outages.get(i + 1).from() : seconds;
         add(measurements, outages.get(i), next - LEAD_SECONDS, latencies);
       }
       measurements.atMost(label + "all match after a heal, within", "ms", matchMillis, 2_000.0);
@@ -197,11 +198,13 @@ public final class OutageRun {
             "ms",
             Math.max(0, worst.applyAsDouble(down) - calmMillis),
             target);
-        measurements.atMost(
-            name + " returns" + what + " above calm",
-            "ms",
-            Math.max(0, worst.applyAsDouble(returning) - calmMillis),
-            target);
+        if (outage.back() < until) {
+          measurements.atMost(
+              name + " returns" + what + " above calm",
+              "ms",
+              Math.max(0, worst.applyAsDouble(returning) - calmMillis),
+              target);
+        }
       }
     }
     Predicate<String> failed = outage.nodes()::contains;
