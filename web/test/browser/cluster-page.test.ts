@@ -26,17 +26,17 @@ test("an admin sees saves being timed, and a node go and come back", async () =>
   const { page } = await machine.visit(`${cluster.node(0).url}/cluster#token=${token}`);
   const verdict = expect.poll(() => page.getByRole("status").textContent());
 
-  await verdict.toBe("All 1024 shards have three copies.");
+  await verdict.toBe("All 1,024 shards have three copies.");
   await page.getByText(/^[1-9][\d,]* edits? (since|in the last)/).waitFor();
 
   cluster.signal(cluster.node(2), "SIGSTOP");
   try {
-    await verdict.toBe("1 node out of reach. 1024 shards short of a copy, and still saving.");
+    await verdict.toBe("1 node out of reach. 1,024 shards short of a copy, and still saving.");
     await page.getByRole("rowheader", { name: /out of reach/ }).waitFor();
     await page.evaluate(axe.source);
     expect((await page.evaluate<axe.AxeResults>("axe.run()")).violations).toEqual([]);
   } finally {
     cluster.signal(cluster.node(2), "SIGCONT");
   }
-  await verdict.toBe("All 1024 shards have three copies.");
+  await verdict.toBe("All 1,024 shards have three copies.");
 });

@@ -81,7 +81,7 @@ function judge({ nodes, shards, shortShards }: Status): [string, string] {
       `${who}${count(shortShards.length, "shard")} short of a copy, and still saving.`,
     ];
   }
-  return ["good", `All ${shards} shards have three copies.`];
+  return ["good", `All ${count(shards, "shard")} have three copies.`];
 }
 
 function describe(status: Status, earlier: Status | undefined): Child[] {
