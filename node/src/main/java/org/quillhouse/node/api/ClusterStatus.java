@@ -167,7 +167,9 @@ public record ClusterStatus(
         .map(first -> {
           var group = new ArrayList<>(List.of(first));
           for (NodeStatus home : homes) {
-            if (!group.contains(home) && group.stream().allMatch(home::isInTouchWith)) {
+            // By name, since comparing two views would compare all their shards.
+            boolean isFirst = home.node().equals(first.node());
+            if (!isFirst && group.stream().allMatch(home::isInTouchWith)) {
               group.add(home);
             }
           }
