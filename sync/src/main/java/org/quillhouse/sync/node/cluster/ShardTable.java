@@ -2,9 +2,7 @@ package org.quillhouse.sync.node.cluster;
 
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
@@ -45,7 +43,6 @@ public final class ShardTable {
   private final List<Shard> shards = new ArrayList<>();
   private final List<Shard> own = new ArrayList<>();
   private final List<Shard> catchingUp = new ArrayList<>();
-  private final Set<String> sharers = new HashSet<>();
   private final Incarnations incarnations;
 
   private DiskState disk = DiskState.ORIGINAL;
@@ -112,24 +109,11 @@ public final class ShardTable {
     return catchingUp;
   }
 
-  /// Whether, at the last tick, `peer` was a home, or the last former home, of a shard stored here.
-  boolean isSharedWith(String peer) {
-    return sharers.contains(peer);
-  }
-
   public void tick() {
-    sharers.clear();
     own.clear();
     catchingUp.clear();
     for (Shard shard : shards) {
       shard.tick();
-      if (shard.isStored()) {
-        sharers.addAll(shard.otherHomes());
-        String formerHome = shard.placement().replaced();
-        if (formerHome != null) {
-          sharers.add(formerHome);
-        }
-      }
       if (shard.isHome()) {
         own.add(shard);
         if (!shard.isInSync()) {

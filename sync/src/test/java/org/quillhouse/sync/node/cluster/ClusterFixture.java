@@ -54,10 +54,6 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   final ScriptedPeer b = new ScriptedPeer();
   final ScriptedPeer c = new ScriptedPeer();
-
-  /// A node that has no shards, and is dialled only once a test makes it a member.
-  final ScriptedPeer d = new ScriptedPeer();
-
   final List<CopyOrder> copyOrders = new ArrayList<>();
 
   /// What the node finds on its disk when it starts.
@@ -253,7 +249,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   public void closeNodes() {}
 
   private Connection dial(String url, Receiver receiver) {
-    ScriptedPeer peer = Objects.requireNonNull(Map.of("b", b, "c", c, "d", d).get(url));
+    ScriptedPeer peer = Objects.requireNonNull(Map.of("b", b, "c", c).get(url));
     peer.receiver = receiver;
     return peer;
   }
