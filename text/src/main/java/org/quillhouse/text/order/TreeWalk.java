@@ -15,6 +15,9 @@ import org.quillhouse.text.history.Piece;
 /// characters form a chain, so its subtree reads: for each character, its left children, itself,
 /// and its author's later right children; then others' right children, of the last character first.
 ///
+/// A stamp starts a new span in the log even if its author types straight on. The walk joins such a
+/// span to the one before, whose chain it continues, which saves a third of a busy story's visits.
+///
 /// A writer can make the tree as wide or as deep as it has spans. So the walk keeps no stack, and
 /// takes 24 bytes a span whatever the shape: going down to a child overwrites the edge to it with
 /// one to its parent, as in Schorr and Waite's marking.
@@ -65,20 +68,38 @@ public final class TreeWalk {
     this.tombstones = tombstones;
     this.visitor = visitor;
     inOrder = logs.indexesInOrder();
-    spanCount = Arrays.stream(inOrder).map(index -> logs.get(index).spanCount()).sum();
+    var bucketSizes = new int[logs.size() + 1];
+    spanCount = Arrays.stream(inOrder).map(index -> count(logs.get(index), bucketSizes)).sum();
     // The roots come last as one span with no steps, and one more ends their children.
     spans = new int[(spanCount + 2) * STRIDE];
     children = new long[spanCount];
-    sortChildren(fileChildren());
+    sortChildren(fileChildren(bucketSizes));
   }
 
-  /// Files each insert with the others whose parent has the same author, and returns where each
-  /// such bucket ends. The roots' is at 0, and an author's at its index plus one.
-  private int[] fileChildren() {
-    var next = new int[logs.size() + 1];
-    for (int index : inOrder) {
-      countInserts(logs.get(index), next);
+  /// Whether `span` begins with the step after its parent's. That is the parent's oldest own child,
+  /// so it stands where it would if the two spans were one.
+  private static boolean continues(AuthorLog log, int span) {
+    return log.targetStep(span) == log.start(span) - 1
+        && log.targetAuthor(span) == log.index
+        && log.kind(span) == Kind.INSERT_RIGHT;
+  }
+
+  /// Adds `log`'s inserts to the sizes of their buckets, and returns its number of joined spans.
+  private static int count(AuthorLog log, int[] bucketSizes) {
+    int count = 0;
+    for (int span = 0; span < log.spanCount(); span++) {
+      if (!continues(log, span)) {
+        bucketSizes[log.targetAuthor(span) + 1] += log.isInsert(span) ? 1 : 0;
+        count++;
+      }
     }
+    return count;
+  }
+
+  /// Files each insert with the others whose parent has the same author. `next` has the size of
+  /// each such bucket, and is returned with where each ends. The roots' is at 0, and an author's at
+  /// its index plus one.
+  private int[] fileChildren(int[] next) {
     int filed = 0;
     for (int rank = 0; rank <= inOrder.length; rank++) {
       int bucket = rank < inOrder.length ? inOrder[rank] + 1 : 0;
@@ -88,24 +109,25 @@ public final class TreeWalk {
     }
     int number = 0;
     for (int index : inOrder) {
-      fileInserts(logs.get(index), number, next);
-      number += logs.get(index).spanCount();
+      number = fileInserts(logs.get(index), number, next);
     }
     return next;
   }
 
-  private static void countInserts(AuthorLog log, int[] bucketSizes) {
+  /// Numbers `log`'s spans from `firstNumber`, and returns the number after its last.
+  private int fileInserts(AuthorLog log, int firstNumber, int[] next) {
+    int number = firstNumber - 1;
     for (int span = 0; span < log.spanCount(); span++) {
-      bucketSizes[log.targetAuthor(span) + 1] += log.isInsert(span) ? 1 : 0;
-    }
-  }
-
-  private void fileInserts(AuthorLog log, int firstNumber, int[] next) {
-    for (int span = 0; span < log.spanCount(); span++) {
-      if (log.isInsert(span)) {
-        children[next[log.targetAuthor(span) + 1]++] = child(log, span, firstNumber + span);
+      if (!continues(log, span)) {
+        number++;
+        spans[number * STRIDE + AUTHOR] = log.index;
+        if (log.isInsert(span)) {
+          children[next[log.targetAuthor(span) + 1]++] = child(log, span, number);
+        }
       }
+      spans[number * STRIDE + END] = log.end(span);
     }
+    return number + 1;
   }
 
   private static long child(AuthorLog log, int span, int number) {
@@ -122,8 +144,7 @@ public final class TreeWalk {
     int child = 0;
     int at = 0;
     for (int index : inOrder) {
-      describeSpans(logs.get(index), at, child, bucketEnds[index + 1]);
-      at += logs.get(index).spanCount() * STRIDE;
+      at = shareOut(index, at, child, bucketEnds[index + 1]);
       child = bucketEnds[index + 1];
     }
     Arrays.sort(children, child, bucketEnds[0]);
@@ -131,18 +152,20 @@ public final class TreeWalk {
     spans[at + STRIDE + FIRST_CHILD] = bucketEnds[0];
   }
 
-  /// Sorts the bucket of `log`'s children, and shares it out among the spans from `firstAt` on.
-  private void describeSpans(AuthorLog log, int firstAt, int bucketStart, int bucketEnd) {
+  /// Sorts the bucket of `author`'s children, and shares it out among that author's spans, which
+  /// begin at `firstAt`. Returns where the next author's begin.
+  private int shareOut(int author, int firstAt, int bucketStart, int bucketEnd) {
     Arrays.sort(children, bucketStart, bucketEnd);
-    int child = bucketStart;
-    for (int span = 0, at = firstAt; span < log.spanCount(); span++, at += STRIDE) {
-      spans[at + AUTHOR] = log.index;
-      spans[at + END] = log.end(span);
+    int at = firstAt;
+    for (int child = bucketStart;
+        at < spanCount * STRIDE && spans[at + AUTHOR] == author;
+        at += STRIDE) {
       spans[at + FIRST_CHILD] = child;
-      while (child < bucketEnd && parentStep(children[child]) < log.end(span)) {
+      while (child < bucketEnd && parentStep(children[child]) < spans[at + END]) {
         child++;
       }
     }
+    return at;
   }
 
   /// A child of a root has its section's number where another has its parent's step.
