@@ -36,6 +36,9 @@ public final class CausalIndex {
   /// A stamp looks for steps that none has named among this many of the newest authors.
   private static final int AUTHORS_SEARCHED = 1024;
 
+  private static final int MOST_STAMP_BYTES = 20 + 10 * CausalStamp.MAX_SAW;
+  private static final int LONG_STAMPS_BYTES = 64 << 10;
+
   // What is kept for each author: the latest burst, its neighbours in the frontier's list, and how
   // many steps stamps have named.
   private static final int START = 0;
@@ -86,7 +89,7 @@ public final class CausalIndex {
     for (int i = 0; i < 2 * sawCount; i++) {
       stamps.writeVarint(saw[i]);
     }
-    // The array grows by half at a time.
+    // `trim` leaves up to half as much again unused.
     log.countBytesElsewhere(3 * (stamps.size() - burst) / 2);
     latest[log.index * STRIDE + START] = log.count();
     latest[log.index * STRIDE + LAMPORT] = lamport + 1;
@@ -200,6 +203,10 @@ public final class CausalIndex {
   }
 
   private void makeRoom() {
+    // The writer would grow by half, which is too much to keep for as long as a story is open.
+    if (stamps.size() > LONG_STAMPS_BYTES && stamps.capacity() - stamps.size() < MOST_STAMP_BYTES) {
+      stamps.resize(stamps.size() + stamps.size() / 8);
+    }
     int before = latest.length;
     if (before < logs.size() * STRIDE) {
       latest = Arrays.copyOf(latest, Math.max(logs.size() * STRIDE, 2 * before));
