@@ -151,11 +151,7 @@ public final class Batch {
     try (var deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, true)) {
       for (ByteWriter column : columns.inOrder()) {
         boolean isLong = column.size() >= OWN_BLOCK_BYTES;
-        // Looking for repeats among scattered numbers takes time, and makes them larger.
-        boolean isScattered =
-            column == columns.heads() || column == columns.sawSteps() || column == columns.sizes();
-        deflater.setStrategy(
-            isLong && isScattered ? Deflater.HUFFMAN_ONLY : Deflater.DEFAULT_STRATEGY);
+        deflater.setStrategy(isLong ? strategyFor(column, columns) : Deflater.DEFAULT_STRATEGY);
         // A new strategy takes effect at the next call, which must bring no input.
         drain(deflater, Deflater.NO_FLUSH, chunk, out);
         deflater.setInput(column.toBytes());
@@ -167,6 +163,17 @@ public final class Batch {
       }
     }
     return out.toBytes();
+  }
+
+  /// Looking for repeats among scattered numbers takes time, and makes them larger. In the other
+  /// columns only repeats of six bytes or more pay, which is what `FILTERED` keeps.
+  private static int strategyFor(ByteWriter column, Columns<ByteWriter> columns) {
+    boolean isScattered =
+        column == columns.heads()
+            || column == columns.authors()
+            || column == columns.targetAuthors()
+            || column == columns.sizes();
+    return isScattered ? Deflater.HUFFMAN_ONLY : Deflater.FILTERED;
   }
 
   private static void drain(Deflater deflater, int flush, byte[] chunk, ByteWriter out) {
