@@ -17,7 +17,7 @@ import org.quillhouse.text.history.Version;
 /// The pages are both the snapshot on disk and what a newcomer is sent. So taking a snapshot and
 /// serving an open cost one tail at most, however long the story, and can run between keystrokes.
 public final class SnapshotPages {
-  static final int PAGE_WEIGHT = 64 << 10;
+  public static final int PAGE_WEIGHT = 64 << 10;
 
   /// How far the packed tail may lag before it is packed again.
   private static final int STALE_WEIGHT = 4 << 10;

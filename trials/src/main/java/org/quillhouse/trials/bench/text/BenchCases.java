@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.quillhouse.sync.node.replica.SnapshotPages;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
 /// Makes the [BenchCase]s of `bench text`. Every update is a batch that stands alone, as the rival
@@ -31,7 +33,8 @@ final class BenchCases {
       BenchCase oneByOne,
       BenchCase intoReporter,
       BenchCase live,
-      BenchCase.Load load) {}
+      BenchCase.Load load,
+      long pagesBytes) {}
 
   static Reconnect reconnect(BigStory story) {
     Replica desk = story.typed();
@@ -52,7 +55,19 @@ final class BenchCases {
         new BenchCase.OneByOne(deskBefore, keys, reporter.text()),
         new BenchCase.Merge(reporterBefore, Batch.pack(fromDesk), desk.text()),
         live,
-        new BenchCase.Load(desk.snapshot(), desk.text()));
+        new BenchCase.Load(desk.snapshot(), desk.text()),
+        pagesBytes(desk.history()));
+  }
+
+  /// What a node sends to a laptop that has nothing.
+  private static long pagesBytes(History history) {
+    long bytes = 0;
+    for (Version sent = Version.EMPTY; !sent.covers(history.version()); ) {
+      List<Edit> page = history.lacking(sent, SnapshotPages.PAGE_WEIGHT);
+      bytes += Batch.pack(page).length;
+      sent = sent.with(page);
+    }
+    return bytes;
   }
 
   /// Everyone types a run into the same gap, a key each in turn, and all catch up between rounds.

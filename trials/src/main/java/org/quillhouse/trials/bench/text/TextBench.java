@@ -127,7 +127,11 @@ public final class TextBench implements Callable<Integer> {
             .beside(bestRival("load the merged story"))
             .timesFaster(2));
     add(
-        ResultRow.size("its size on the wire", "kB", reconnect.load().snapshot().length / 1e3)
+        ResultRow.size("its size as one batch", "kB", reconnect.load().snapshot().length / 1e3)
+            .beside(bestRival("saved merged story, gzipped")));
+    add(
+        ResultRow.size(
+                "its size on the wire, as a node's pages", "kB", reconnect.pagesBytes() / 1e3)
             .beside(bestRival("saved merged story, gzipped"))
             .atMost(1500));
     add(
