@@ -33,7 +33,11 @@ test("a letter that is deleted 80,000 times remembers a few of those deletes", (
   const changes: SectionChange[] = [];
   replica.apply(typed(MALLORY, 0, "x"));
 
-  for (let step = 1; step <= 80_000; step++) replica.apply(cut(step, 0, 1), changes);
+  for (let step = 1; step <= 80_000; step++) {
+    const ofThisDelete: SectionChange[] = [];
+    replica.apply(cut(step, 0, 1), ofThisDelete);
+    changes.push(...ofThisDelete);
+  }
 
   expect(changes).toHaveLength(MAX_DELETIONS);
   expect(replica.stretches(0, 0).map(({ deleted }) => deleted.length)).toEqual([MAX_DELETIONS]);

@@ -6,6 +6,7 @@ import {
   endsInsideTransaction,
   Replica,
   raise,
+  type SectionChange,
   TransactionAssembler,
 } from "../../src/text";
 
@@ -72,6 +73,19 @@ test("downloads that overlap and break off never show part of an action", () => 
     }),
     { numRuns: 100 },
   );
+});
+
+test("one delete over thousands of scattered pieces is one change for an editor", () => {
+  const [ana, ben] = [new Replica(), new Replica()];
+  for (let piece = 0; piece < 5_000; piece++) {
+    ben.apply(ana.insert(ANA, (piece * 7919) % (ana.length + 1), "x".repeat(1 + (piece % 3)), 0));
+  }
+  const deleted = ana.length - 20;
+  const changes: SectionChange[] = [];
+
+  for (const edit of ana.delete(ANA, 10, 10 + deleted, 0)) ben.apply(edit, changes);
+
+  expect(changes).toEqual([{ section: "body", at: 10, deleted, inserted: "" }]);
 });
 
 test("a key after a paste needs no stamp", () => {

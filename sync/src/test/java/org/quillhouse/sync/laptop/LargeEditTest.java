@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +137,26 @@ class LargeEditTest {
     }
 
     assertThat(heard).containsExactly("3 -13 +lied...", "9 -0 +s");
+  }
+
+  @Test
+  void aWatcherHearsOfOneDeleteOverThousandsOfScatteredPiecesAsOneChange() {
+    var bens = new Replica();
+    var random = new Random(1);
+    for (int piece = 0; piece < 5_000; piece++) {
+      bens.insert(BEN, random.nextInt(bens.length() + 1), "abcdef ", 0);
+    }
+    OpenStory story = fixture.open(fixture.start(false), "budget");
+    Call node = fixture.calls.getFirst();
+    var table = new AuthorTable();
+    List<Edit> typed = bens.history().lacking(Version.EMPTY, Integer.MAX_VALUE);
+    node.say(new Reply.Edits(1, Batch.encode(typed, table)));
+    var heard = new ArrayList<String>();
+    story.watch((at, deleted, _) -> heard.add(at + " -" + deleted));
+
+    node.say(new Reply.Edits(1, Batch.encode(bens.delete(BEN, 10, 34_990, 0), table)));
+
+    assertThat(heard).containsExactly("10 -34980");
   }
 
   @Test
