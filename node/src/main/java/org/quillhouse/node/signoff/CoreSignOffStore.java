@@ -1,6 +1,8 @@
 package org.quillhouse.node.signoff;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
@@ -20,9 +22,31 @@ record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
 
   @Override
   public void enter(String story, String statement) throws InterruptedException, CoreBusyException {
-    if (!core.<Boolean>await(answer -> node.signOff(story, statement, answer))) {
+    enterAll(story, List.of(statement));
+  }
+
+  /// Starts them together, so that they share their round trips and fsyncs.
+  @Override
+  public void enterAll(String story, List<String> statements)
+      throws InterruptedException, CoreBusyException {
+    if (!statements.isEmpty() && !core.<Boolean>await(answer -> start(story, statements, answer))) {
       throw HttpProblem.notNow(
           "The sign-off may or may not be saved. Send the same request again.");
+    }
+  }
+
+  private void start(String story, List<String> statements, Consumer<Boolean> areAllSaved) {
+    var answers = new ArrayList<Boolean>();
+    for (String statement : statements) {
+      node.signOff(
+          story,
+          statement,
+          isSaved -> {
+            answers.add(isSaved);
+            if (answers.size() == statements.size()) {
+              areAllSaved.accept(!answers.contains(false));
+            }
+          });
     }
   }
 

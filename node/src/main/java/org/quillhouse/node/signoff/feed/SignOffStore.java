@@ -14,6 +14,14 @@ public interface SignOffStore {
   /// Returns once a sign-off edit that says `statement` is saved. If it throws, that still may be.
   void enter(String story, String statement) throws InterruptedException, CoreBusyException;
 
+  /// The same for several statements, which may be saved in any order.
+  default void enterAll(String story, List<String> statements)
+      throws InterruptedException, CoreBusyException {
+    for (String statement : statements) {
+      enter(story, statement);
+    }
+  }
+
   /// Tells the pages that have `story` open to ask for its sign-offs again. It waits for nothing.
   void announce(String story);
 }

@@ -1,5 +1,7 @@
 package org.quillhouse.node.signoff.feed;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.quillhouse.node.http.HttpProblem;
@@ -13,6 +15,9 @@ import org.quillhouse.text.edit.Edit;
 public final class SignedTextStore {
   /// In UTF-16 units, of which each is at most three bytes of an [Edit.SignOff].
   static final int PART_LENGTH = 64 << 10;
+
+  /// More would stand in the queues between nodes, ahead of other stories' keys.
+  private static final int PARTS_AT_ONCE = 4;
 
   private static final int NUMBER_DIGITS = 5;
 
@@ -28,6 +33,7 @@ public final class SignedTextStore {
       throws InterruptedException, CoreBusyException {
     String id = idOf(story, words);
     SortedMap<Integer, String> saved = partsOf(id);
+    var missing = new ArrayList<String>();
     for (int part = 0, from = 0; from < text.length(); part++) {
       int to = Math.min(text.length(), from + PART_LENGTH);
       if (Character.isHighSurrogate(text.charAt(to - 1))) {
@@ -35,10 +41,14 @@ public final class SignedTextStore {
       }
       if (!saved.containsKey(part)) {
         String number = Integer.toString(part);
-        store.enter(
-            id, "0".repeat(NUMBER_DIGITS - number.length()) + number + text.substring(from, to));
+        missing.add(
+            "0".repeat(NUMBER_DIGITS - number.length()) + number + text.substring(from, to));
       }
       from = to;
+      if (missing.size() == PARTS_AT_ONCE || from == text.length()) {
+        store.enterAll(id, List.copyOf(missing));
+        missing.clear();
+      }
     }
   }
 
