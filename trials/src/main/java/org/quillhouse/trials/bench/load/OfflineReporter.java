@@ -51,7 +51,7 @@ public final class OfflineReporter implements LaptopListener, StoryWatcher {
 
   /// Types `count` keys, each in a new place, so that no two merge into one edit.
   public boolean typeOffline(Testbed testbed, LoadRun of, int count) {
-    laptop = testbed.startApart(user(), number, this).join();
+    laptop = testbed.start(user(), number, this).join();
     story = laptop().open(of.hotStory(0), this).join();
     laptop().offline();
     run = of;
