@@ -58,6 +58,9 @@ public sealed interface Request {
   record Second(int subscriptionId, long placement, List<Reply.Vote> votes, byte[] batch)
       implements OnSubscription, FromNode {}
 
+  /// Tells a home that does not follow the sender how far some authors are saved there.
+  record TellSaved(int subscriptionId, List<Reply.Vote> saved) implements OnSubscription, FromNode {}
+
   /// Asks a home to vote for no more steps of an author that has given one id two contents (R5).
   record Quarantine(int subscriptionId, Author author) implements OnSubscription, FromNode {}
 

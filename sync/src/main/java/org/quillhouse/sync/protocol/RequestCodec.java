@@ -25,6 +25,7 @@ import org.quillhouse.sync.protocol.Request.Probe;
 import org.quillhouse.sync.protocol.Request.Quarantine;
 import org.quillhouse.sync.protocol.Request.Second;
 import org.quillhouse.sync.protocol.Request.ShardDigest;
+import org.quillhouse.sync.protocol.Request.TellSaved;
 import org.quillhouse.sync.protocol.Request.TellSignedOff;
 import org.quillhouse.sync.protocol.Request.Upload;
 import org.quillhouse.text.codec.ByteReader;
@@ -73,6 +74,10 @@ public final class RequestCodec {
         begin(out, 41, subscriptionId);
         out.writeBytes(batch);
         writeList(out, checksums, ByteWriter::writeLong);
+      }
+      case TellSaved(int subscriptionId, var saved) -> {
+        begin(out, 66, subscriptionId);
+        writeList(out, saved, ReplyCodec::writeVote);
       }
       case Quarantine(int subscriptionId, var author) -> {
         begin(out, 40, subscriptionId);
@@ -162,6 +167,7 @@ public final class RequestCodec {
           case 47 -> new TellSignedOff(in.readString());
           case 49 -> new Editor(in.readInt(), in.readString());
           case 50 -> new CountAudience(in.readString());
+          case 66 -> new TellSaved(in.readInt(), readList(in, ReplyCodec::readVote));
           default -> throw new MalformedException("unknown kind of request: " + kind);
         };
     in.expectEnd();

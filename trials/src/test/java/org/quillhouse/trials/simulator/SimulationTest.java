@@ -51,6 +51,7 @@ class SimulationTest {
             "meter: disputes_total",
             "meter: old_disks_total",
             "meter: slow_readers_total",
+            "meter: passive_home_wakes_total",
             "meter: stories_repaired_total",
             "sent: a page",
             "sent: busy",

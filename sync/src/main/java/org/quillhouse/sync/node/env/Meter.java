@@ -23,6 +23,7 @@ public enum Meter {
   OFFERS_TOTAL("Offers from laptops, each of one key or more"),
   EDITS_SAVED_TOTAL("Edits that became saved in this node's replicas"),
   PLEDGE_ROUNDS_TOTAL("Times that this node asked for pledges, because a third vote was late"),
+  PASSIVE_HOME_WAKES_TOTAL("Times that a passive home had to follow the other homes"),
   DELIVERIES_TOTAL("Live batches sent to readers"),
   DISK_WRITES_TOTAL("Fsynced writes"),
   STORIES_REPAIRED_TOTAL("Stories compared and brought up to a peer's replica"),

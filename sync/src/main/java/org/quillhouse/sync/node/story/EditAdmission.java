@@ -85,7 +85,7 @@ final class EditAdmission {
   }
 
   void offer(Subscriber subscriber, List<Edit> edits, SenderChecksums checksums) {
-    story.use();
+    story.passiveHome.onAsked(subscriber);
     if (subscriber.isFromEditor() && story.spaceLimits.addEditor(subscriber.caller())) {
       story.upstreams.introduceEditor(subscriber.caller());
     }
@@ -354,6 +354,7 @@ final class EditAdmission {
     }
     int disputed = firstUnacceptable(parts);
     if (disputed >= 0) {
+      story.use();
       story.equivocations.object(subscriber, parts.getFirst(), disputed);
     }
     return disputed >= 0;
@@ -383,6 +384,7 @@ final class EditAdmission {
     holding.add(subscriber);
     subscriber.verified.onSkipped();
     // Its author waits for this node's vote, so the votes that would free it must not be deferred.
+    story.passiveHome.wake();
     story.upstreams.setAwaited(true);
     return Outcome.TAKEN;
   }

@@ -1,0 +1,72 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.world.EventQueue;
+
+/// A home where nobody has the story open only checks, logs and votes, until something goes wrong.
+class PassiveHomeTest {
+  private final ScriptedCluster scene = new ScriptedCluster(3, 1);
+
+  @Test
+  void passiveHomesLearnWhatIsSavedAndNothingIsStreamedBetweenHomes() {
+    Author author = scene.offer(scene.a, "not guilty");
+    scene.pass(1_500);
+
+    assertThat(scene.isSaved(author)).isTrue();
+    assertThat(List.of(scene.b, scene.c)).allSatisfy(home -> {
+      assertThat(scene.isOnDisk(home, author)).isTrue();
+      assertThat(meter(home, Meter.UNSAVED_BYTES)).isZero();
+      assertThat(meter(home, Meter.PASSIVE_HOME_WAKES_TOTAL)).isZero();
+      assertThat(meter(home, Meter.DELIVERIES_TOTAL)).isZero();
+    });
+  }
+
+  @Test
+  void aPassiveHomeAnswersWithWordsThatItWasNeverToldAreSaved() {
+    saveAndKillBeforeTheNotice();
+
+    assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+  }
+
+  @Test
+  void passiveHomesFinishTheSaveThemselvesWhenTheSenderFallsSilent() {
+    saveAndKillBeforeTheNotice();
+
+    scene.pass(4_000);
+
+    assertThat(Stream.of(scene.b, scene.c).map(home -> meter(home, Meter.UNSAVED_BYTES)))
+        .containsOnly(0L);
+  }
+
+  @Test
+  void wordsThatReachedOnlyOnePassiveHomeAreOnTheOtherWithinFiveSeconds() {
+    scene.offer(scene.a, "The verdict is: ");
+    scene.pass(1_500);
+    scene.cut(scene.a, scene.c);
+    Author author = scene.offer(scene.a, "not guilty");
+    scene.world.time.runUntil(() -> scene.isOnDisk(scene.b, author), EventQueue.SECOND);
+    scene.a.crash(true);
+
+    scene.pass(4_000);
+
+    assertThat(scene.isOnDisk(scene.c, author)).isTrue();
+  }
+
+  private void saveAndKillBeforeTheNotice() {
+    Author author = scene.offer(scene.a, "not guilty");
+    scene.world.time.runUntil(() -> scene.isSaved(author), EventQueue.SECOND);
+    scene.a.crash(true);
+    assertThat(meter(scene.b, Meter.UNSAVED_BYTES)).isPositive();
+  }
+
+  private static long meter(SimServer server, Meter meter) {
+    return ScriptedCluster.nodeOf(server).meter(meter);
+  }
+}
