@@ -37,6 +37,9 @@ public final class EditLists {
 
   /// Cuts between transactions. One that is too heavy by itself gets messages of its own.
   public static List<List<Edit>> cut(List<Edit> edits) {
+    if (!edits.isEmpty() && weight(edits) <= MESSAGE_WEIGHT) {
+      return List.of(edits);
+    }
     var messages = new ArrayList<List<Edit>>(1);
     for (List<Edit> group : cut(edits, index -> Transactions.endIndex(edits, index))) {
       // Never inside an edit, since each came here in a message and so fits in one.

@@ -59,7 +59,8 @@ public sealed interface Request {
       implements OnSubscription, FromNode {}
 
   /// Tells a home that does not follow the sender how far some authors are saved there.
-  record TellSaved(int subscriptionId, List<Reply.Vote> saved) implements OnSubscription, FromNode {}
+  record TellSaved(int subscriptionId, List<Reply.Vote> saved)
+      implements OnSubscription, FromNode {}
 
   /// Asks a home to vote for no more steps of an author that has given one id two contents (R5).
   record Quarantine(int subscriptionId, Author author) implements OnSubscription, FromNode {}

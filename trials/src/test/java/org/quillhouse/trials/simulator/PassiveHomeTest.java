@@ -20,12 +20,13 @@ class PassiveHomeTest {
     scene.pass(1_500);
 
     assertThat(scene.isSaved(author)).isTrue();
-    assertThat(List.of(scene.b, scene.c)).allSatisfy(home -> {
-      assertThat(scene.isOnDisk(home, author)).isTrue();
-      assertThat(meter(home, Meter.UNSAVED_BYTES)).isZero();
-      assertThat(meter(home, Meter.PASSIVE_HOME_WAKES_TOTAL)).isZero();
-      assertThat(meter(home, Meter.DELIVERIES_TOTAL)).isZero();
-    });
+    assertThat(List.of(scene.b, scene.c))
+        .allSatisfy(home -> {
+          assertThat(scene.isOnDisk(home, author)).isTrue();
+          assertThat(meter(home, Meter.UNSAVED_BYTES)).isZero();
+          assertThat(meter(home, Meter.PASSIVE_HOME_WAKES_TOTAL)).isZero();
+          assertThat(meter(home, Meter.DELIVERIES_TOTAL)).isZero();
+        });
   }
 
   @Test

@@ -46,6 +46,10 @@ public final class AuthorProgress {
 
   public final Author author;
   final StoryUsage.Account usage = new StoryUsage.Account();
+
+  /// The sums for all the authors of the same user.
+  final StoryUsage.Account userUsage;
+
   private final Checksum checksum;
   private final TreeMap<Integer, Unsaved> unsaved = new TreeMap<>();
 
@@ -65,8 +69,9 @@ public final class AuthorProgress {
   private int pledgedOnDisk;
   private int awaited;
 
-  AuthorProgress(Author author, Checksum checksum) {
+  AuthorProgress(Author author, StoryUsage.Account userUsage, Checksum checksum) {
     this.author = author;
+    this.userUsage = userUsage;
     this.checksum = checksum;
   }
 
@@ -161,6 +166,9 @@ public final class AuthorProgress {
 
   /// Whether the steps from `from` up to `to`, which must be applied and unsaved, all insert.
   boolean areInserts(int from, int to) {
+    if (nonInserts.isEmpty()) {
+      return true;
+    }
     Integer next = nonInserts.ceiling(from);
     return at(from).edit() instanceof Edit.Insert && (next == null || next >= to);
   }

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static org.quillhouse.text.edit.Checks.checkState;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -297,9 +298,9 @@ public final class StoryReplica implements KnownSteps {
         return false;
       }
       progress.saveNext(count);
-      usage.countUnsaved(next, -1);
+      usage.countUnsaved(progress, next, -1);
       if (progress.saved() < edit.end()) {
-        usage.countUnsaved(progress.next(), 1);
+        usage.countUnsaved(progress, progress.next(), 1);
       }
       usage.recount(progress);
       if (progress.saved() == progress.applied()) {
@@ -369,10 +370,10 @@ public final class StoryReplica implements KnownSteps {
       return List.of();
     }
     digest -= progress.appliedSum();
-    progress.unsaved().forEach(entry -> usage.countUnsaved(entry, -1));
+    progress.unsaved().forEach(entry -> usage.countUnsaved(progress, entry, -1));
     List<Edit> taken = progress.removeFrom(number);
     digest += progress.appliedSum();
-    progress.unsaved().forEach(entry -> usage.countUnsaved(entry, 1));
+    progress.unsaved().forEach(entry -> usage.countUnsaved(progress, entry, 1));
     usage.recount(progress);
     if (progress.saved() == progress.applied()) {
       unsettled.remove(progress);
@@ -397,7 +398,9 @@ public final class StoryReplica implements KnownSteps {
 
   /// For each of `edits`, which must end unsaved, its author's checksum up to its end.
   public List<Long> checksumsAfter(List<Edit> edits) {
-    return edits.stream().map(edit -> get(edit.author()).sumAt(edit.end())).toList();
+    var checksums = new ArrayList<Long>(edits.size());
+    edits.forEach(edit -> checksums.add(get(edit.author()).sumAt(edit.end())));
+    return checksums;
   }
 
   /// How far each author is on this node's disk, where that is further than is known to be saved.
@@ -497,14 +500,20 @@ public final class StoryReplica implements KnownSteps {
   }
 
   private AuthorProgress progressOf(Author author) {
-    return progressByAuthor.computeIfAbsent(author, _ -> new AuthorProgress(author, checksum));
+    AuthorProgress progress = progressByAuthor.get(author);
+    if (progress == null) {
+      progress = new AuthorProgress(author, usage.account(author.user()), checksum);
+      progressByAuthor.put(author, progress);
+    }
+    return progress;
   }
 
   private void append(
       Edit edit, long order, long arrivedMillis, boolean fromLaptop, int graceMillis) {
     AuthorProgress progress = progressOf(edit.author());
     digest -= progress.appliedSum();
-    usage.countUnsaved(progress.addUnsaved(edit, order, arrivedMillis, fromLaptop, graceMillis), 1);
+    usage.countUnsaved(
+        progress, progress.addUnsaved(edit, order, arrivedMillis, fromLaptop, graceMillis), 1);
     usage.recount(progress);
     digest += progress.appliedSum();
     unsettled.add(progress);

@@ -97,9 +97,9 @@ public final class StoryUsage {
   }
 
   /// @param sign 1 for an edit that has become unsaved, and -1 for one that no longer is
-  void countUnsaved(AuthorProgress.Unsaved entry, int sign) {
+  void countUnsaved(AuthorProgress progress, AuthorProgress.Unsaved entry, int sign) {
     int mostBytes = History.mostBytesFor(entry.edit());
-    account(entry.edit().author().user()).addUnsaved(entry, mostBytes, sign);
+    progress.userUsage.addUnsaved(entry, mostBytes, sign);
     total.addUnsaved(entry, mostBytes, sign);
   }
 
@@ -111,7 +111,7 @@ public final class StoryUsage {
   /// Must follow every change to how far `progress` is applied or saved.
   void recount(AuthorProgress progress) {
     Account own = progress.usage;
-    Account user = account(progress.author.user());
+    Account user = progress.userUsage;
     user.add(own, -1);
     total.add(own, -1);
     own.savedBytes =
@@ -122,7 +122,7 @@ public final class StoryUsage {
     total.add(own, 1);
   }
 
-  private Account account(String user) {
+  Account account(String user) {
     return users.computeIfAbsent(user, _ -> new Account());
   }
 }

@@ -420,7 +420,9 @@ final class EditAdmission {
   private void forward() {
     List<Edit> round = EditLists.round(outbox);
     // Some may have been saved or taken back while they waited.
-    story.upstreams.offer(round.stream().filter(replica::endsUnsaved).toList());
+    var unsaved = new ArrayList<>(round);
+    unsaved.removeIf(edit -> !replica.endsUnsaved(edit));
+    story.upstreams.offer(unsaved);
     round.clear();
     if (!outbox.isEmpty()) {
       forwarding.runWithin(EditLists.ROUND_MILLIS);

@@ -8,9 +8,9 @@ import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Reply.Vote;
 
-/// Lets a home where nobody has the story open be *passive*: it checks, logs and votes for the edits
-/// that another home forwards, but subscribes to nobody. So it is sent no votes and no stream, and
-/// learns what is saved from that home's [SavedNotices].
+/// Lets a home where nobody has the story open be *passive*: it checks, logs and votes for the
+/// edits that another home forwards, but subscribes to nobody. So it is sent no votes and no
+/// stream, and learns what is saved from that home's [SavedNotices].
 ///
 /// Being passive changes no answer, and nothing relies on a notice arriving. Whenever something is
 /// out of the ordinary the home *wakes*: it opens its [Upstreams], and follows the other homes
@@ -39,7 +39,8 @@ final class PassiveHome {
     this.meters = meters;
   }
 
-  /// `sender` wants this node's vote or pledge. Unless the node can be passive, that uses the story.
+  /// `sender` wants this node's vote or pledge. Unless the node can be passive, that uses the
+  /// story.
   void onAsked(Subscriber sender) {
     if (sender.isFromHome() && story.voter.isInSync() && replica.quarantined().isEmpty()) {
       responsibleUntilMillis = clock.nowMillis() + HostedStory.LINGER_MILLIS;

@@ -11,7 +11,8 @@ import org.quillhouse.text.edit.Edit;
 /// Tells each [PassiveHome] how far each author is saved.
 ///
 /// Nobody waits there, so once a second would do. But a home takes an edit only when all that it
-/// needs of other authors is saved (R6), so a notice also goes ahead of any edit that may need some.
+/// needs of other authors is saved (R6), so a notice also goes ahead of any edit that may need
+/// some.
 final class SavedNotices {
   /// Keeps a notice far below the size of the largest message.
   private static final int MAX_AUTHORS = 1_000;
