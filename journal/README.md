@@ -63,6 +63,7 @@ The [words](#words) that the entries share are at the end.
 | [Against Hocuspocus](hocuspocus.md) | Our own CRDT and server. Faster in a crowded story, on more cores; fewer laptops for each core. |
 | [Fan-out](fan-out.md) | Broadcasts are batched for 0.4 ms × √readers: 2 ms slower when idle, 25 ms faster when full. |
 | [Steering](steering.md) | A story's few readers are redirected to one home: 0.8 ms faster, and 12% less CPU. |
+| [Passive homes](passive-homes.md) | A home where nobody has the story open is sent no votes and no stream. |
 | [Threads](threads.md) | One thread decides everything. The choice of garbage collector is not settled. |
 | [Wake-ups](wake-ups.md) | Cross fewer threads. On one machine, save p99 fell from 79–137 ms to 16–18. |
 | [Compiling](compiling.md) | Nodes run with less inlining, which cut the JIT's CPU by two thirds. |
