@@ -4,8 +4,9 @@ While many people are typing in a story, a node takes in a long offline backlog 
 live keys get in between. We also built a way for live keys to overtake the backlog on each laptop,
 and removed it, because it made the last screen at least twice as late.
 
-**The targets are still missed.** With one reporter the others' seen p99 is 51 to 167 ms, against a
-target of 50. With fifty reporters it is 2.0 to 2.7 s.
+**The targets are still missed.** With [40,000 scattered edits](#scattered-backlogs) a reporter, the
+others' seen p99 is about 800 ms against a target of 50, and fifty reporters take about 30 s
+against 5. The sections before that one used backlogs a twentieth of the size.
 
 ## The problem
 
@@ -124,3 +125,32 @@ pages of memory. We suspect [the heap's growth](opening.md), but G1 did no bette
 **The fifty depend on the laptops' heap, or on the machine's state.** Twenty minutes after the
 table's runs, with the default heap, they took 16.4 s, and 11.9 to 17.9 s in five runs without the
 fetching. We did not run b7cdf68 that way.
+
+## Scattered backlogs
+
+The benchmark now puts each of the 40,000 keys in a place of its own, so fifty reporters bring two
+million edits. These runs had TLS, 9 nodes on virtual machines of 2 cores, and the laptops on 8 of 8
+cores, with `--seconds 24 --warm-up 8`. **Each figure is a single run.** Times are in ms.
+
+| | No throttle | **Throttle** | Reporters on their own threads | That, and a slice every 2 ms | Target |
+| --- | --: | --: | --: | --: | --: |
+| One reporter: saved | 405 | 652 | 644 | 887, 1,439 | 1,000 |
+| One reporter: caught up | 1,057 | 1,089 | 914 | 967, 1,185 | 2,000 |
+| The others: seen p99 | 827 | 784 | 782 | 322, 609 | 50 |
+| Fifty reporters: saved | 13,773 | 28,198 | 32,037 | 27,528, 24,881 | 5,000 |
+| Fifty reporters: on every screen | 32,409 | 40,797 | 50,852 | 40,738, 35,016 | |
+| The others: saved p99 | 9,175 | 76 | 95 | 2,722, 780 | 50 |
+| The others: seen p99 | 25,149 | 641 | 832 | 3,656, 1,438 | 50 |
+| The load generator's lateness, worst | 776 | 556 | 693 | 2,673, 1,443 | |
+
+- **The throttle stays as it was.** Without it, fifty reporters stop everybody else for 25 s.
+- It hardly slows one long backlog, whose pause rounds down to 1 ms or none. A slice every 2 ms
+  (f29491a2, and for one backlog only in 79391c05) was removed. It left the others far from their
+  target, cost the reporter's in one run of two, and was too fast for fifty.
+- We guessed that a reporter's download held up the typists who shared its thread. Threads of its
+  own (e0b89395) changed nothing, and were taken back.
+
+With the throttle, the worst lateness is of the same order as the others' wait. So much of that wait
+is probably in the load machines, where three laptops share a core; we have not measured a laptop
+with a core of its own. Fifty reporters in 5 s would be 400,000 edits a second through one node's
+thread. With no throttle they went at 145,000, and the typing stood still.

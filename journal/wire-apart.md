@@ -41,6 +41,10 @@ rough. Before is 609bd5a.
 words are one more write for each 65,536 characters, and finding an excerpt's edges is one more
 walk. Long versions used to be stored so that words could be rebuilt. That store is gone.
 
+Those writes used to wait for each other, and now go four at a time. On an idle virtual machine of 8
+cores, in eleven turns each, signing off 2,000,000 pasted characters fell from a median of 477 ms to
+222, and the cold first from 689 to 480.
+
 ## A story that cannot be read
 
 Moving sign-offs out of the draft was not enough, since a shard with two homes down still failed
