@@ -27,12 +27,8 @@ public final class BacklogThrottle {
 
   private static final int SLICE_EDITS = 128;
 
-  /// A backlog is spread over this time, or longer if it is long or there are several at once.
+  /// A backlog is spread over this time, or longer if there are several at once.
   private static final int SPREAD_MILLIS = 300;
-
-  /// No backlog gets more than one slice in this time. That is 64,000 edits a second, about the
-  /// slowest pace that saves 40,000 within a second.
-  private static final int OWN_SLICE_MILLIS = 2;
 
   /// All the story's backlogs together get one slice in this time.
   private static final int SHARED_SLICE_MILLIS = 4;
@@ -111,10 +107,10 @@ public final class BacklogThrottle {
   }
 
   private long dueMillis(long now) {
-    int alone = Math.max(OWN_SLICE_MILLIS, SPREAD_MILLIS * SLICE_EDITS / mostWaiting);
+    int alone = SPREAD_MILLIS * SLICE_EDITS / mostWaiting;
     int shared = SHARED_SLICE_MILLIS * (typingActivity.backlogs(now) - 1);
     long usual = Math.min(Math.max(alone, shared), LONGEST_WAIT_MILLIS);
-    return lastSliceMillis + Math.round(jitter * usual);
+    return lastSliceMillis + (long) (jitter * usual);
   }
 
   private void release(int count) {

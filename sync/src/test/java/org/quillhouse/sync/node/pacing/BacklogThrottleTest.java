@@ -50,17 +50,6 @@ class BacklogThrottleTest implements Clock {
   }
 
   @Test
-  void fortyThousandEditsAreSpreadOverMostOfASecond() {
-    crowdTypes(300);
-    comeBack("ana", 40_000);
-
-    crowdTypes(500);
-    assertThat(saved).hasSizeLessThan(35_000);
-    crowdTypes(400);
-    assertThat(saved).hasSize(40_000);
-  }
-
-  @Test
   void fiftyReportersShareOnePace() {
     crowdTypes(300);
     IntStream.range(0, 50).forEach(i -> comeBack("reporter-" + i, 2_000));
