@@ -28,7 +28,7 @@ round fails in five ways.
 
 ## What `/ready` should depend on
 
-A balancer hangs up on all the clients of a node that is not ready. If load could make a node say
+A balancer may hang up on all the clients of a node that is not ready. If load could make a node say
 503, its laptops would overload the next one. These options were compared by reasoning.
 
 | Option | Verdict |
@@ -59,3 +59,20 @@ page's origin.
 A laptop takes a URL that is no node's own for a balancer. Giving it every second dial broke a
 laptop whose only configured server had been retired. That URL is no node's own either, so it was
 dialled twice before the remembered members were. The first dial now counts as the balancer's turn.
+
+## Why the balancer no longer hangs up
+
+`bench failover --balancer` put 1,260 laptops behind one HAProxy 2.6 on four cores, with TLS on both
+sides and nine nodes. A burst of handshakes kept the balancer so busy that its own checks timed out.
+It then closed the connections of healthy nodes, which made the burst larger. Each row is one run.
+
+| Checks of `/ready` | Closes connections | Result |
+| --- | --- | --- |
+| Every 500 ms, three failures | Yes | After a rack was paused, the keys were still not all saved a minute later |
+| Every 200 ms, two failures (cd66fced) | Yes | Every node was marked down with no fault at all, while the laptops arrived |
+| **Every 200 ms, two failures** | **No** | A paused node cost 305 ms, and a paused rack 2,827 ms |
+
+Our first guess, the second row, was that quicker checks would be enough. The last row was run with
+laptops that keep a standby connection. A rack misses the target of 1 s. Checks still timed out on
+healthy nodes, so we think that the time goes on the balancer's handshakes, two for each dial. A
+larger balancer, or one that passes TLS through, was not tried.
