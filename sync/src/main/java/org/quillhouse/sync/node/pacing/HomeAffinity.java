@@ -6,8 +6,8 @@ import java.util.OptionalInt;
 import java.util.function.Function;
 import org.quillhouse.sync.Shards;
 
-/// Redirects the laptops of a story with few readers to one of its homes. When that has 64, the next
-/// home fills up, and the rest of a larger audience is left spread over guests.
+/// Redirects the laptops of a story with few readers to one of its homes. A story with 64 or more
+/// there is left spread over guests.
 ///
 /// A keystroke that enters at the home where all its readers are costs four packets between nodes.
 /// Through a guest it costs fifteen, and its readers wait a hop longer. But a thousand readers on
@@ -44,8 +44,9 @@ public final class HomeAffinity {
     for (int i = 0; i < homes.size(); i++) {
       String home = homes.get((first + i) % homes.size());
       OptionalInt laptops = laptopsOn.apply(home);
-      if (laptops.isPresent() && laptops.getAsInt() < MAX_LAPTOPS_ON_HOME) {
-        return Optional.of(home).filter(_ -> !home.equals(self));
+      if (laptops.isPresent()) {
+        return Optional.of(home)
+            .filter(_ -> !home.equals(self) && laptops.getAsInt() < MAX_LAPTOPS_ON_HOME);
       }
     }
     return Optional.empty();
