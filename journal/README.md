@@ -68,6 +68,7 @@ The [words](#words) that the entries share are at the end.
 | [Wake-ups](wake-ups.md) | Cross fewer threads. On one machine, save p99 fell from 79–137 ms to 16–18. |
 | [Compiling](compiling.md) | Nodes run with less inlining, which cut the JIT's CPU by two thirds. |
 | [Overload](overload.md) | A waiting read rechecks one author, not all. That ended a 20 s standstill with 1,500 typists. |
+| [Saturation](saturation.md) | A busy node asks for a gap between offers, and keys merge. At four times its capacity it saves them all; the slowest miss 2 s. |
 | [Backlogs](backlogs.md) | Offline edits come in by slices. Other typists' targets are still missed. |
 | [Loading](loading.md) | The walk joins a typist's stamped spans, and is 40% faster. Load time and size on the wire are missed. |
 | [Opening](opening.md) | A download is put in order once, at its end. One open is three times faster; 600 at once miss their 3 s. |
