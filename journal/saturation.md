@@ -17,9 +17,9 @@ With 2,000 laptops they saved no more keys than with 500, and every hold and kil
 | One offer for each key | The root. Laptops went on offering each key alone, however late the answers were. |
 | Pledge rounds | The largest loop. Once every save is 400 ms late, every home asks for pledges for everything. One node asked 66,000 times in a step of 25 s; now it asks 1,000 times in 65 s. |
 | Relays | They start at the same 400 ms. We did not count them apart. |
-| Flight | Few laptops moved (0 to 11 in 100), because no other node could answer either. But each dial costs a handshake. A draft that gave a busy node only 1 s more still collapsed, with 496 connections on a node that should have had 267. |
+| Flight | Few laptops moved (0 to 11 in 100), because no other node could answer either. But each dial costs a handshake. A draft that gave a busy node only 1 s more still collapsed, with 496 connections on a node that should have had 267 (one run, on a busy machine, with a short slice). |
 | Anti-entropy | Digests differ while edits are in flight, so live stories are "repaired", about 40 a second on each node. That is waste, but one round at a time cannot run away. |
-| Busy peers taken for dead | Not seen. `/ready` did not fail even in the collapse. |
+| Busy peers taken for dead | Not seen. No node hung up on a peer or failed `/ready`, even in the collapse. |
 
 ## The design
 
