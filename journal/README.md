@@ -66,6 +66,7 @@ The [words](#words) that the entries share are at the end.
 | [Passive homes](passive-homes.md) | A home where nobody has the story open is sent no votes and no stream. |
 | [Threads](threads.md) | One thread decides everything. The choice of garbage collector is not settled. |
 | [Wake-ups](wake-ups.md) | Cross fewer threads. On one machine, save p99 fell from 79–137 ms to 16–18. |
+| [Pruning](pruning.md) | Four optimisations were switched off in turn. Three save CPU and stay; `RackPreference` went. |
 | [Compiling](compiling.md) | Nodes run with less inlining, which cut the JIT's CPU by two thirds. |
 | [Overload](overload.md) | A waiting read rechecks one author, not all. That ended a 20 s standstill with 1,500 typists. |
 | [Saturation](saturation.md) | A busy node asks for a gap between offers, and keys merge. At four times its capacity it saves them all; the slowest miss 2 s. |

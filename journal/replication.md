@@ -52,9 +52,8 @@ the speed of the other two.
 
 One would be enough, and a third of the traffic. But then a guest must notice that its home has
 paused, and noticing is what makes the worst wait. It follows all three, and drops the repeats by
-comparing two integers. In a busy story the two homes in other racks gather their copies for 25 ms
-(`RackPreference`). Only a long backlog comes from one home, with the other two subscriptions paused
-until it is done or stalls.
+comparing two integers. Only a long backlog comes from one home, with the other two subscriptions
+paused until it is done or stalls.
 
 ## Who sends an edit to whom
 

@@ -21,8 +21,8 @@ of those between nodes are for ordinary stories with a reader or two.
   first healthy home, if that has fewer than 64 of its laptops. A laptop with only that story open
   dials it once, and moves if it is welcomed. Large audiences stay spread over guests.
 - **Let each guest follow one home closely and the others lazily.** Six packets and no moving. Not
-  built then: a paused home would have cost its guests' typists 250 ms. Busy stories [have it
-  now](wake-ups.md).
+  built then: a paused home would have cost its guests' typists 250 ms. Busy stories [had it
+  for a while](pruning.md).
 
 ## The figures
 

@@ -1,9 +1,8 @@
 # Waking a thread is the cost
 
 A node spent 180 µs for each wake-up of its core thread, where a busy thread handles a keystroke in
-30, so a node's first 128 clients are served on its core thread, and only the home in a guest's own
-rack sends to it at once. Together with other changes, some of which help only our benchmark, save
-p99 on one full machine fell from 79–137 ms to 16–18 ms.
+30, so a node's first 128 clients are served on its core thread. Together with other changes, some
+of which help only our benchmark, save p99 on one full machine fell from 79–137 ms to 16–18 ms.
 
 ## The problem
 
@@ -37,12 +36,12 @@ its work, [for up to 0.77 s](bugs.md). So HTTP bodies that come in many tiny fra
 and only 16 such visitors are let onto it at a time (1a04bef), and the rest go to the other I/O
 loops. We did not time the floods again after that.
 
-**Only one home sends to a guest at once, not three** (af41748). In a busy story two packets of
-every three only repeated the first. Now the home in the guest's own rack sends at once, and the
-other two every 25 ms. If that home stops unnoticed, its guests' readers wait those 25 ms, or up to
-250 for the last keys before a lull. Typists do not, since their guest counts votes. We had [turned
-this down](steering.md) before guests did that. These are medians of each second's figure, with the
-setting changed every three seconds within one full `desk`:
+**Only one home sends to a guest at once, not three** (af41748; [since removed](pruning.md)). In a
+busy story two packets of every three only repeated the first. Now the home in the guest's own rack
+sends at once, and the other two every 25 ms. If that home stops unnoticed, its guests' readers wait
+those 25 ms, or up to 250 for the last keys before a lull. Typists do not, since their guest counts
+votes. We had [turned this down](steering.md) before guests did that. These are medians of each
+second's figure, with the setting changed every three seconds within one full `desk`:
 
 | The other two send | Saved p99 | Seen p50, p99 |
 | --- | --: | --- |
@@ -71,7 +70,7 @@ Together, and with [the flat tree](data-structure.md), in three runs of each in 
 | Seen p99 | 212, 152, 121 | 33.6, 31.2, 29.0 |
 
 A later run, on another host, had 24 ms to save and 43 to be seen. None of this has been measured on
-separate machines. No test pins the limit of 16, or which home sends at once.
+separate machines. No test pins the limit of 16.
 
 ## What lost, or was left
 
