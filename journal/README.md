@@ -31,7 +31,7 @@ The [words](#words) that the entries share are at the end.
 | [The read quorum](read-quorum.md) | A read waits for all that two in-sync homes have on disk, or is refused. |
 | [Anti-entropy](anti-entropy.md) | Homes compare sums of digests every second. On 30 machines, copies matched within 2.6 s of a heal. |
 | [Held edits](held-edits.md) | Early edits wait, up to a bound in bytes; past it the sender is told to retry. |
-| [Shards and placement](placement.md) | 256 shards, by rendezvous hashing. A join moves 25 copies, against 47 with Helix's CrushEd. |
+| [Shards and placement](placement.md) | 1,024 shards on fixed triples of nodes: two peers each, not 20. The targets for growth are missed. |
 | [The protocol](protocol.md) | One binary protocol for laptops and nodes. A keystroke costs 33 bytes, both ways together. |
 
 ## Failures
