@@ -60,6 +60,7 @@ The [words](#words) that the entries share are at the end.
 | Entry | Decision and outcome |
 | --- | --- |
 | [The baseline](baseline.md) | Commit 9b1b1ad, untuned, is what later versions are measured against. |
+| [Correcting the benchmarks](benchmark-corrections.md) | Equal work for every system and size. Scattered offline edits turned two met targets into misses. |
 | [Against Hocuspocus](hocuspocus.md) | Our own CRDT and server. Faster in a crowded story, on more cores; fewer laptops for each core. |
 | [Fan-out](fan-out.md) | Broadcasts are batched for 0.4 ms × √readers: 2 ms slower when idle, 25 ms faster when full. |
 | [Steering](steering.md) | A story's few readers are redirected to one home: 0.8 ms faster, and 12% less CPU. |
