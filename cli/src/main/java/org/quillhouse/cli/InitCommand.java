@@ -71,12 +71,11 @@ final class InitCommand implements Runnable {
     boolean secure =
         tls || (!plaintext && !nodes.stream().allMatch(node -> node.address().isLoopback()));
     var folder = new ClusterFolder(dir);
-    found(
-        folder,
-        nodes.stream().map(node -> node.member(secure)).toList(),
-        checkShards(),
-        replaceAfter,
-        restoresSnapshots);
+    List<Member> founders = nodes.stream().map(node -> node.member(secure)).toList();
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.get(i).rackWarning(founders.subList(0, i)).ifPresent(System.err::println);
+    }
+    found(folder, founders, checkShards(), replaceAfter, restoresSnapshots);
     System.err.printf(
         "Wrote %s, for %d nodes %s TLS. Copy each folder under %s to its machine, and there run:"
             + " quillhouse node FOLDER/node.json%n",

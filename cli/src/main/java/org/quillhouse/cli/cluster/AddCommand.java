@@ -80,6 +80,7 @@ final class AddCommand implements Callable<Integer> {
     }
     roster.members().forEach(this::requireApartFrom);
     cluster.nodes().forEach(other -> requireApartFrom(other.member()));
+    node.rackWarning(roster.members()).ifPresent(spec.commandLine().getErr()::println);
 
     ConfigFile model = anyConfig(cluster);
     var members = new ArrayList<>(roster.members());

@@ -1,5 +1,7 @@
 package org.quillhouse.cli.common;
 
+import java.util.List;
+import java.util.Optional;
 import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
@@ -15,8 +17,23 @@ public record NodeSpec(String name, String rack, NodeAddress address) {
   }
 
   public boolean sharesPortsWith(NodeAddress other) {
-    return address.host().equalsIgnoreCase(other.host())
-        && Math.abs(address.port() - other.port()) < NodeAddress.PORTS;
+    return sharesHostWith(other) && Math.abs(address.port() - other.port()) < NodeAddress.PORTS;
+  }
+
+  /// A warning, if one of `others` is on this node's machine but in another rack. It is not an
+  /// error, because a trial cluster has all its racks on one machine.
+  public Optional<String> rackWarning(List<Member> others) {
+    return others.stream()
+        .filter(other -> !address.isLoopback() && !other.rack().equals(rack))
+        .filter(other -> sharesHostWith(NodeAddress.of(other.url())))
+        .findFirst()
+        .map(other ->
+            "Warning: %s and %s are both on %s but in different racks, so losing that machine can lose saved edits."
+                .formatted(other.name(), name, address.host()));
+  }
+
+  private boolean sharesHostWith(NodeAddress other) {
+    return address.host().equalsIgnoreCase(other.host());
   }
 
   public static final class Converter implements ITypeConverter<NodeSpec> {

@@ -63,6 +63,16 @@ final class CommandsTest {
     assertFails(run("init --dir DIR/near " + THREE), "already holds a cluster");
   }
 
+  @Test
+  void initWarnsOfAMachineThatWouldHoldTwoCopiesOfAStory() throws IOException {
+    String machines = " --plaintext --node a,r1,big:7400 b,r2,two:7400 c,r3,three:7400";
+
+    assertThat(run("init --dir DIR/one" + machines + " d,r1,big:7410").stderr())
+        .startsWith("Wrote");
+    assertThat(run("init --dir DIR/two" + machines + " d,r2,big:7410").stderr())
+        .startsWith("Warning: a and d are both on big but in different racks");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
