@@ -118,7 +118,7 @@ final class CommandsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-Xmx48m", "-XX:+UseSerialGC", "-Xmx1g\n-Xms1g"})
+  @ValueSource(strings = {"-Xmx48m", "-Xmx200m", "-XX:+UseSerialGC", "-Xmx1g\n-Xms1g"})
   void anOperatorsJvmOptionsWinOverOurs(String options) {
     for (String command : List.of("node", "laptops")) {
       var help = Launcher.quillhouse(List.of(options), List.of(command, "--help"));
