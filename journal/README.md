@@ -65,7 +65,10 @@ The [words](#words) that the entries share are at the end.
 | [Fan-out](fan-out.md) | Broadcasts are batched for 0.4 ms × √readers: 2 ms slower when idle, 25 ms faster when full. |
 | [Steering](steering.md) | A story's few readers are redirected to one home: 0.8 ms faster, and 12% less CPU. |
 | [Passive homes](passive-homes.md) | A home where nobody has the story open is sent no votes and no stream. |
-| [Threads](threads.md) | One thread decides everything. The choice of garbage collector is not settled. |
+| [Threads](threads.md) | One thread decides everything. |
+| [The collector](collector.md) | G1, with a heap of at least 256 MB. Nodes are paused a third as much. |
+| [Many cores](many-cores.md) | A large machine runs several nodes, all in one rack. |
+| [The desk's latency](desk-latency.md) | Shorter batches, fewer turns and a recycled log were tried, and not kept. |
 | [Wake-ups](wake-ups.md) | Cross fewer threads. On one machine, save p99 fell from 79–137 ms to 16–18. |
 | [Pruning](pruning.md) | Four optimisations were switched off in turn. Three save CPU and stay; `RackPreference` went. |
 | [Compiling](compiling.md) | Nodes run with less inlining, which cut the JIT's CPU by two thirds. |

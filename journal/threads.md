@@ -59,7 +59,7 @@ build. A start is far inside its 5 s without it, so it was left out at first; [a
 machine](restarting.md) brought it in. Tests whose nodes live for seconds use the last row. `init`
 takes 1.1 s for 30 nodes, and 1.5 s with TLS.
 
-## The collector: not settled
+## The collector: a first look
 
 `bench desk --nodes 3 --scale 0.1`, 15 s measured, twice each, while others used the machine. Pauses
 are all safepoints of the three nodes, from their start.
@@ -75,4 +75,4 @@ are all safepoints of the three nodes, from their start.
 
 The time to save follows the machine's load more than the collector, so these runs decide nothing.
 ZGC's usual pause is far shorter. G1 stays for now because it has compressed pointers and a node has
-512 MB; ZGC's memory was not measured here. The comparison needs quiet machines and the full desk.
+512 MB; ZGC's memory was not measured here. [A later comparison](collector.md) kept G1.
