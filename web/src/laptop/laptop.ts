@@ -244,7 +244,7 @@ export class Laptop {
   #onConnection(): void {
     const connection = this.#failover.current;
     for (const localStory of [...this.#localStories.values()])
-      if (localStory.isLoaded) localStory.resubscribe(connection, false);
+      if (localStory.isLoaded) localStory.resubscribe(connection, true);
     if (connection) this.#deferral = undefined;
     if (connection) void this.#sweep(0);
     this.#listeners.tell();

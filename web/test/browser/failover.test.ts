@@ -22,6 +22,30 @@ test("a node that goes silent behind a load balancer is left for another", async
   expect(await savedText()).toBe("Markets fall");
 });
 
+test("a reader whose node is paused goes on reading from her standby, without a new socket", async () => {
+  const ben = await arrive("ben", 0);
+  const machine = await Machine.start();
+  const ana = await machine.open(tokenOf("ana"), 1);
+  const watched = new Promise<void>((resolve) => {
+    const progress = 54;
+    ana.page.on("websocket", (socket) =>
+      socket.on("framereceived", ({ payload }) => payload[0] === progress && resolve()),
+    );
+  });
+  await ana.page.reload();
+  await watched;
+  const footer = (await ana.page.getByRole("contentinfo").textContent()) ?? "";
+  const paused = [0, 1, 2].map((i) => cluster.node(i)).find(({ name }) => footer.includes(name));
+  if (!paused) throw new Error(`no node is named in "${footer}"`);
+
+  machine.proxy.route = () => undefined;
+  cluster.signal(paused, "SIGSTOP");
+  onTestFinished(() => cluster.signal(paused, "SIGCONT"));
+  await ben.type("Markets fall");
+
+  await ana.shows("Markets fall");
+});
+
 test("a node killed in mid-word costs no letter", async () => {
   const doomed = cluster.node(2);
   const machine = await Machine.start();

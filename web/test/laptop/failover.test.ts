@@ -25,9 +25,14 @@ test("a tab finds a node that joined while it was connected, and so does the nex
 });
 
 test.each([
-  { node: "does not hear its Open is left", pongId: 0, heartbeats: 4, dials: 2 },
-  { node: "hears is given three seconds to catch it up", pongId: 2, heartbeats: 7, dials: 1 },
-])("after a Reopen, a watcher's node that $node", async ({ pongId, heartbeats, dials }) => {
+  { node: "does not hear its Open is left", hears: false, heartbeats: 5, isLeft: true },
+  {
+    node: "hears is given three seconds to catch it up",
+    hears: true,
+    heartbeats: 7,
+    isLeft: false,
+  },
+])("after a Reopen, a watcher's node that $node", async ({ hears, heartbeats, isLeft }) => {
   const [pong, live, reopen] = [3, 6, 10];
   const fixture = new LaptopFixture();
   await (await fixture.tab(new Machine(undefined, "a1"))).open("budget");
@@ -35,18 +40,19 @@ test.each([
   first.welcome();
   first.say(pong, 1);
   first.say(live, 1, 0);
-  fixture.pass(800);
+  fixture.passWithHealthyOthers(800);
 
   first.say(reopen, 1);
   for (let beats = 0; beats < heartbeats; beats++) {
-    first.say(pong, pongId);
-    fixture.pass(beats < heartbeats - 1 ? 400 : 1);
+    if (hears) first.answerPing();
+    else first.say(pong, 0);
+    fixture.passWithHealthyOthers(beats < heartbeats - 1 ? 400 : 1);
   }
 
-  expect(fixture.dialled).toHaveLength(dials);
+  expect(first.isClosed).toBe(isLeft);
 });
 
-test("a tab whose node answers in good time dials no other, up to its first save and after", async () => {
+test("a tab whose node answers in good time dials only a standby, up to its first save and after", async () => {
   const [pong, live, saved] = [3, 6, 8];
   const fixture = new LaptopFixture();
   const { story } = await (await fixture.tab(new Machine(undefined, "a1"))).open("budget");
@@ -60,15 +66,16 @@ test("a tab whose node answers in good time dials no other, up to its first save
   fixture.pass(100);
   const nonce = story.stretches(0, 1)[0]?.typed.author.nonce as string;
   node.say(saved, 1, 1, ...new ByteWriter().writeLong(nonce).toBytes(), 1);
-  fixture.pass(1_000);
+  node.answerPing();
+  fixture.passWithHealthyOthers(1_000);
 
-  expect([fixture.dialled, story.isAcknowledged]).toEqual([["a1"], true]);
+  expect([fixture.dialled.length, node.isClosed, story.isAcknowledged]).toEqual([2, false, true]);
 });
 
 test.each([
-  { answer: "one stray heartbeat is left", pongId: 0, dials: 2 },
-  { answer: "the answer to its ping is kept", pongId: 2, dials: 1 },
-])("after a cut, a busy node that sends $answer", async ({ pongId, dials }) => {
+  { answer: "one stray heartbeat is left", pongId: 0, isLeft: true },
+  { answer: "the answer to its ping is kept", pongId: 2, isLeft: false },
+])("after a cut, a busy node that sends $answer", async ({ pongId, isLeft }) => {
   const [pong, live] = [3, 6];
   const fixture = new LaptopFixture();
   await (await fixture.tab(new Machine(undefined, "a1"))).open("budget");
@@ -78,34 +85,11 @@ test.each([
   first.say(pong, 1);
   first.say(live, 1, 0);
 
-  fixture.pass(3_000);
+  fixture.passWithHealthyOthers(3_000);
   first.say(pong, pongId);
-  fixture.pass(1_000);
+  fixture.passWithHealthyOthers(1_210);
 
-  expect(fixture.dialled).toHaveLength(dials);
-});
-
-test.each([
-  { node: "does not answer a ping is left", pongId: 0, dials: 2 },
-  { node: "answers a ping is kept", pongId: 2, dials: 1 },
-])("when a busy stream stops, a node that $node", async ({ pongId, dials }) => {
-  const [pong, live, edits] = [3, 6, 7];
-  const fixture = new LaptopFixture();
-  await (await fixture.tab(new Machine(undefined, "a1"))).open("budget");
-  const first = fixture.last;
-  first.welcome();
-  first.say(pong, 1);
-  first.say(live, 1, 0);
-  for (let batches = 0; batches < 200; batches++) {
-    fixture.pass(5);
-    first.say(edits, 1, ...new ByteWriter().writeBytes(encodeBatch([])).toBytes());
-  }
-
-  fixture.pass(30);
-  first.say(pong, pongId);
-  fixture.pass(30);
-
-  expect(fixture.dialled).toHaveLength(dials);
+  expect(first.isClosed).toBe(isLeft);
 });
 
 test("when a cut heals, only the first of a tab's dials goes on to a handshake", async () => {

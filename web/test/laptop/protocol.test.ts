@@ -23,6 +23,7 @@ test("requests are written byte for byte as Java writes them", () => {
     { kind: "offer", subscriptionId: 1, standalone: true, batch },
     { kind: "upload", subscriptionId: 1, fingerprint: "0000000000000007" },
     { kind: "here", subscriptionId: 1, presenceBytes: Uint8Array.of(1, 2, 3) },
+    { kind: "watch", subscriptionId: 1, story: "budget" },
   ];
 
   expect(requests.map(encodeRequest)).toEqual(golden("sync", "requests.hex"));
@@ -54,6 +55,7 @@ test("replies are read as Java means them", () => {
     { kind: "archived", subscriptionId: 1, successor: "a.2", readable: false },
     { kind: "members", members },
     { kind: "busy", gapMillis: 300 },
+    { kind: "progress", subscriptionId: 1, savedSteps: 300 },
   ];
 
   expect(golden("sync", "replies.hex").map(decodeReply)).toEqual(replies);

@@ -41,9 +41,11 @@ export class NodeChooser {
     this.#members = new Map(members.map((member) => [member.url, member]));
   }
 
-  doubt(url: string, nowMillis: number): void {
-    this.#urlDoubtedAt.set(url, nowMillis);
-    this.#rackDoubtedAt.set(this.#rackOf(url), nowMillis);
+  doubt(url: string, atMillis: number): void {
+    const raise = (doubts: Map<string, number>, key: string) =>
+      doubts.set(key, Math.max(atMillis, doubts.get(key) ?? atMillis));
+    raise(this.#urlDoubtedAt, url);
+    raise(this.#rackDoubtedAt, this.#rackOf(url));
   }
 
   trust(url: string): void {
@@ -52,14 +54,14 @@ export class NodeChooser {
     this.#isLoadBalancersTurn = true;
   }
 
-  /** The best URL, leaving out the node at `except`; undefined if there is no other. */
+  /** The best URL, leaving out the node named `except`, and its rack if there is another. */
   choose(
     homes: readonly string[],
     except: string | undefined,
     nowMillis: number,
   ): string | undefined {
     const loadBalancers = this.#given.filter((url) => !this.#members.has(url));
-    const nodes = [...this.#members.keys()].filter((url) => url !== except);
+    const nodes = [...this.#members.keys()].filter((url) => this.nodeAt(url) !== except);
     const urls =
       nodes.length === 0 || (this.#isLoadBalancersTurn && loadBalancers.length > 0)
         ? loadBalancers
@@ -69,23 +71,42 @@ export class NodeChooser {
     return urls
       .map((url) => ({
         url,
+        sameRack: this.isSameRack(this.nodeAt(url), except) ? 1 : 0,
         rack: lately(this.#rackDoubtedAt.get(this.#rackOf(url))),
         node: lately(this.#urlDoubtedAt.get(url)),
         guest: homes.includes(this.#members.get(url)?.name ?? "") ? 0 : 1,
         chance: this.#random(),
       }))
       .sort(
-        (a, b) => a.rack - b.rack || a.node - b.node || a.guest - b.guest || a.chance - b.chance,
+        (a, b) =>
+          a.sameRack - b.sameRack ||
+          a.rack - b.rack ||
+          a.node - b.node ||
+          a.guest - b.guest ||
+          a.chance - b.chance,
       )
       .at(0)?.url;
   }
 
   /** The named node's URL, unless its rack is in doubt or the laptop uses a load balancer. */
   ifTrusted(node: string, nowMillis: number): string | undefined {
-    const member = [...this.#members.values()].find(({ name }) => name === node);
+    const member = this.#memberNamed(node);
     const doubtedAt = this.#rackDoubtedAt.get(member?.rack ?? "") ?? -Infinity;
     const isDirect = this.#members.has(this.first);
     return isDirect && nowMillis - doubtedAt > MEMORY_MILLIS ? member?.url : undefined;
+  }
+
+  nodeAt(url: string): string | undefined {
+    return this.#members.get(url)?.name;
+  }
+
+  isSameRack(node: string | undefined, other: string | undefined): boolean {
+    const rack = this.#memberNamed(node)?.rack;
+    return rack !== undefined && rack === this.#memberNamed(other)?.rack;
+  }
+
+  #memberNamed(node: string | undefined): Member | undefined {
+    return [...this.#members.values()].find(({ name }) => name === node);
   }
 
   #rackOf(url: string): string {

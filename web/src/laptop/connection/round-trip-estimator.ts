@@ -1,6 +1,5 @@
 const SAMPLES = 5;
-const MIN_TIMEOUT_MILLIS = 150;
-const MIN_PONG_TIMEOUT_MILLIS = 25;
+const MIN_TIMEOUT_MILLIS = 40;
 /** Samples are capped at this, so that an outage cannot raise the timeout without limit. */
 const LONGEST_SAMPLE_MILLIS = 1_200;
 
@@ -19,11 +18,6 @@ export class RoundTripEstimator {
   /** After this long an acknowledgement is overdue. */
   get timeoutMillis(): number {
     return Math.max(MIN_TIMEOUT_MILLIS, 2.5 * this.usualMillis);
-  }
-
-  /** After this long a pong is overdue. It waits for no disk and no other node. */
-  get pongTimeoutMillis(): number {
-    return Math.max(MIN_PONG_TIMEOUT_MILLIS, 2.5 * this.usualMillis);
   }
 
   add(sampleMillis: number): void {

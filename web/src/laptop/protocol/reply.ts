@@ -54,6 +54,7 @@ export type SubscriptionReply =
   | { kind: "live"; authors: Author[] }
   | { kind: "edits"; batch: Uint8Array }
   | { kind: "saved"; acks: { nonce: string; count: number }[] }
+  | { kind: "progress"; savedSteps: number }
   | ({ kind: "refused" } & Refusal)
   | { kind: "reopen" }
   | { kind: "elsewhere" }
@@ -132,6 +133,8 @@ function readSubscriptionReply(kind: number, input: ByteReader): SubscriptionRep
       return { kind: "forked", nonce: input.readLong(), number: input.readInt() };
     case 19:
       return { kind: "archived", successor: input.readString(), readable: input.readBoolean() };
+    case 54:
+      return { kind: "progress", savedSteps: input.readVarint() };
     default:
       throw new MalformedError(`unknown kind of reply: ${kind}`);
   }

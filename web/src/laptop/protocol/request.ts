@@ -5,6 +5,7 @@ export type Request =
   | { kind: "hello"; protocol: number; token: string }
   | { kind: "ping"; id: number }
   | { kind: "open"; subscriptionId: number; story: string; version: Version }
+  | { kind: "watch"; subscriptionId: number; story: string }
   | { kind: "close"; subscriptionId: number }
   | { kind: "more"; subscriptionId: number }
   | { kind: "offer"; subscriptionId: number; standalone: boolean; batch: Uint8Array }
@@ -26,6 +27,8 @@ function written(request: Request): ByteWriter {
         begin(3, request.subscriptionId).writeString(request.story),
         request.version,
       );
+    case "watch":
+      return begin(54, request.subscriptionId).writeString(request.story);
     case "close":
       return begin(4, request.subscriptionId);
     case "more":

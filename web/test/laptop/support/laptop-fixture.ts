@@ -47,6 +47,17 @@ export class LaptopFixture implements Clock {
     }
   }
 
+  /** Lets time pass while every node but the first answers at once, so that the tab could move. */
+  passWithHealthyOthers(millis: number): void {
+    for (let passed = 0; passed < millis; passed++) {
+      this.pass(1);
+      for (const call of this.#calls.slice(1).filter(({ isClosed }) => !isClosed)) {
+        if (call.isWelcomed) call.answerPing();
+        else call.welcome();
+      }
+    }
+  }
+
   nowMillis = () => this.#nowMillis;
   epochMillis = () => this.#nowMillis;
 
@@ -60,6 +71,7 @@ export class LaptopFixture implements Clock {
 /** One dial, as its node sees it. */
 class Call {
   readonly heard: Uint8Array[] = [];
+  isWelcomed = false;
   isClosed = false;
 
   constructor(
@@ -72,7 +84,18 @@ class Call {
     this.laptop.onMessage(Uint8Array.from(bytes));
   }
 
+  /** How many requests of this kind have come. */
+  count(kind: number): number {
+    return this.heard.filter(([first]) => first === kind).length;
+  }
+
+  answerPing(): void {
+    const [ping, pong] = [2, 3];
+    this.say(pong, this.count(ping));
+  }
+
   welcome(): void {
+    this.isWelcomed = true;
     const head = new ByteWriter().writeByte(1).writeString(this.node).writeString("ana");
     this.#sayWithMembers(head.writeByte(1), ["a1", "b1", "c1"]);
   }

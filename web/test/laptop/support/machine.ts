@@ -111,9 +111,13 @@ class FallibleStorage extends IndexedDbStorage {
   }
 }
 
+const OPEN = 3;
+
 /** A tab's network path to the cluster, which a test can cut, silence or reroute. */
 export class Line {
   readonly dialled: string[] = [];
+  /** How many times a story has been opened, which it is anew after each move. */
+  opens = 0;
   sentBytes = 0;
   receivedBytes = 0;
   /** The line is cut as soon as this is true after a message. */
@@ -152,6 +156,7 @@ export class Line {
       send: (message) => {
         if (state.silent || state.unheard) return;
         connection?.send(message);
+        if (message[0] === OPEN) this.opens++;
         this.sentBytes += message.length;
       },
       close: () => {

@@ -41,8 +41,8 @@ async function typing(machine: Machine, line?: Line, clock?: Clock) {
 /** Behind a load balancer no laptop is steered to a home, so each dial is a sign of distrust. */
 async function typingBehindLoadBalancer(real = systemClock) {
   const line = new Line((url) => (url === LOAD_BALANCER ? cluster.node(0).url : url));
-  // A laptop is right to distrust a node that takes 150 ms, as one on a busy machine may.
-  const clock = new PausableClock(real, 149);
+  // A laptop is right to distrust a node that takes 40 ms, as one on a busy machine may.
+  const clock = new PausableClock(real, 39);
   const typed = await typing(new Machine(tokens.ana, LOAD_BALANCER), line, clock);
   clock.release();
   return typed;
@@ -337,7 +337,7 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
   }
 
   await until(() => expect(editor.shown).toBe("Markets fall sharply today"));
-  expect(tab.line.dialled).toHaveLength(1);
+  expect(tab.line.opens).toBe(1);
 });
 
 test("a tab that stands still does not blame its node", async () => {
@@ -346,7 +346,7 @@ test("a tab that stands still does not blame its node", async () => {
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4_000);
   await sleep(1_000);
 
-  expect([tab.line.dialled.length, editor.story.live]).toEqual([1, true]);
+  expect([tab.line.opens, editor.story.live]).toEqual([1, true]);
 });
 
 test("others see a selection, then the caret that follows typing, and then that it has gone", async () => {

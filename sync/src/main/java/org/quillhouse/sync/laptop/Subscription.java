@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.laptop.connection.HedgeBudget;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
@@ -35,9 +36,6 @@ import org.quillhouse.text.history.Version;
 /// for a gap. The keys that are typed meanwhile merge into the next.
 final class Subscription implements NodeConnection.Stream {
 
-  /// A catch-up may wait behind hundreds of others.
-  private static final long CATCH_UP_MILLIS = 3_000;
-
   /// A node repeats Elsewhere each second while it cannot reach a quorum.
   private static final long ELSEWHERE_MILLIS = 1_500;
 
@@ -45,7 +43,7 @@ final class Subscription implements NodeConnection.Stream {
   private static final int MAX_REFUSALS = 10;
 
   /// From this weight an offer is worth compressing, and says nothing about the round trip.
-  private static final int BULK_WEIGHT = 512;
+  static final int BULK_WEIGHT = 512;
 
   private static final int MAX_TABLE_AUTHORS = 1024;
 
@@ -90,7 +88,8 @@ final class Subscription implements NodeConnection.Stream {
   private @Nullable Offer opening;
 
   private @Nullable AuthorTable editsTable;
-  private List<String> homes = List.of();
+  private @Nullable StandbyWatch watch;
+  private long hedgedSinceMillis = NodeConnection.NEVER;
   private Reply.@Nullable Archived archived;
   private int inFlightWeight;
   private int inFlightBytes;
@@ -141,11 +140,6 @@ final class Subscription implements NodeConnection.Stream {
   }
 
   @Override
-  public List<String> homes() {
-    return homes;
-  }
-
-  @Override
   public boolean isLive() {
     return editsTable != null && whyClosed() == null;
   }
@@ -163,19 +157,49 @@ final class Subscription implements NodeConnection.Stream {
   @Override
   public long waitingSinceMillis() {
     if (whyClosed() != null) {
-      return NOT_WAITING;
+      return NodeConnection.NEVER;
     }
     if (clock.nowMillis() < elsewhereUntilMillis || refusals >= MAX_REFUSALS) {
       return connection.welcomedAtMillis();
     }
-    long since = isLive() ? NOT_WAITING : catchUpAtMillis + CATCH_UP_MILLIS;
+    long since = isLive() ? NodeConnection.NEVER : catchUpAtMillis;
     return inFlight.isEmpty()
         ? since
         : Math.min(since, Math.max(inFlight.getFirst().dueAtMillis(), progressAtMillis));
   }
 
+  @Override
+  public void watchOn(NodeConnection standby) {
+    if (whyClosed() == null && (watch == null || !watch.isGoodFor(standby))) {
+      unwatch();
+      watch = new StandbyWatch(clock, standby, localStory);
+    }
+  }
+
+  @Override
+  public void hedge(HedgeBudget budget) {
+    long since = waitingSinceMillis();
+    if (watch != null
+        && refusals == 0
+        && !inFlight.isEmpty()
+        && since != hedgedSinceMillis
+        && budget.trySpend()) {
+      hedgedSinceMillis = since;
+      watch.offerOverdue();
+    }
+  }
+
+  /// A node that has refused an edit is answering, and is not left for being behind.
+  @Override
+  public long behindSinceMillis(NodeConnection standby) {
+    return watch != null && watch.isGoodFor(standby) && refusals == 0 && whyClosed() == null
+        ? watch.aheadSinceMillis()
+        : NodeConnection.NEVER;
+  }
+
   void end(boolean tellNode) {
     ended = true;
+    unwatch();
     download.abandon();
     connection.remove(number);
     if (tellNode) {
@@ -249,7 +273,8 @@ final class Subscription implements NodeConnection.Stream {
         catchUpAtMillis = clock.nowMillis();
       }
       case Reply.Live(_, var authors) -> onLive(authors);
-      case Reply.Homes(_, var names) -> homes = names;
+      case Reply.Homes(_, var names) -> connection.onHomes(names);
+      case Reply.Progress _ -> throw new MalformedException("a reply that is meant for a watch");
       case Reply.Refused(_, boolean retryable, String reason) -> onRefused(retryable, reason);
       case Reply.Forked(_, long nonce, int step) ->
           localStory.rebase(new Id(new Author(context.settings().user(), nonce), step));
@@ -294,6 +319,15 @@ final class Subscription implements NodeConnection.Stream {
         >= MAX_SMALL_OFFERS;
   }
 
+  @Override
+  public void unwatch() {
+    if (watch != null) {
+      watch.end();
+      watch = null;
+      hedgedSinceMillis = NodeConnection.NEVER;
+    }
+  }
+
   private void send(List<Edit> edits) {
     int weight = 0;
     for (Edit edit : edits) {
@@ -323,7 +357,7 @@ final class Subscription implements NodeConnection.Stream {
     if (opens) {
       opening = inFlight.getLast();
     }
-    connection.failover().reviewBy(dueAtMillis + connection.failover().timeoutMillis());
+    connection.failover().reviewAfterTimeout(dueAtMillis);
   }
 
   private long fingerprintOfTransaction(Edit first) {
@@ -416,7 +450,7 @@ final class Subscription implements NodeConnection.Stream {
       offered.putAll(believedSaved);
       offerAgain();
     }
-    connection.failover().onProgress();
+    connection.failover().reviewBy(clock.nowMillis());
     localStory.onLive(download.bytes());
   }
 

@@ -38,9 +38,9 @@ final class SubscriptionSlots {
     this.isAwaited = isAwaited;
   }
 
-  /// The connection before `next` has ended.
+  /// The connection before `next` carries no stories any more.
   void moveTo(@Nullable NodeConnection next) {
-    subscribed.forEach(localStory -> localStory.unsubscribe(false));
+    subscribed.forEach(localStory -> localStory.unsubscribe(true));
     subscribed.clear();
     queued.clear();
     connection = next;

@@ -42,5 +42,8 @@ public final class Protocol {
   /// A node hangs up on a laptop that has been silent for this long.
   public static final int LAPTOP_SILENCE_MILLIS = 120_000;
 
+  /// The slowest network that a transfer is given time for: 1 Mbit/s.
+  public static final int SLOWEST_BYTES_PER_MILLI = 125;
+
   private Protocol() {}
 }

@@ -33,7 +33,8 @@ public sealed interface Reply {
   /// offer and the next on each subscription. A gap of 0 ends that.
   record Busy(int gapMillis) implements Reply {}
 
-  /// The story's homes, which a laptop prefers if it has to leave this node.
+  /// The story's homes, in the order in which a laptop should prefer them as its standby. There are
+  /// none if the story has so many readers that they should spread over all the nodes.
   record Homes(int subscriptionId, List<String> names) implements OnSubscription {}
 
   /// Saved edits that the asker lacked, as a standalone batch. Each is answered with
@@ -49,6 +50,10 @@ public sealed interface Reply {
 
   /// Edits that have just been saved.
   record Edits(int subscriptionId, byte[] batch) implements OnSubscription {}
+
+  /// Answers a [Request.Watch], now and after each change: how many steps of the story this node
+  /// knows to be saved. It is only for comparing nodes, and acknowledges nothing.
+  record Progress(int subscriptionId, long savedSteps) implements OnSubscription {}
 
   /// The acknowledgement: how far authors of the laptop's own user are saved.
   record Saved(int subscriptionId, List<Ack> acks) implements OnSubscription {}

@@ -31,6 +31,7 @@ import org.quillhouse.sync.protocol.Reply.Nearer;
 import org.quillhouse.sync.protocol.Reply.OverLimit;
 import org.quillhouse.sync.protocol.Reply.Pong;
 import org.quillhouse.sync.protocol.Reply.Presences;
+import org.quillhouse.sync.protocol.Reply.Progress;
 import org.quillhouse.sync.protocol.Reply.Quarantined;
 import org.quillhouse.sync.protocol.Reply.Receipt;
 import org.quillhouse.sync.protocol.Reply.Refused;
@@ -80,6 +81,10 @@ public final class ReplyCodec {
       case Saved(int subscriptionId, var acks) -> {
         begin(out, 8, subscriptionId);
         writeList(out, acks, ReplyCodec::writeAck);
+      }
+      case Progress(int subscriptionId, long savedSteps) -> {
+        begin(out, 54, subscriptionId);
+        out.writeVarint(savedSteps);
       }
       case Welcome(String node, String user, UserRole role, var members) -> {
         out.writeByte(1);
@@ -289,6 +294,7 @@ public final class ReplyCodec {
           case 42 -> new Quarantined(in.readInt(), in.readAuthor(), in.readInt());
           case 48 -> new SignedOff(in.readInt());
           case 50 -> new AudienceSize(in.readString(), in.readInt());
+          case 54 -> new Progress(in.readInt(), in.readVarint());
           default -> throw new MalformedException("unknown kind of reply: " + kind);
         };
     in.expectEnd();

@@ -24,6 +24,10 @@ public sealed interface Request {
   /// Asks for the saved edits that `version` lacks, and then for each one as it is saved.
   record Open(int subscriptionId, String story, Version version) implements OnSubscription {}
 
+  /// Opens a subscription that is sent no edits and no acknowledgements, only [Reply.Progress]. It
+  /// takes offers like any other.
+  record Watch(int subscriptionId, String story) implements OnSubscription {}
+
   record Close(int subscriptionId) implements OnSubscription {}
 
   /// Makes room for one more [Reply.Chunk].

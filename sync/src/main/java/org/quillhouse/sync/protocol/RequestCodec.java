@@ -28,6 +28,7 @@ import org.quillhouse.sync.protocol.Request.ShardDigest;
 import org.quillhouse.sync.protocol.Request.TellSaved;
 import org.quillhouse.sync.protocol.Request.TellSignedOff;
 import org.quillhouse.sync.protocol.Request.Upload;
+import org.quillhouse.sync.protocol.Request.Watch;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
@@ -49,6 +50,10 @@ public final class RequestCodec {
         begin(out, 3, subscriptionId);
         out.writeString(story);
         version.write(out);
+      }
+      case Watch(int subscriptionId, String story) -> {
+        begin(out, 54, subscriptionId);
+        out.writeString(story);
       }
       case Close(int subscriptionId) -> begin(out, 4, subscriptionId);
       case More(int subscriptionId) -> begin(out, 5, subscriptionId);
@@ -145,6 +150,7 @@ public final class RequestCodec {
           case 6, 7 -> new Offer(in.readInt(), kind == 7, in.readBytes());
           case 8 -> new Here(in.readInt(), in.readBytes());
           case 12 -> new Upload(in.readInt(), in.readLong());
+          case 54 -> new Watch(in.readInt(), in.readString());
 
           case 32 ->
               new Greet(

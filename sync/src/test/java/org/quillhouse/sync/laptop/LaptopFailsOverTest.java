@@ -3,14 +3,12 @@ package org.quillhouse.sync.laptop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.laptop.LaptopFixture.Call;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.sync.protocol.Request;
-import org.quillhouse.text.codec.AuthorTable;
-import org.quillhouse.text.codec.Batch;
 
 /// When a laptop leaves its node, and where it goes. The story's homes are a2, b2 and c2.
 class LaptopFailsOverTest {
@@ -38,19 +36,17 @@ class LaptopFailsOverTest {
   }
 
   @Test
-  void anOverdueAcknowledgementMovesItWithoutLosingItsConnection() {
+  void anOverdueAcknowledgementGetsItAStandbyAtOnce() {
     story.insert(0, "Hello");
-    fixture.pass(149);
+    fixture.pass(39);
     assertThat(fixture.calls).hasSize(1);
     fixture.pass(1);
-    assertThat(first.closed).isFalse();
 
     Call second = fixture.calls.getLast();
     second.welcome();
 
-    assertThat(first.closed).isTrue();
     assertThat(second.offered).isEqualTo(first.offered);
-    assertThat(fixture.events).containsExactly("link a1", "link " + second.node);
+    assertThat(first.closed).isFalse();
   }
 
   @Test
@@ -61,19 +57,18 @@ class LaptopFailsOverTest {
 
     for (int saved = 100; saved < 1_000; saved += 100) {
       first.say(new Reply.Saved(1, List.of(new Reply.Ack(nonce, saved))));
-      fixture.pass(300);
+      fixture.passWithHealthyOthers(300);
     }
-    assertThat(fixture.calls).hasSize(1);
+    assertThat(fixture.links()).containsExactly("a1");
+    assertThat(fixture.calls.getLast().offered).isEmpty();
 
-    fixture.pass(150);
-    assertThat(fixture.calls).hasSize(2);
+    fixture.passWithHealthyOthers(40);
+    assertThat(fixture.calls.getLast().offered).isNotEmpty();
   }
 
   @Test
   void afterGoingOfflineItDoesNotReturnToTheNodeThatJustFailedIt() {
-    story.insert(0, "Hello");
-    fixture.pass(150);
-    fixture.calls.getLast().welcome();
+    fixture.passWithHealthyOthers(1_300);
 
     laptop.offline();
     laptop.online();
@@ -84,12 +79,10 @@ class LaptopFailsOverTest {
   @Test
   void aFalseAlarmLeavesItWhereItWas() {
     story.insert(0, "Hello");
-    fixture.pass(160);
+    fixture.passWithHealthyOthers(160);
 
     first.acknowledge();
 
-    assertThat(fixture.calls).hasSize(2);
-    assertThat(fixture.calls.getLast().closed).isTrue();
     assertThat(fixture.events).containsExactly("link a1", "saved 1");
   }
 
@@ -124,50 +117,20 @@ class LaptopFailsOverTest {
     fixture.pass(1);
 
     fixture.freeze(5_000);
-    fixture.pass(1);
+    fixture.passWithHealthyOthers(3);
     first.acknowledge();
-    fixture.pass(1_000);
+    answerThePing();
+    fixture.passWithHealthyOthers(1_000);
 
-    assertThat(fixture.calls).hasSize(1);
+    assertThat(fixture.links()).containsExactly("a1");
   }
 
   @Test
   void aWatcherLeavesASilentNodeAfterThreeHeartbeats() {
-    fixture.pass(1_199);
-    assertThat(fixture.calls).hasSize(1);
-    fixture.pass(1);
-    assertThat(fixture.calls.getLast().node).doesNotStartWith("a");
-  }
-
-  @Test
-  void aWatcherOfAQuietStoryMovesToAHome() {
-    first.laptop.onClosed();
-    fixture.pass(100);
-
-    assertThat(fixture.calls.getLast().node).isIn("b2", "c2");
-  }
-
-  @Test
-  void aWatcherOfABusyStoryLeavesASilentNodeAfterFiftyMilliseconds() {
-    hearABusyStream();
-
-    fixture.pass(49);
-    assertThat(fixture.calls).hasSize(1);
-    fixture.pass(1);
-    assertThat(fixture.calls.getLast().node).doesNotStartWith("a");
-  }
-
-  @Test
-  void whenTheTypingStopsAWatcherAsksOnceAndStays() {
-    hearABusyStream();
-    int heard = first.heard.size();
-
-    fixture.pass(30);
-    answerThePing();
-    hearHeartbeats(5, () -> {});
-
-    assertThat(first.heard).hasSize(heard + 1);
-    assertThat(fixture.calls).hasSize(1);
+    fixture.passWithHealthyOthers(1_199);
+    assertThat(fixture.links()).containsExactly("a1");
+    fixture.passWithHealthyOthers(3);
+    assertThat(fixture.links()).containsExactly("a1", "b2");
   }
 
   @Test
@@ -176,9 +139,8 @@ class LaptopFailsOverTest {
 
     fixture.pass(3_000);
     first.say(new Reply.Pong(0));
-    fixture.pass(1_200);
+    fixture.passWithHealthyOthers(1_202);
 
-    fixture.calls.getLast().welcome();
     assertThat(first.closed).isTrue();
   }
 
@@ -188,31 +150,32 @@ class LaptopFailsOverTest {
 
     fixture.pass(3_000);
     answerThePing();
-    fixture.pass(3_000);
+    fixture.passWithHealthyOthers(3_000);
 
-    assertThat(fixture.calls.getLast().atMillis).isLessThan(3_600);
+    assertThat(fixture.links()).containsExactly("a1");
   }
 
   @Test
   void aBigMessageOnASlowNetworkIsNotSilence() {
     story.insert(0, "Hello");
     for (int packets = 0; packets < 300; packets++) {
-      fixture.pass(12);
+      fixture.passWithHealthyOthers(12);
       first.laptop.onPartOfMessage();
     }
 
-    assertThat(fixture.calls).hasSize(1);
+    assertThat(fixture.links()).containsExactly("a1");
   }
 
   @Test
   void aSlowNetworkLengthensItsTimeout() {
     for (int keys = 0; keys < 20; keys++) {
       story.insert(0, "x");
-      fixture.pass(320);
+      fixture.passWithHealthyOthers(320);
       first.acknowledge();
+      answerThePing();
     }
 
-    assertThat(fixture.calls.getLast().atMillis).isLessThan(1_000);
+    assertThat(fixture.calls.getLast().offered).hasSizeLessThan(3);
     assertThat(first.closed).isFalse();
   }
 
@@ -239,7 +202,7 @@ class LaptopFailsOverTest {
       while (answered < fixture.calls.size()) {
         fixture.calls.get(answered++).welcome();
       }
-      fixture.calls.getLast().say(new Reply.Pong(0));
+      List.copyOf(fixture.calls).stream().filter(call -> !call.closed).forEach(Call::answerPing);
     }
 
     assertThat(fixture.calls).hasSizeLessThan(30);
@@ -298,51 +261,46 @@ class LaptopFailsOverTest {
 
   @Test
   void aWatcherWhoseOpenIsNotHeardDoesNotWaitAsForASlowCatchUp() {
-    hearHeartbeats(2, () -> {});
+    hearHeartbeats(2, fixture::passWithHealthyOthers);
 
     first.say(new Reply.Reopen(1));
-    hearHeartbeats(3, () -> {});
+    hearHeartbeats(4, fixture::passWithHealthyOthers);
 
-    assertThat(fixture.calls).hasSize(2);
+    assertThat(fixture.links()).hasSize(2);
   }
 
   @Test
   void aNodeThatHearsIsGivenThreeSecondsToCatchAWatcherUp() {
-    hearHeartbeats(2, () -> {});
+    hearHeartbeats(2, fixture::passWithHealthyOthers);
 
     first.say(new Reply.Reopen(1));
-    hearHeartbeats(7, () -> first.say(new Reply.Pong(2)));
+    for (int beats = 0; beats < 7; beats++) {
+      fixture.passWithHealthyOthers(Protocol.HEARTBEAT_MILLIS);
+      answerThePing();
+    }
 
-    assertThat(fixture.calls).hasSize(1);
+    assertThat(fixture.links()).containsExactly("a1");
   }
 
   /// Three saves take 1.2 s each, which raises the laptop's timeout to its maximum.
   private void getUsedToABusyCluster() {
     for (int i = 0; i < 3; i++) {
       story.insert(0, "x");
-      hearHeartbeats(3, () -> {});
+      hearHeartbeats(3, fixture::pass);
+      answerThePing();
       first.acknowledge();
     }
     answerThePing();
   }
 
-  private void hearABusyStream() {
-    answerThePing();
-    for (int batches = 0; batches < 200; batches++) {
-      fixture.pass(5);
-      first.say(new Reply.Edits(1, Batch.encode(List.of(), new AuthorTable())));
-    }
-  }
-
   private void answerThePing() {
-    first.say(new Reply.Pong(first.heard.stream().filter(Request.Ping.class::isInstance).count()));
+    first.answerPing();
   }
 
-  private void hearHeartbeats(int count, Runnable withEach) {
+  private void hearHeartbeats(int count, LongConsumer pass) {
     for (int beats = 0; beats < count; beats++) {
-      fixture.pass(Protocol.HEARTBEAT_MILLIS);
+      pass.accept(Protocol.HEARTBEAT_MILLIS);
       first.say(new Reply.Pong(0));
-      withEach.run();
     }
   }
 }

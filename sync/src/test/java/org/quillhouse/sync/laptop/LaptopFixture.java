@@ -53,6 +53,7 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
     final Receiver laptop;
     private final AuthorTable table = new AuthorTable();
     int bytes;
+    boolean welcomed;
     boolean closed;
 
     Call(String node, Receiver laptop) {
@@ -68,6 +69,7 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
     }
 
     void welcome() {
+      welcomed = true;
       say(new Reply.Welcome(node, "ana", UserRole.REPORTER, MEMBERS));
     }
 
@@ -76,6 +78,10 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
       say(new Reply.Pong(1));
       say(new Reply.Homes(1, List.of("a2", "b2", "c2")));
       say(new Reply.Live(1, List.of()));
+    }
+
+    void answerPing() {
+      say(new Reply.Pong(heard.stream().filter(Request.Ping.class::isInstance).count()));
     }
 
     void acknowledge() {
@@ -147,6 +153,35 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
       calls.getLast().goLive();
     }
     return opened.getFirst();
+  }
+
+  /// Lets time pass until the next dial, and has that node answer.
+  Call awaitStandby() {
+    for (int before = calls.size(); calls.size() == before; ) {
+      pass(1);
+    }
+    Call standby = calls.getLast();
+    standby.welcome();
+    return standby;
+  }
+
+  /// Lets time pass while every node but the first answers at once, so that the laptop could move.
+  void passWithHealthyOthers(long millis) {
+    for (long passed = 0; passed < millis; passed++) {
+      pass(1);
+      for (Call call : List.copyOf(calls.subList(1, calls.size()))) {
+        if (!call.closed && !call.welcomed) {
+          call.welcome();
+        } else if (!call.closed) {
+          call.answerPing();
+        }
+      }
+    }
+  }
+
+  /// The nodes that have carried the laptop's stories, in order.
+  List<String> links() {
+    return events.stream().filter(it -> it.startsWith("link ")).map(it -> it.substring(5)).toList();
   }
 
   void pass(long millis) {

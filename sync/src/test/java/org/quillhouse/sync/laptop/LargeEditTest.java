@@ -33,18 +33,18 @@ class LargeEditTest {
     fixture.pass(1);
 
     for (int part = 0; part < node.offered.size(); part++) {
-      fixture.pass(50);
-      node.say(new Reply.Pong(0));
+      fixture.passWithHealthyOthers(50);
+      node.answerPing();
       node.giveReceipt(node.offered.get(part).end());
     }
     assertThat(fixture.nowMillis()).isGreaterThan(3_000);
-    assertThat(fixture.calls).containsExactly(node);
+    assertThat(fixture.links()).containsExactly(node.node);
 
-    for (int beats = 0; beats < 10; beats++) {
-      fixture.pass(100);
-      node.say(new Reply.Pong(0));
+    for (int beats = 0; beats < 40; beats++) {
+      fixture.passWithHealthyOthers(100);
+      node.answerPing();
     }
-    assertThat(fixture.calls).as("the acknowledgement is overdue").hasSizeGreaterThan(1);
+    assertThat(fixture.links()).as("the acknowledgement is overdue").hasSizeGreaterThan(1);
   }
 
   @Test

@@ -34,7 +34,8 @@ class GoldenMessagesTest {
             new Request.Offer(1, false, EMPTY_BATCH),
             new Request.Offer(1, true, EMPTY_BATCH),
             new Request.Upload(1, 7),
-            new Request.Here(1, new byte[] {1, 2, 3}));
+            new Request.Here(1, new byte[] {1, 2, 3}),
+            new Request.Watch(1, "budget"));
     List<byte[]> golden = read("requests.hex");
 
     assertThat(requests.stream().map(RequestCodec::encode)).containsExactlyElementsOf(golden);
@@ -67,7 +68,8 @@ class GoldenMessagesTest {
             new Reply.Forked(1, 7, 300),
             new Reply.Archived(1, "a.2", false),
             new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))),
-            new Reply.Busy(300));
+            new Reply.Busy(300),
+            new Reply.Progress(1, 300));
     List<byte[]> golden = read("replies.hex");
 
     assertThat(replies.stream().map(ReplyCodec::encode)).containsExactlyElementsOf(golden);

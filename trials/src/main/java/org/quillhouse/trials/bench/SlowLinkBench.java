@@ -28,7 +28,7 @@ import org.quillhouse.trials.bench.text.BigStory;
 import picocli.CommandLine.Command;
 
 /// `quillhouse bench train`: one reporter on a [SlowLinkProxy]. The payload of a keystroke is all
-/// that the laptop and its node sent each other, heartbeats and reconnecting included, divided by
+/// that the laptop and its nodes sent each other, heartbeats and reconnecting included, divided by
 /// the keys typed.
 @Command(
     name = "train",
@@ -46,8 +46,7 @@ public final class SlowLinkBench extends ClusterBenchmark {
     }
     testbed.beginRun();
     var benchLaptop = new BenchLaptop(0, false);
-    try (var proxy =
-        new SlowLinkProxy(testbed.cluster().urls().getFirst(), testbed.random("line"))) {
+    try (var proxy = new SlowLinkProxy(testbed.cluster().urls(), testbed.random("line"))) {
       String token = testbed.optionsFor(benchLaptop.user(), 0).token();
       var viaProxy = LaptopOptions.of(token, List.of(proxy.url())).onlyThose();
       download(testbed, proxy, viaProxy, measurements);

@@ -27,6 +27,7 @@ public final class NodeChooser {
   private final boolean only;
   private final RandomGenerator random;
   private final Map<String, Member> memberAt = new HashMap<>();
+  private final Map<String, String> rackOfNode = new HashMap<>();
   private final Map<String, Long> urlDoubtedAt = new HashMap<>();
   private final Map<String, Long> rackDoubtedAt = new HashMap<>();
   private List<String> urls;
@@ -56,9 +57,11 @@ public final class NodeChooser {
   }
 
   public void learn(List<Member> members) {
+    rackOfNode.clear();
     var known = new LinkedHashSet<>(given);
     for (Member member : members) {
       memberAt.put(member.url(), member);
+      rackOfNode.put(member.name(), member.rack());
       if (!only) {
         known.add(member.url());
       }
@@ -68,9 +71,9 @@ public final class NodeChooser {
     urlDoubtedAt.keySet().retainAll(known);
   }
 
-  void doubt(String url, long nowMillis) {
-    urlDoubtedAt.put(url, nowMillis);
-    rackDoubtedAt.put(rackOf(url), nowMillis);
+  void doubt(String url, long atMillis) {
+    urlDoubtedAt.merge(url, atMillis, Math::max);
+    rackDoubtedAt.merge(rackOf(url), atMillis, Math::max);
   }
 
   void trust(String url) {
@@ -79,11 +82,12 @@ public final class NodeChooser {
     isLoadBalancersTurn = true;
   }
 
-  /// The best URL, leaving out the node at `except`; null if there is no other.
+  /// The best URL, leaving out the node named `except`, and its rack if there is another; null if
+  /// there is no other node.
   @Nullable String choose(List<String> homes, @Nullable String except, long nowMillis) {
     List<String> loadBalancers = urls.stream().filter(this::isLoadBalancer).toList();
     List<String> nodes =
-        urls.stream().filter(url -> !isLoadBalancer(url) && !url.equals(except)).toList();
+        urls.stream().filter(url -> !isLoadBalancer(url) && !leadsTo(url, except)).toList();
     boolean byLoadBalancer = nodes.isEmpty() || (isLoadBalancersTurn && !loadBalancers.isEmpty());
     isLoadBalancersTurn = !byLoadBalancer;
     var best = new ArrayList<String>();
@@ -92,6 +96,7 @@ public final class NodeChooser {
       Member member = memberAt.get(url);
       var rank =
           new Rank(
+              member != null && except != null && isSameRack(member.name(), except),
               lately(rackDoubtedAt.get(rackOf(url)), nowMillis),
               lately(urlDoubtedAt.get(url), nowMillis),
               member == null || !homes.contains(member.name()));
@@ -109,9 +114,18 @@ public final class NodeChooser {
   /// The URL of the node with this name, if it may be dialled and its rack is not in doubt.
   Optional<String> ifTrusted(String node, long nowMillis) {
     return urls.stream()
-        .filter(url -> memberAt.containsKey(url) && memberAt.get(url).name().equals(node))
+        .filter(url -> leadsTo(url, node))
         .filter(url -> lately(rackDoubtedAt.get(rackOf(url)), nowMillis) == NEVER)
         .findFirst();
+  }
+
+  boolean isSameRack(String node, String other) {
+    return node.equals(other) || rackOfNode.getOrDefault(node, "").equals(rackOfNode.get(other));
+  }
+
+  boolean leadsTo(String url, @Nullable String node) {
+    Member member = memberAt.get(url);
+    return member != null && member.name().equals(node);
   }
 
   private boolean isLoadBalancer(String url) {
@@ -128,8 +142,11 @@ public final class NodeChooser {
     return atMillis == null || nowMillis - atMillis > MEMORY_MILLIS ? NEVER : atMillis;
   }
 
-  private record Rank(long rackDoubtedAt, long urlDoubtedAt, boolean guest) {
+  private record Rank(boolean sameRack, long rackDoubtedAt, long urlDoubtedAt, boolean guest) {
     boolean beats(Rank other) {
+      if (sameRack != other.sameRack) {
+        return !sameRack;
+      }
       if (rackDoubtedAt != other.rackDoubtedAt) {
         return rackDoubtedAt < other.rackDoubtedAt;
       }

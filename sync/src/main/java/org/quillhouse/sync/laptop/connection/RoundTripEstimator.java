@@ -8,8 +8,7 @@ import java.util.Arrays;
 /// one answer that sat out an outage would stretch the wait for the next twenty.
 final class RoundTripEstimator {
   private static final int SAMPLES = 5;
-  private static final long MIN_TIMEOUT_MILLIS = 150;
-  private static final long MIN_PONG_TIMEOUT_MILLIS = 25;
+  private static final long MIN_TIMEOUT_MILLIS = 40;
 
   /// Slower answers count as this, so that a laptop never gets used to an outage.
   private static final long LONGEST_SAMPLE_MILLIS = 1_200;
@@ -36,10 +35,5 @@ final class RoundTripEstimator {
   /// After this long an acknowledgement is overdue.
   long timeoutMillis() {
     return Math.max(MIN_TIMEOUT_MILLIS, usualMillis * 5 / 2);
-  }
-
-  /// After this long a pong is overdue. It waits for no disk and no other node.
-  long pongTimeoutMillis() {
-    return Math.max(MIN_PONG_TIMEOUT_MILLIS, usualMillis * 5 / 2);
   }
 }

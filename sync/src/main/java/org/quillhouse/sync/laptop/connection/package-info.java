@@ -1,7 +1,7 @@
-/// A laptop's connection to a node, and failover to another node when that one fails or is slow.
+/// A laptop's connection to a node, its standby connection to another, and failover between them.
 ///
-/// Start at [Failover], which decides when to move. [NodeConnection] detects the failure, and
-/// [NodeChooser] picks the next node. A wrong choice here costs time, never an edit (R8).
+/// Start at [Failover], which decides when to move. [NodeConnection] keeps the evidence, and
+/// [NodeChooser] picks the nodes. A wrong choice here costs time, never an edit (R8).
 ///
-/// Tests: `LaptopFailsOverTest`.
+/// Tests: `LaptopComparesNodesTest` and `LaptopFailsOverTest`.
 package org.quillhouse.sync.laptop.connection;

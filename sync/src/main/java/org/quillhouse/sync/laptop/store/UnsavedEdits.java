@@ -61,6 +61,15 @@ public final class UnsavedEdits {
     return first;
   }
 
+  /// How many of the steps that were made here have yet to be acknowledged.
+  public long unacknowledgedSteps() {
+    long steps = 0;
+    for (StepCounts counts : countsByAuthor.values()) {
+      steps += Math.max(0, counts.made - counts.acknowledged);
+    }
+    return steps;
+  }
+
   /// Whether any step from `from` up to `to` was made here and has yet to be acknowledged.
   public boolean isUnacknowledged(Author author, int from, int to) {
     StepCounts counts = countsByAuthor.get(author);

@@ -2,7 +2,7 @@ package org.quillhouse.sync.node.env;
 
 /// What a node counts. A name that ends in `TOTAL` only grows; the others go up and down.
 public enum Meter {
-  LAPTOPS("Laptops connected"),
+  LAPTOPS("Laptops connected, counting those whose standby this is"),
   PEERS_REACHABLE("Other nodes that answer in time"),
   STORIES_LOADED("Stories in memory"),
   STORIES_BYTES("What the stories in memory take"),

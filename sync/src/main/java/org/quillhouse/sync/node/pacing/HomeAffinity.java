@@ -1,5 +1,7 @@
 package org.quillhouse.sync.node.pacing;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -38,11 +40,7 @@ public final class HomeAffinity {
     if (laptopsHere > MAX_LAPTOPS_TO_REDIRECT) {
       return Optional.empty();
     }
-    // Every node tries them in the same order, and each home comes first for a third of its
-    // stories.
-    int first = Math.floorMod(Shards.hash(story) >>> 32, homes.size());
-    for (int i = 0; i < homes.size(); i++) {
-      String home = homes.get((first + i) % homes.size());
+    for (String home : inOrder(story, homes)) {
       OptionalInt laptops = laptopsOn.apply(home);
       if (laptops.isPresent()) {
         return Optional.of(home)
@@ -50,5 +48,20 @@ public final class HomeAffinity {
       }
     }
     return Optional.empty();
+  }
+
+  /// The homes that a laptop should prefer as its standby, or none if any node will do. A small
+  /// audience shares one, so it is still together after its node has failed.
+  public static List<String> forStandby(
+      String story, boolean isHome, int laptopsHere, List<String> homes) {
+    int most = isHome ? MAX_LAPTOPS_ON_HOME : MAX_LAPTOPS_TO_REDIRECT;
+    return laptopsHere > most ? List.of() : inOrder(story, homes);
+  }
+
+  /// Every node has the same order, and each home comes first for a third of its stories.
+  private static List<String> inOrder(String story, List<String> homes) {
+    var ordered = new ArrayList<>(homes);
+    Collections.rotate(ordered, -Math.floorMod(Shards.hash(story) >>> 32, homes.size()));
+    return ordered;
   }
 }

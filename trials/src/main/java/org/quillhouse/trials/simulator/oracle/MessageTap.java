@@ -62,6 +62,9 @@ public final class MessageTap implements SimSocket.Observer {
     Request request = RequestCodec.decode(message);
     if (request instanceof Request.Open open) {
       subscriptions.put(open.subscriptionId(), new Subscription(open, oracle.due(open.story())));
+    } else if (request instanceof Request.Watch(int id, String story)) {
+      var open = new Request.Open(id, story, Version.EMPTY);
+      subscriptions.put(id, new Subscription(open, oracle.due(story)));
     } else if (request instanceof Request.Offer offer && ReferenceText.mayEquivocate(user)) {
       Subscription subscription = Objects.requireNonNull(subscriptions.get(offer.subscriptionId()));
       AuthorTable authors = offer.standalone() ? new AuthorTable() : subscription.offerAuthors;
@@ -138,6 +141,7 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Nearer _ -> coverage.count("sent: a nearer node");
       case Reply.Presences _ -> coverage.count("sent: company");
       case Reply.Receipt _ -> coverage.count("sent: a receipt for a part");
+      case Reply.Progress _ -> coverage.count("sent: progress to a standby");
       case Reply.Forked _ -> coverage.count("sent: forked");
       case Reply.Homes _, Reply.SignedOff _ -> {}
       case Reply.Report _,

@@ -1,0 +1,150 @@
+package org.quillhouse.sync.laptop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.laptop.LaptopFixture.Call;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+
+/// What a laptop does with its standby. It reads from a1, and the story's homes are a2, b2 and c2.
+class LaptopComparesNodesTest {
+  private final LaptopFixture fixture = new LaptopFixture(1);
+  private final OpenStory story = fixture.open(fixture.start(false), "budget");
+  private final Call current = fixture.calls.getFirst();
+  private final Call standby = fixture.awaitStandby();
+
+  @BeforeEach
+  void answerThePings() {
+    hearHeartbeats();
+  }
+
+  @Test
+  void theStandbyIsTheFirstHomeInAnotherRackAndIsNotAskedForEdits() {
+    story.here(new byte[] {1});
+
+    assertThat(standby.node).isEqualTo("b2");
+    assertThat(standby.heard)
+        .filteredOn(Request.OnSubscription.class::isInstance)
+        .containsExactly(new Request.Watch(1, "budget"));
+  }
+
+  @Test
+  void aWatcherMovesWhenTheStandbyHasBeenAheadForFortyMilliseconds() {
+    standby.say(new Reply.Progress(1, 1));
+    fixture.pass(39);
+    assertThat(fixture.events).containsExactly("link a1");
+
+    fixture.pass(1);
+
+    assertThat(fixture.events).containsExactly("link a1", "link b2");
+    assertThat(standby.heard).anyMatch(Request.Open.class::isInstance);
+    assertThat(current.heard).contains(new Request.Close(1));
+    assertThat(fixture.calls).hasSize(2);
+  }
+
+  @Test
+  void aWatcherStaysIfTheStepsComeInTime() {
+    var ben = new Replica().insert(new Author("ben", 1), 0, "Hi", 0);
+    standby.say(new Reply.Progress(1, ben.end()));
+    fixture.pass(30);
+    current.say(new Reply.Edits(1, Batch.encode(List.of(ben), new AuthorTable())));
+
+    fixture.pass(500);
+
+    assertThat(fixture.events).containsExactly("link a1");
+  }
+
+  @Test
+  void aLargePasteIsGivenTimeToComeDownASlowLine() {
+    standby.say(new Reply.Progress(1, 100_000));
+
+    fixture.pass(800);
+
+    assertThat(fixture.events).containsExactly("link a1");
+  }
+
+  @Test
+  void anOverdueEditIsOfferedToTheStandbyAndAcknowledgedOnlyAfterTheMove() {
+    story.insert(0, "Hello");
+    fixture.pass(39);
+    assertThat(standby.offered).isEmpty();
+    fixture.pass(1);
+    assertThat(standby.offered).isEqualTo(current.offered);
+
+    // R8: a count does not say whose words were saved, so it must not count as an acknowledgement.
+    standby.say(new Reply.Progress(1, current.offered.getLast().end()));
+    standby.acknowledge();
+    assertThat(story.unsaved()).isEqualTo(1);
+  }
+
+  @Test
+  void whenBothNodesAreSlowItStaysAndSoonStopsOfferingTwice() {
+    for (int keys = 0; keys < 30; keys++) {
+      story.insert(0, "x");
+      // Two saves in five are slow, which leaves the median and so the timeout low.
+      fixture.pass(keys % 5 < 3 ? 1 : 100);
+      current.acknowledge();
+      hearHeartbeats();
+    }
+
+    assertThat(fixture.events).filteredOn(event -> event.startsWith("link")).hasSize(1);
+    assertThat(standby.offered).hasSizeBetween(4, 7);
+  }
+
+  @Test
+  void aNodeThatRefusesAnEditForNowIsNotLeft() {
+    story.insert(0, "Hello");
+    fixture.pass(1);
+    current.say(new Reply.Refused(1, true, "busy"));
+    standby.say(new Reply.Progress(1, 1));
+
+    fixture.pass(1_000);
+
+    assertThat(fixture.events).containsExactly("link a1", "refused: busy");
+    assertThat(standby.offered).isEmpty();
+  }
+
+  @Test
+  void whileItsNodeIsBusyItNeitherComparesNorMoves() {
+    current.say(new Reply.Busy(100));
+    standby.say(new Reply.Progress(1, 1));
+    fixture.pass(1_000);
+
+    assertThat(fixture.events).containsExactly("link a1");
+    assertThat(standby.heard).contains(new Request.Close(1));
+
+    current.say(new Reply.Busy(0));
+    assertThat(standby.heard).contains(new Request.Watch(2, "budget"));
+  }
+
+  @Test
+  void whenItsNodeDiesTheStandbyTakesOverWithoutADial() {
+    current.laptop.onClosed();
+
+    assertThat(fixture.events).containsExactly("link a1", "link b2");
+    assertThat(fixture.awaitStandby().node).isEqualTo("c2");
+  }
+
+  @Test
+  void aSilentStandbyIsReplaced() {
+    for (int beats = 0; beats < 8; beats++) {
+      fixture.pass(400);
+      current.answerPing();
+    }
+
+    assertThat(fixture.calls).hasSizeGreaterThan(2);
+    assertThat(current.closed).isFalse();
+  }
+
+  private void hearHeartbeats() {
+    current.answerPing();
+    standby.answerPing();
+  }
+}

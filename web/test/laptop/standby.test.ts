@@ -1,0 +1,97 @@
+import { expect, test } from "vitest";
+import { Author, ByteWriter, encodeBatch } from "../../src/text";
+import { insertEdit } from "../../src/text/edit/edit";
+import { LaptopFixture } from "./support/laptop-fixture";
+import { Machine } from "./support/machine";
+
+const [CLOSE, OFFER_STANDALONE, WATCH] = [4, 7, 54];
+const [HOMES, LIVE, EDITS, REFUSED, PROGRESS, BUSY] = [4, 6, 7, 9, 54, 62];
+
+/** A tab that reads from a1, of a story whose homes are a1, c1 and b1 in that order. */
+async function tabWithStandby() {
+  const fixture = new LaptopFixture();
+  const tab = await fixture.tab(new Machine(undefined, "a1"));
+  const { story } = await tab.open("budget");
+  const current = fixture.last;
+  current.welcome();
+  const homes = new ByteWriter().writeByte(HOMES).writeByte(1).writeByte(3);
+  current.say(...homes.writeString("a1").writeString("c1").writeString("b1").toBytes());
+  current.say(LIVE, 1, 0);
+  for (let beats = 0; beats < 4; beats++) {
+    current.answerPing();
+    fixture.passWithHealthyOthers(400);
+  }
+  current.answerPing();
+  return { fixture, laptop: tab.laptop, story, current, standby: fixture.last };
+}
+
+test("a tab watches its story on the first home in another rack", async () => {
+  const { fixture, standby } = await tabWithStandby();
+
+  expect([fixture.dialled, standby.count(WATCH)]).toEqual([["a1", "c1"], 1]);
+});
+
+test("a reader moves when the standby has been ahead for forty milliseconds", async () => {
+  const { fixture, laptop, standby } = await tabWithStandby();
+
+  standby.say(PROGRESS, 1, 1);
+  fixture.pass(40);
+  expect(laptop.node).toBe("a1");
+  fixture.pass(2);
+
+  expect([laptop.node, fixture.dialled.length]).toEqual(["c1", 2]);
+});
+
+test("a reader stays if the steps come in time", async () => {
+  const { fixture, laptop, current, standby } = await tabWithStandby();
+  const ben = Author.of("ben", "0000000000000001");
+  const batch = encodeBatch([insertEdit(ben, 0, undefined, undefined, "right", "x")]);
+
+  standby.say(PROGRESS, 1, 1);
+  fixture.pass(30);
+  current.say(...new ByteWriter().writeByte(EDITS).writeByte(1).writeBytes(batch).toBytes());
+  fixture.pass(500);
+
+  expect(laptop.node).toBe("a1");
+});
+
+test("an overdue edit is offered to the standby once, and a count does not acknowledge it", async () => {
+  const { fixture, story, standby } = await tabWithStandby();
+
+  story.insert(0, "R");
+  fixture.pass(500);
+  expect(standby.count(OFFER_STANDALONE)).toBe(1);
+
+  standby.say(PROGRESS, 1, 1);
+  expect(story.isAcknowledged).toBe(false);
+});
+
+test("a node that refuses an edit for now is not left", async () => {
+  const { fixture, laptop, story, current, standby } = await tabWithStandby();
+
+  story.insert(0, "R");
+  fixture.pass(1);
+  current.say(REFUSED, 1, 1, 0);
+  standby.say(PROGRESS, 1, 1);
+  fixture.pass(1_000);
+
+  expect([laptop.node, standby.count(OFFER_STANDALONE)]).toEqual(["a1", 0]);
+});
+
+test("while its node is busy, a tab neither compares nor moves", async () => {
+  const { fixture, laptop, current, standby } = await tabWithStandby();
+
+  current.say(BUSY, 100);
+  standby.say(PROGRESS, 1, 1);
+  fixture.pass(1_000);
+
+  expect([laptop.node, standby.count(CLOSE)]).toEqual(["a1", 1]);
+});
+
+test("when its node dies, the standby takes over without a dial", async () => {
+  const { fixture, laptop, current } = await tabWithStandby();
+
+  current.hangUp();
+
+  expect([laptop.node, fixture.dialled.length]).toEqual(["c1", 2]);
+});
