@@ -1,8 +1,8 @@
 # The laptop's store, and when it leaves a node
 
 A laptop keeps one append-only file for each story, so that the fsync of its own edit also covers
-everything that the edit refers to. When an acknowledgement is overdue it dials a second node beside
-the first, and switches only if it is still overdue when that node answers.
+everything that the edit refers to. At first it left a node when an acknowledgement was overdue;
+it now [compares two nodes](failover.md).
 
 All figures are from one shared 32-core machine, at a load average of 25 to 90. They show that
 things work, not how fast.
@@ -45,6 +45,8 @@ each in one burst and were killed 0.6 s later: 8,839 keys had had a reply, 8,801
 the restart, and so were all the 6,743 that were 250 ms old.
 
 ## Leaving a node
+
+This was the first design. [A standby](failover.md) has replaced it.
 
 A dead node closes its sockets. A paused or cut-off one does nothing, and the only evidence is an
 acknowledgement that does not come. Moving too eagerly turns an overload into a storm, so the design
