@@ -3,7 +3,6 @@ package org.quillhouse.trials.results;
 import static org.quillhouse.trials.bench.harness.BenchReport.number;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -71,8 +70,10 @@ final class Tables {
         lines.add(line(List.of(what, number(growth.times()), "", "", "not measured")));
         continue;
       }
-      double median = large.get().median() / small.get().median();
-      double worst = large.get().worst() / Collections.max(small.get().runs());
+      // Of two middle runs, the small cluster's better one is the worse for the ratio.
+      List<Double> smallRuns = small.get().runs().stream().sorted().toList();
+      double median = large.get().median() / smallRuns.get(smallRuns.size() / 2);
+      double worst = large.get().worst() / smallRuns.getLast();
       String verdict =
           median < growth.times()
               ? Row.MISSED
