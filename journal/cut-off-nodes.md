@@ -70,9 +70,11 @@ It then closed the connections of healthy nodes, which made the burst larger. Ea
 | --- | --- | --- |
 | Every 500 ms, three failures | Yes | After a rack was paused, the keys were still not all saved a minute later |
 | Every 200 ms, two failures (cd66fced) | Yes | Every node was marked down with no fault at all, while the laptops arrived |
-| **Every 200 ms, two failures** | **No** | A paused node cost 305 ms, and a paused rack 2,827 ms |
+| **Every 200 ms, two failures** | **No** | It recovered in every run. A paused rack cost the hot story 981 ms, and any story 1,927 ms |
 
-Our first guess, the second row, was that quicker checks would be enough. The last row was run with
-laptops that keep a standby connection. A rack misses the target of 1 s. Checks still timed out on
-healthy nodes, so we think that the time goes on the balancer's handshakes, two for each dial. A
-larger balancer, or one that passes TLS through, was not tried.
+Our first guess, the second row, was that quicker checks would be enough. The target of 1 s is still
+missed. A draft of the laptop with a standby connection did worse behind this balancer: 2,827 ms for a
+paused rack and 7,844 ms for one cut off, and in two runs of three keys waited over 3 s between
+the faults. Checks still timed out on healthy nodes, so we think that the time goes on the balancer's handshakes,
+two for each dial. A larger balancer, or one that passes TLS through, was not tried. The runs are in
+[trials/results/ask-sooner](../trials/results/ask-sooner).
