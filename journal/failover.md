@@ -15,7 +15,7 @@ above calm in the hot story, and 250 ms in any.
 - **Ask sooner** (3b406a8). When a busy stream stops for four times its usual gap, the laptop pings,
   and dials another node if no answer comes in 25 ms. It costs nothing in calm. But a quiet story
   has no stream to miss, and every move pays for a handshake.
-- **Compare** (the commit that removed `LullDetector`). The standby node sends `Progress` after a
+- **Compare** (30f3e70, which removed the other). The standby node sends `Progress` after a
   change, at most every 40 ms. An overdue edit is offered there too, within a budget. That only puts
   the standby ahead, so typists and readers move by one rule.
 
@@ -31,7 +31,8 @@ Three variants of comparing were only reasoned about:
 `bench failover --scale 0.3` with TLS: 1,260 laptops on three VMs, and nine nodes on VMs of two
 cores. That is not the full size. Each pair of rows ran in turn on the same VMs. **Only the pause
 was repeated**, so the other rows are one run each. Waits are the worst of any key, in ms above
-calm, while a whole rack is down. The runs are in [trials/results/failover](../trials/results/failover).
+calm, while a whole rack is down. The runs are in
+[trials/results/failover](../trials/results/failover).
 
 | Fault | Design | Hot saved | Hot seen | Any saved | Any seen | Nodes' cores |
 | --- | --- | --: | --: | --: | --: | --: |
@@ -55,8 +56,8 @@ calm, while a whole rack is down. The runs are in [trials/results/failover](../t
 | Slow disks | Compare, first | 59 | 91 | 91 | 92 | 3.79 |
 
 *First* is a draft on efbf1d5, which is what asking sooner ran. *Second* adds `Busy`, and *final*
-[passive homes](passive-homes.md). Those two have no partner on the same commit. Their calm was noisy, with
-worst waits of 147 to 202 ms before the rack's pause, which flatters those rows.
+[passive homes](passive-homes.md). Those two have no partner on the same commit. Their calm was
+noisy, with worst waits of 147 to 202 ms before the rack's pause, which flatters those rows.
 
 When only the busiest node failed, comparing kept every story within 160 ms of calm. Asking sooner
 left readers 1.0 to 1.1 s behind after a pause or a cut.
@@ -98,10 +99,11 @@ Three nodes share one core, and hold about 500 laptops. Steps last 12 s.
 | Compare, second | Yes | 2.85 | 4,660 | 8,278 | 26 | 14 |
 
 Laptops offer 4,546 keys a second at 2×, and 8,944 at 4×. **Comparing does not prevent a collapse**:
-without [`Busy`](saturation.md) both designs collapse, and comparing saves even less. With it neither
-does. Comparing then saves 10 to 15% less at 4×, and both miss the target of one move in ten laptops.
-On this load of small stories it costs 12 to 19% more CPU, which also counts against `capacity`. One
-more run of comparing is left out, since an earlier run's laptops were still dialling its nodes.
+without [`Busy`](saturation.md) both designs collapse, and comparing saves even less. With it
+neither does. Comparing then saves 10 to 15% less at 4×, and both miss the target of one move in ten
+laptops. On this load of small stories it costs 12 to 19% more CPU, which also counts against
+`capacity`. One more run of comparing is left out, since an earlier run's laptops were still
+dialling its nodes.
 
 ## What it costs
 
