@@ -64,7 +64,7 @@ The [words](#words) that the entries share are at the end.
 | [Against Hocuspocus](hocuspocus.md) | Our own CRDT and server. Faster in a crowded story, on more cores; fewer laptops for each core. |
 | [Fan-out](fan-out.md) | Broadcasts are batched for 0.4 ms × √readers: 2 ms slower when idle, 25 ms faster when full. |
 | [Steering](steering.md) | A story's few readers are redirected to one home: 0.8 ms faster, and 12% less CPU. |
-| [Passive homes](passive-homes.md) | A home where nobody has the story open is sent no votes and no stream. |
+| [Passive homes](passive-homes.md) | A home where nobody has the story open is sent no votes and no stream. The core thread saves 12%; twice Hocuspocus is missed. |
 | [Threads](threads.md) | One thread decides everything. |
 | [The collector](collector.md) | G1, with a heap of at least 256 MB. Nodes are paused a third as much. |
 | [Many cores](many-cores.md) | A large machine runs several nodes, all in one rack. |

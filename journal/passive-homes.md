@@ -46,5 +46,61 @@ The price is paid after a failure. The first open on a passive home finds up to 
 that it does not know to be saved, and waits for one round of pledges.
 
 The simulator needed no new fault: its laptops often share a home, and `SimulationTest` now fails if
-no passive home ever wakes. It found one older slip, in seed 2025. When half of a delete was saved,
-the other half was no longer filed as a delete.
+no passive home ever wakes.
+
+## What we measured
+
+**The target of twice Hocuspocus is missed: we are still a little below it.** We ran `capacity` at
+fixed loads with TLS, on three servers of 4 cores with 2 GB heaps, in turn with f59efc48. "After" is
+that commit with 2e3bc9b7 and two small savings (ea2cd71a, ab339c03). CPU is the sum over the three
+nodes, read from the kernel for 10 s. The [results](../trials/results/passive-homes) had their commit
+and machines filled in afterwards.
+
+| Laptops | Code | Core thread, µs a key | All threads, µs a key | Seen p99, ms | Laptops a busy core |
+| --: | --- | --: | --: | --: | --: |
+| 3,750 | After | 144 | 282 | | |
+| 3,750 | Before | 158 | 291 | 94 | 1,128 |
+| 3,750 | After | 138 | 270 | 56 | 1,238 |
+| 3,750 | Before | 162 | 289 | 39 | 1,140 |
+| 3,750 | After | 138 | 262 | 38 | 1,218 |
+| 5,000 | After | 126 | 253 | | |
+| 5,000 | Before | 146 | 257 | 223 | not held |
+| 5,000 | After | 118 | 243 | | |
+| 5,000 | Before | 129 | 246 | 45 | 1,344 |
+| 5,000 | After | 119 | 245 | | |
+
+Our script stopped the runs with empty cells before they had checked their answers or reported. A
+third run of the old code at 3,750 never began. Hocuspocus, on the load machines, without TLS and
+with one copy, held 1,000 laptops on 0.74 cores (1,351 a core, p99 35 ms) and not 1,250. Each of its
+loads ran once.
+
+So the core thread saves about 12%, and the whole node 2 to 7%. With the default heap of 512 MB, one
+earlier run of each showed no gain in all (4.15 cores before; 4.62 and 4.15 after), and the collector
+took a fifth or more of a node.
+
+We had guessed 1.5 to 2 times. Three nodes in one thread, with no sockets and two typists in each
+story, did fall from 26 events a key to 14, from 23 KB allocated to 13, and from 149-164 µs to
+109-121 on a busy machine. The small savings were about 6% of that time, near its noise. But the
+messages that went were the cheap ones, which already shared packets. On real machines half of a
+node's CPU is outside the core thread, in TLS, laptops' sockets and RocksDB. A quarter of that thread
+is its own sockets and wake-ups, and no method of ours takes more than 3%.
+
+These figures are older than laptops' standby connections. A standby on another home keeps that home
+active, so such a story has one passive home and not two. We have not measured the two together.
+
+## Asking for pledges sooner
+
+We also tried shorter waits for the third vote, changing the rule every 300 ms in one run of 750
+laptops, with about 14,000 keys for each. Times are on the node, and the range is over the three.
+
+| Wait | Save p99, ms | Keys with a round of pledges, % |
+| --- | --: | --: |
+| 200 ms | 25-32 | 0 |
+| `HedgeDelay`, as shipped | 18-28 | 19 |
+| The median time of two votes | 16-24 | 38 |
+| 1 ms | 14-18 | 62 |
+| None | 13-17 | 95 |
+
+The second vote came at a p99 of 8 to 12 ms. A wait of 1 ms gains 2 to 10 ms, for three times the
+rounds, each with a second fsync on every home. One run at a light load does not justify that, so
+the wait is unchanged. The trial's code was not kept.
