@@ -85,8 +85,8 @@ messages that went were the cheap ones, which already shared packets. On real ma
 node's CPU is outside the core thread, in TLS, laptops' sockets and RocksDB. A quarter of that thread
 is its own sockets and wake-ups, and no method of ours takes more than 3%.
 
-These figures are older than laptops' standby connections. A standby on another home keeps that home
-active, so such a story has one passive home and not two. We have not measured the two together.
+These figures are older than laptops' standby connections, which can keep a second home active. We
+have not measured the two together.
 
 ## Asking for pledges sooner
 
