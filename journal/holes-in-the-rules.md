@@ -111,9 +111,15 @@ that before it tells anybody.
 
 The first version let a newcomer give way only if one of its two fellow homes had taken the rival.
 That passed 1033121, but not 2115, in which the dead home stays in both placements.
-`InterruptedMovesTest` stages both. A newcomer that has restarted does not know whether it was ever
-in sync for a single story. If neither can give way, the shard still needs `cluster recover`, and
-`RareMovesTest` stages that.
+`InterruptedMovesTest` stages both. If neither can give way, the shard still needs
+`cluster recover`, and `RareMovesTest` stages that.
+
+At first a newcomer that had restarted could not give way, since it did not know whether it had been
+in sync for a single story. In seed 2131661 (at e950528) both had restarted, and the shard stopped.
+Now a newcomer writes "never voted" with the placement by which it joins, and fsyncs the removal of
+that before its first vote. The first story that is in sync ahead of its shard waits for that one
+fsync. The old homes' placements alone cannot replace the record: the dead home may have taken
+either rival, and so been either newcomer's second source.
 
 ## R13: a newcomer could be replaced before it had copied the shard
 
@@ -169,3 +175,28 @@ In seeds 2130954 and 2045188 (at e950528) an empty or restored disk copied a sha
 node that had been cut off came back and remembered the earlier disk, so the home threw its marks
 away. Another home lost its disk at about that time, and the shard needed an operator. Marks that
 such a disk has earned by copying now stay.
+
+## A request to join outlived its disk
+
+In seed 2101479 (at e950528) D asked for C's place and lost its disk. ZooKeeper granted the request
+0.4 s later. D's new disk had no record of asking, so it had to assume that the lost one had voted,
+and would not copy from C. Then A lost its disk. B and C were both complete, yet the shard stopped.
+
+To vote, the lost disk needed two of the old homes to have the new placement. So if all three have
+greeted the new disk without that placement, the lost one never voted, and the new one takes the
+request as its own. The two homes that stay would not be enough. If A and D save an edit and both
+lose their disks, A and B may both know of no move, and D would rebuild the shard from B and C
+without that edit. `InterruptedMovesTest` stages both cases.
+
+## A dial waited for a process that had died
+
+In seed 2121210 (at e950528) B's machine picked up A's dial, and then lost power. B started again
+and called A, but A kept its dial for the 4 s that a slow peer gets. The third home was dead, so for
+3 s after the heal the shard had no quorum, and the dead home could not be replaced. Two homes
+differed on a forger's unsaved steps, which only a third home can settle, so their disks still
+differed after five seconds.
+
+A node now dials again at once if a peer that calls it has started since the dial was picked up. The
+incarnation number gives that time. It compares two machines' clocks, but a wrong guess costs only
+one more dial or the old wait. `PeerTest` has both sides. Such a dispute still lasts until the dead
+home is replaced.

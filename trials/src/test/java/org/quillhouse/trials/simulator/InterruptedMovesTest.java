@@ -14,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -24,9 +26,17 @@ class InterruptedMovesTest {
   private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
   private static final int SCENES = 8;
 
-  @ParameterizedTest(name = "seed {0}, one rival replaces the dead home: {1}")
-  @CsvSource({"1, true", "2, true", "3, false", "4, false"})
-  void aNewcomerThatWasNeverInSyncGivesWayToARival(int seed, boolean replacesTheDead) {
+  @ParameterizedTest(name = "seed {0}, one rival replaces the dead home: {1}, both restart: {2}")
+  @CsvSource({
+    "1, true, false",
+    "2, true, false",
+    "3, false, false",
+    "4, false, false",
+    "5, true, true",
+    "6, false, true"
+  })
+  void aNewcomerThatWasNeverInSyncGivesWayToARival(
+      int seed, boolean replacesTheDead, boolean restart) {
     var scene = new ScriptedCluster(6, seed);
     save(scene, scene.a, "not guilty");
     SimServer leaving = replacesTheDead ? scene.c : scene.b;
@@ -41,6 +51,9 @@ class InterruptedMovesTest {
         .isEqualTo(first.replace(scene.a.name(), one.name()));
     assertThat(nodeOf(scene.b).placementOf(STORY))
         .isEqualTo(first.replace(leaving.name(), other.name()));
+    if (restart) {
+      List.of(one, other).forEach(it -> scene.restartWith(it, it.durableState().copy()));
+    }
 
     scene.partition();
     scene.pass(5_000);
@@ -90,8 +103,11 @@ class InterruptedMovesTest {
     assertThat(nodeOf(scene.b).placementOf(STORY).hasHome(besideA.name())).isTrue();
     scene.c.crash(true);
 
-    // Only the newcomer of the placement that has saved is there to give way.
-    scene.restartWith(besideA, besideA.durableState().copy());
+    // Only the newcomer of the placement that has saved is there to give way. The other comes back
+    // as if it had crashed just before its first vote.
+    DurableState disk = besideA.durableState().copy();
+    disk.apply(List.of(new Disk.Delete(DiskLayout.fact(DiskLayout.Fact.NEVER_VOTED, SHARD))));
+    scene.restartWith(besideA, disk);
   }
 
   @Test
@@ -113,10 +129,13 @@ class InterruptedMovesTest {
     assertThat(scene.read(scene.b)).isEqualTo("not guilty");
   }
 
-  @Test
-  void aNewcomerThatHasBeenInSyncForJustOneStoryDoesNotGiveWay() {
+  @ParameterizedTest(name = "it restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNewcomerThatHasBeenInSyncForJustOneStoryDoesNotGiveWay(boolean restarts) {
     inEachSceneThatCanBeStaged(scene -> {
       SimServer newcomer = scene.spareBeside(scene.a);
+      // Or the rival's newcomer would give way, and so end the matter.
+      scene.spareBeside(scene.c).crash(false);
       joinWhileBTakesARival(scene, newcomer);
       scene.partition(List.of(scene.a, newcomer, scene.c));
       if (!saveAheadOfTheShard(scene, newcomer, scene.c)) {
@@ -125,6 +144,9 @@ class InterruptedMovesTest {
       // Its connections close, so it cannot count as a source any more.
       scene.c.crash(false);
       scene.pass(100);
+      if (restarts) {
+        scene.restartWith(newcomer, newcomer.durableState().copy());
+      }
 
       // Only the newcomer has the words now, and it hears one old home under each placement.
       scene.partition();
@@ -246,6 +268,47 @@ class InterruptedMovesTest {
 
     assertThat(scene.awaitInSync(scene.b, 5_000)).isTrue();
     assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+  }
+
+  @Test
+  void aNewcomerWhoseLostDiskAskedToJoinCopiesFromTheHomeThatItReplaces() {
+    var scene = new ScriptedCluster(6, 1);
+    SimServer newcomer = scene.spareBeside(scene.b);
+    save(scene, scene.a, "not guilty");
+    Placement first = scene.world.cluster.placementOf(STORY);
+    scene.restartWith(newcomer, new DurableState());
+    scene.pass(1_000);
+
+    // The lost disk's request is granted only now.
+    scene.c.crash(true);
+    nodeOf(scene.a).learn(first.replace(scene.b.name(), newcomer.name()));
+
+    assertThat(scene.awaitInSync(newcomer, 5_000)).isTrue();
+    assertThat(scene.read(newcomer)).isEqualTo("not guilty");
+  }
+
+  /// A and the newcomer save the words, and both lose their disks. B has not heard of the move, and
+  /// A has forgotten it, so only C can say that an earlier disk may have voted.
+  @Test
+  void anEmptyNewcomerDoesNotTrustTwoOldHomesThatKnowOfNoMove() {
+    var scene = new ScriptedCluster(6, 1);
+    SimServer newcomer = scene.spareBeside(scene.c);
+    scene.join(newcomer, scene.c);
+    scene.world.cluster.placementStore.setDown(true);
+    scene.partition(List.of(scene.a, scene.c, newcomer));
+    scene.pass(3_000);
+    save(scene, newcomer, "not guilty");
+    scene.world.oracle.onTwoDisksLost();
+    scene.partition(List.of(scene.a, scene.b, newcomer));
+    List.of(scene.a, newcomer).forEach(it -> it.crash(true));
+    List.of(scene.a, newcomer).forEach(it -> it.replaceDisk(new DurableState()));
+    List.of(scene.a, newcomer).forEach(SimServer::start);
+    scene.pass(3_000);
+    assertThat(nodeOf(newcomer).placementOf(STORY).number()).isOne();
+
+    scene.partition();
+
+    assertThat(scene.awaitInSync(newcomer, 10_000)).isFalse();
   }
 
   /// The spares beside these homes both ask before either is answered, and both are granted.

@@ -37,6 +37,11 @@ public final class Incarnations {
     return floor + 1 + context.random().nextLong(NUMBERS_PER_MILLI - 1);
   }
 
+  /// When an incarnation began by its own clock, or later if that clock has been set back.
+  static long startEpochMillis(long incarnation) {
+    return incarnation / NUMBERS_PER_MILLI;
+  }
+
   /// Call it right after the new incarnation is begun, so that one write records both.
   void restore(NodeMetadata metadata) {
     history.addAll(metadata.earlierIncarnations());

@@ -41,7 +41,8 @@ public final class DiskLayout {
     COMPLETE,
     EARLIER_INCARNATIONS,
     COPIED_FOLDER,
-    JOINING
+    JOINING,
+    NEVER_VOTED
   }
 
   /// The parts of a stored story. Pages and the tail are its snapshot, and hold only saved edits.

@@ -28,6 +28,7 @@ public final class NodeMetadata {
   private final Set<Integer> complete = new HashSet<>();
   private final Set<Integer> restored = new HashSet<>();
   private final Map<Integer, Integer> joining = new HashMap<>();
+  private final Set<Integer> neverVoted = new HashSet<>();
 
   private NodeMetadata() {}
 
@@ -84,6 +85,11 @@ public final class NodeMetadata {
     return joining.getOrDefault(shard, 0);
   }
 
+  /// Whether this node joined the shard on this disk, and has cast no vote in it since (R13).
+  public boolean hasNeverVoted(int shard) {
+    return neverVoted.contains(shard);
+  }
+
   private void add(Disk.Entry entry) {
     var in = new ByteReader(entry.value());
     String name = DiskLayout.nameOf(entry.key());
@@ -94,6 +100,7 @@ public final class NodeMetadata {
       case LOST_DISK -> lostDisk = true;
       case COPIED_FOLDER -> copiedFolder = true;
       case JOINING -> joining.put(Integer.valueOf(name), in.readInt());
+      case NEVER_VOTED -> neverVoted.add(Integer.valueOf(name));
       case MEMBERS -> members = ValueCodecs.readList(in, ValueCodecs::readMember);
       case PEER_PROGRESS -> peerProgress.put(name, ValueCodecs.readProgress(in));
       case PLACEMENT -> placements.put(Integer.valueOf(name), ValueCodecs.readPlacement(in));

@@ -35,9 +35,9 @@ final class Voter {
     if (inSync || !story.isHome() || !shard.isSettled()) {
       return;
     }
-    if (shard.isEnoughToBeInSync(story.upstreams.copiedFrom()) || shard.isInSync()) {
+    if (shard.isInSync()
+        || (shard.isEnoughToBeInSync(story.upstreams.copiedFrom()) && shard.prepareToVote())) {
       inSync = true;
-      shard.onStoryInSync();
       announceAll();
     }
   }

@@ -90,6 +90,11 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
       reply(new Reply.Heartbeat(new DiskProgress(1, 0)));
     }
 
+    /// Its machine takes the dial, and nothing more comes.
+    void pickUp() {
+      Objects.requireNonNull(receiver).onPickedUp();
+    }
+
     void disconnect() {
       Objects.requireNonNull(receiver).onClosed();
       close();
