@@ -83,9 +83,13 @@ public final class FairQueue {
       Sender laptop = senders.remove();
       laptops--;
       if (!senders.isEmpty()) {
-        queue.put(first.getKey(), new Place(senders, leftAtNanos));
+        queue.put(first.getKey(), first.getValue());
       }
-      if (laptop.handleNext()) {
+      boolean hasMore = laptop.handleNext();
+      // The user's other connections begin to wait only now.
+      queue.computeIfPresent(
+          first.getKey(), (_, place) -> new Place(place.senders(), System.nanoTime()));
+      if (hasMore) {
         join(laptop);
       }
     }
