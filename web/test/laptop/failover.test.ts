@@ -4,6 +4,9 @@ import { insertEdit } from "../../src/text/edit/edit";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
+/** What a healthy node in the fixture takes to welcome a tab and to answer its ping. */
+const HANDSHAKE_MILLIS = 4;
+
 test("a tab finds a node that joined while it was connected, and so does the next tab", async () => {
   const machine = new Machine(undefined, "a1");
   const fixture = new LaptopFixture();
@@ -25,7 +28,7 @@ test("a tab finds a node that joined while it was connected, and so does the nex
 });
 
 test.each([
-  { node: "does not hear its Open is left", hears: false, heartbeats: 5, isLeft: true },
+  { node: "does not hear its Open is left", hears: false, heartbeats: 4, isLeft: true },
   {
     node: "hears is given three seconds to catch it up",
     hears: true,
@@ -46,7 +49,7 @@ test.each([
   for (let beats = 0; beats < heartbeats; beats++) {
     if (hears) first.answerPing();
     else first.say(pong, 0);
-    fixture.passWithHealthyOthers(beats < heartbeats - 1 ? 400 : 1);
+    fixture.passWithHealthyOthers(beats < heartbeats - 1 ? 400 : HANDSHAKE_MILLIS);
   }
 
   expect(first.isClosed).toBe(isLeft);
@@ -87,7 +90,7 @@ test.each([
 
   fixture.passWithHealthyOthers(3_000);
   first.say(pong, pongId);
-  fixture.passWithHealthyOthers(1_210);
+  fixture.passWithHealthyOthers(1_000);
 
   expect(first.isClosed).toBe(isLeft);
 });

@@ -5,7 +5,7 @@ import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
 const [CLOSE, OFFER_STANDALONE, WATCH] = [4, 7, 54];
-const [HOMES, LIVE, EDITS, REFUSED, PROGRESS, BUSY] = [4, 6, 7, 9, 54, 62];
+const [REJECTED, HOMES, LIVE, EDITS, REFUSED, PROGRESS, BUSY] = [2, 4, 6, 7, 9, 54, 62];
 
 /** A tab that reads from a1, of a story whose homes are a1, c1 and b1 in that order. */
 async function tabWithStandby() {
@@ -94,4 +94,47 @@ test("when its node dies, the standby takes over without a dial", async () => {
   current.hangUp();
 
   expect([laptop.node, fixture.dialled.length]).toEqual(["c1", 2]);
+});
+
+test("a silent node is left for a standby that takes half a second to answer", async () => {
+  const { fixture, laptop, standby } = await tabWithStandby();
+
+  fixture.pass(1_200);
+  for (let answers = 0; answers < 5; answers++) {
+    fixture.pass(500);
+    standby.answerPing();
+  }
+
+  expect(laptop.node).toBe("c1");
+});
+
+test("a standby with a wrong clock does not sign the user out", async () => {
+  const { laptop, standby } = await tabWithStandby();
+
+  standby.say(REJECTED, 0, ...new ByteWriter().writeString("the token has expired").toBytes());
+
+  expect([laptop.node, laptop.rejection, standby.isClosed]).toEqual(["a1", undefined, true]);
+});
+
+test("a node that sits on a paste too large to offer twice is left within a second", async () => {
+  const { fixture, laptop, story, current } = await tabWithStandby();
+
+  story.insert(0, "x".repeat(100_000));
+  for (let beats = 0; beats < 10; beats++) {
+    fixture.passWithHealthyOthers(100);
+    current.answerPing();
+  }
+
+  expect(laptop.node).toBe("c1");
+});
+
+test("a tab that has stood still neither dials nor offers twice before it has read its answers", async () => {
+  const { fixture, story, standby } = await tabWithStandby();
+
+  story.insert(0, "R");
+  fixture.pass(1);
+  fixture.freeze(4_000);
+  fixture.pass(10);
+
+  expect([fixture.dialled.length, standby.count(OFFER_STANDALONE)]).toEqual([2, 0]);
 });

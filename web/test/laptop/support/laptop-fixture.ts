@@ -47,6 +47,11 @@ export class LaptopFixture implements Clock {
     }
   }
 
+  /** Time goes by while the tab stands still. */
+  freeze(millis: number): void {
+    this.#nowMillis += millis;
+  }
+
   /** Lets time pass while every node but the first answers at once, so that the tab could move. */
   passWithHealthyOthers(millis: number): void {
     for (let passed = 0; passed < millis; passed++) {

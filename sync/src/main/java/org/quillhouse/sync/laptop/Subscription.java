@@ -155,6 +155,14 @@ final class Subscription implements NodeConnection.Stream {
   }
 
   @Override
+  public boolean awaitsLargeEdit() {
+    return isLive()
+        && inFlightWeight >= BULK_WEIGHT
+        && transactionEnds.entrySet().stream()
+            .anyMatch(end -> end.getValue() > acknowledged(end.getKey()));
+  }
+
+  @Override
   public long waitingSinceMillis() {
     if (whyClosed() != null) {
       return NodeConnection.NEVER;

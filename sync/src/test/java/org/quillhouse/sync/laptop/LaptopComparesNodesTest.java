@@ -71,7 +71,7 @@ class LaptopComparesNodesTest {
   }
 
   @Test
-  void anOverdueEditIsOfferedToTheStandbyAndAcknowledgedOnlyAfterTheMove() {
+  void anOverdueEditIsOfferedToTheStandbyWhichCannotAcknowledgeIt() {
     story.insert(0, "Hello");
     fixture.pass(39);
     assertThat(standby.offered).isEmpty();
@@ -141,6 +141,41 @@ class LaptopComparesNodesTest {
 
     assertThat(fixture.calls).hasSizeGreaterThan(2);
     assertThat(current.closed).isFalse();
+  }
+
+  @Test
+  void aSilentNodeIsLeftForAStandbyThatTakesHalfASecondToAnswer() {
+    fixture.pass(1_200);
+    for (int answers = 0; answers < 5; answers++) {
+      fixture.pass(500);
+      standby.answerPing();
+    }
+
+    assertThat(fixture.links()).containsExactly("a1", "b2");
+  }
+
+  @Test
+  void aStandbyWithAWrongClockDoesNotSignTheUserOut() {
+    standby.say(new Reply.Rejected(false, "the token has expired"));
+
+    assertThat(standby.closed).isTrue();
+    assertThat(current.closed).isFalse();
+  }
+
+  @Test
+  void aTokenThatItsOwnNodeRejectsEndsBothConnections() {
+    current.say(new Reply.Rejected(false, "the token is revoked"));
+    fixture.pass(10_000);
+
+    assertThat(fixture.calls).hasSize(2).allMatch(call -> call.closed);
+  }
+
+  @Test
+  void onceItsOwnNodeIsSilentItBelievesARejectionFromAnother() {
+    fixture.pass(1_300);
+    standby.say(new Reply.Rejected(false, "the token is revoked"));
+
+    assertThat(fixture.calls).allMatch(call -> call.closed);
   }
 
   private void hearHeartbeats() {

@@ -12,6 +12,9 @@ import org.quillhouse.sync.protocol.Reply;
 
 /// When a laptop leaves its node, and where it goes. The story's homes are a2, b2 and c2.
 class LaptopFailsOverTest {
+  /// What a healthy node in the fixture takes to welcome a laptop and to answer its ping.
+  private static final int HANDSHAKE_MILLIS = 2;
+
   private static final Reply ALL_REPLACED = new Reply.Members(List.of(new Member("b3", "b", "b3")));
 
   private final LaptopFixture fixture = new LaptopFixture(1);
@@ -50,13 +53,36 @@ class LaptopFailsOverTest {
   }
 
   @Test
+  void anOverdueAcknowledgementMovesItWithoutLosingItsConnection() {
+    story.insert(0, "Hello");
+    fixture.passWithHealthyOthers(50);
+
+    Call second = saveOnTheStandby();
+
+    assertThat(fixture.events).containsExactly("link a1", "link " + second.node);
+  }
+
+  @Test
+  void anEditThatBothNodesAcknowledgeIsSavedOnce() {
+    story.insert(0, "Hello");
+    fixture.passWithHealthyOthers(50);
+    Call second = saveOnTheStandby();
+
+    // The node that was left speaks of a subscription that is closed, so it is not believed (R8).
+    first.acknowledge();
+    assertThat(story.unsaved()).isEqualTo(1);
+    second.say(new Reply.Saved(2, List.of(new Reply.Ack(nonce(), 5))));
+
+    assertThat(fixture.events).containsExactly("link a1", "link " + second.node, "saved 1");
+  }
+
+  @Test
   void aNodeThatSavesABacklogASliceAtATimeIsNotLeftUntilItStops() {
     story.insert(0, "x".repeat(1_000));
     fixture.pass(1);
-    long nonce = first.offered.getFirst().author().nonce();
 
     for (int saved = 100; saved < 1_000; saved += 100) {
-      first.say(new Reply.Saved(1, List.of(new Reply.Ack(nonce, saved))));
+      first.say(new Reply.Saved(1, List.of(new Reply.Ack(nonce(), saved))));
       fixture.passWithHealthyOthers(300);
     }
     assertThat(fixture.links()).containsExactly("a1");
@@ -64,6 +90,21 @@ class LaptopFailsOverTest {
 
     fixture.passWithHealthyOthers(40);
     assertThat(fixture.calls.getLast().offered).isNotEmpty();
+    saveOnTheStandby();
+    assertThat(fixture.links()).hasSize(2);
+  }
+
+  @Test
+  void afterGoingOfflineItDoesNotReturnToTheNodeThatWasJustBehind() {
+    story.insert(0, "Hello");
+    fixture.passWithHealthyOthers(50);
+    saveOnTheStandby();
+
+    laptop.offline();
+    assertThat(fixture.calls).allMatch(call -> call.closed);
+    laptop.online();
+
+    assertThat(fixture.calls.getLast().node).isNotEqualTo(first.node);
   }
 
   @Test
@@ -264,7 +305,8 @@ class LaptopFailsOverTest {
     hearHeartbeats(2, fixture::passWithHealthyOthers);
 
     first.say(new Reply.Reopen(1));
-    hearHeartbeats(4, fixture::passWithHealthyOthers);
+    hearHeartbeats(3, fixture::passWithHealthyOthers);
+    fixture.passWithHealthyOthers(HANDSHAKE_MILLIS);
 
     assertThat(fixture.links()).hasSize(2);
   }
@@ -280,6 +322,18 @@ class LaptopFailsOverTest {
     }
 
     assertThat(fixture.links()).containsExactly("a1");
+  }
+
+  /// The standby reports what it was offered as saved, and 100 ms go by.
+  private Call saveOnTheStandby() {
+    Call standby = fixture.calls.getLast();
+    standby.say(new Reply.Progress(1, standby.offered.getLast().end()));
+    fixture.pass(100);
+    return standby;
+  }
+
+  private long nonce() {
+    return first.offered.getFirst().author().nonce();
   }
 
   /// Three saves take 1.2 s each, which raises the laptop's timeout to its maximum.

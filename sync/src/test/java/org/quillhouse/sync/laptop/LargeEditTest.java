@@ -40,7 +40,7 @@ class LargeEditTest {
     assertThat(fixture.nowMillis()).isGreaterThan(3_000);
     assertThat(fixture.links()).containsExactly(node.node);
 
-    for (int beats = 0; beats < 40; beats++) {
+    for (int beats = 0; beats < 10; beats++) {
       fixture.passWithHealthyOthers(100);
       node.answerPing();
     }
