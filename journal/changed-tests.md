@@ -56,3 +56,31 @@ A third reader took the changes since 6c7cd52:
 | `ConvergenceTest` no longer compares the order of sign-offs (a0383f6) | Sound. Nothing reads that order any more. It compares their set, and the order of field changes. |
 | A repeated `put` says "Saved", not "Unchanged" (198ea3b); a start also reads the address book (feb8fa4); quarantines count in a digest (e4cfaf6) | As strict: still exact, about behaviour that changed on purpose. |
 | More process tests on C1 alone (0d9e8e7) | The same assertions and limits. |
+
+## The review of the standby
+
+Another reader took the changes since e950528, above all those that came with the
+[standby](failover.md) (30f3e70). Each old limit that is called restored failed until the laptop was
+changed.
+
+| Change | Verdict |
+| --- | --- |
+| `EquivocationAndLostDiskTest` waits until a node has started, not until it listens (6cceb09) | As strict. The forged offer must reach a node that takes laptops, and every assertion is the same. |
+| `InterruptedMovesTest` waits 1.1 s before the heal (6cceb09) | As strict, as a pair. The old timing is still run, and must keep the words. Only which rival wins, which nothing promises, is checked after the wait. |
+| `InterruptedMovesTest` takes "never voted" off a newcomer's disk, and stops a rival's newcomer | As strict. A restarted newcomer can now give way, so both keep the scene that the assertions are about. |
+| A node that does not hear an `Open` got four heartbeats, not three | It was **looser**. Restored, but for the fixture's few ms of handshake: a ping goes with the `Open` again. |
+| A node that sits on a large paste got 4 s, not 1 s | It was **looser**. A large edit is not offered to the standby, so the laptop waited 3 s, where it had waited 150 ms. The test's 1 s is restored, and the wait is 750 ms. |
+| In the browser, a stray heartbeat after a cut got 1,210 ms, not 1,000 | It was **looser**. Restored: a ping may go unanswered for 2,750 ms at most. |
+| An overdue edit, a backlog that stops, and going offline after a move | They were **looser**: no unit test had a typist move, or be acknowledged afterwards. All three do again. |
+| Tests that counted dials now count moves or opens | Sound, since every laptop dials a standby. Two browser-client tests of a tab's own pause no longer saw a suspicion that ends without a move, which was **a little looser**. `standby.test.ts` now looks for one. |
+| The simulator mostly draws 16 to 256 shards, of the default 1,024 | The oracles are the same. Every seed is now another run, so a seed from before de5d605 needs its own commit. |
+| `PlacementTest` lost two tests; `cost.test.ts` collects each delete's changes apart | As strict. `TriplesTest` checks both properties, and the count is still exact. |
+
+Reading the standby's code for this found three more faults, each now with a test:
+
+- A standby whose answers took over 400 ms was pinged again before its answer was looked at. Unless
+  it got ahead, the laptop never left a dead node for it.
+- One node with a wrong clock, or another protocol version, signed out every laptop that chose it as
+  a standby.
+- A user's wait behind their own other connection counted as the node's queueing delay, which sets
+  everybody's [gap](saturation.md).
