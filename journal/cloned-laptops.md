@@ -79,6 +79,27 @@ order. `ForkedRunTest` stages the first seed's case, and fails without the check
 with it, but that shows little, since any change moves a seed's course. The model follows a single
 step, so it cannot have this fault.
 
+## A quarantine must outlive its homes
+
+Seed 3,081,638, at commit 1d910147, also ended with a clone's character in the story twice. All
+three homes had quarantined the author and held nothing of it, so the laptop was rightly told
+Forked, and its words were saved under a new author. Then two homes were replaced. A guest still had
+the first edits, the newcomers knew of no quarantine, and their two pledges saved them.
+
+"No home will ever vote for it" was a promise of three disks, and nothing copied it. We first
+suspected the offers that a laptop makes to its standby. They are not needed: the scripted test has
+only a late copy, and fails in the same way when two homes lose their disks, one after the other.
+
+| To keep the promise | Why not, or why |
+| --- | --- |
+| Have guests drop the steps | A copy may be anywhere: on a node that is cut off, or on an old disk. |
+| Inherit every quarantine | A newcomer does not copy a quarantined author's unsaved steps, and its source's vote for them may be one of three that saved them. |
+| **Inherit those of which the source has nothing unsaved** | These are the ones that Forked rests on. The newcomer does just what it would have done had it offered the steps to that source, and been contradicted. |
+
+Only the last was built. A report now lists those authors, and a home that is copying has them on
+its disk before it is in sync. `InheritedQuarantineTest` stages both cases, and each ends with
+"xzxy" without this. The model does not check it.
+
 ## What is left
 
 A clone whose ids are in dispute, with no content saved for them, waits while its story has a dead

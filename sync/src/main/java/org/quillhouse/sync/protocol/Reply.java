@@ -124,6 +124,7 @@ public sealed interface Reply {
   /// @param unsaved the authors that it has further on its disk than it knows to be saved
   /// @param disputed the same, for authors whose edits may never be saved
   /// @param pledged how far it has pledged any of those
+  /// @param quarantined the authors that it has quarantined, and has no unsaved steps of
   record Report(
       int subscriptionId,
       long probe,
@@ -134,7 +135,8 @@ public sealed interface Reply {
       Version saved,
       List<Vote> unsaved,
       List<Vote> disputed,
-      List<Vote> pledged)
+      List<Vote> pledged,
+      List<Author> quarantined)
       implements OnSubscription, ToNode {}
 
   /// The votes or pledges of a home that is in sync: its disk has these authors' edits (R5).

@@ -185,6 +185,7 @@ public final class ReplyCodec {
         writeList(out, report.unsaved(), ReplyCodec::writeVote);
         writeList(out, report.disputed(), ReplyCodec::writeVote);
         writeList(out, report.pledged(), ReplyCodec::writeVote);
+        writeList(out, report.quarantined(), ByteWriter::writeAuthor);
       }
       case Durable(int subscriptionId, long placement, boolean pledged, var votes) -> {
         begin(out, 36, subscriptionId);
@@ -274,7 +275,8 @@ public final class ReplyCodec {
                   Version.read(in),
                   readList(in, ReplyCodec::readVote),
                   readList(in, ReplyCodec::readVote),
-                  readList(in, ReplyCodec::readVote));
+                  readList(in, ReplyCodec::readVote),
+                  readList(in, ByteReader::readAuthor));
           case 36 ->
               new Durable(
                   in.readInt(),

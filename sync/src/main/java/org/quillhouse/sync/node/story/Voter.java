@@ -115,7 +115,8 @@ final class Voter {
         story.replica.saved().version(),
         unsaved,
         disputed,
-        story.replica.openPledges());
+        story.replica.openPledges(),
+        story.equivocations.quarantinesToPassOn());
   }
 
   /// This node may be one of the two homes that it must hear.

@@ -60,6 +60,7 @@ class PendingReportsTest {
             Version.EMPTY,
             List.of(),
             List.of(),
+            List.of(),
             List.of()));
   }
 }
