@@ -111,6 +111,22 @@ test("when a cut heals, only the first of a tab's dials goes on to a handshake",
   expect(fixture.openCalls).toHaveLength(2);
 });
 
+test("a hanging dial for a standby does not delay the next once the tab's node hangs up", async () => {
+  const fixture = new LaptopFixture();
+  await fixture.tab(new Machine(undefined, "a1"));
+  const first = fixture.last;
+  first.welcome();
+  while (fixture.dialled.length < 3) {
+    fixture.pass(100);
+    first.answerPing();
+  }
+
+  first.hangUp();
+  fixture.pass(1_001);
+
+  expect(fixture.dialled.length).toBeGreaterThan(3);
+});
+
 test("a tab that a full node rejects says why, and tries another", async () => {
   const fixture = new LaptopFixture();
   const { laptop } = await fixture.tab(new Machine(undefined, "a1"));

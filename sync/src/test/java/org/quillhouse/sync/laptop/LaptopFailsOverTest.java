@@ -153,6 +153,19 @@ class LaptopFailsOverTest {
   }
 
   @Test
+  void aHangingDialForAStandbyDoesNotDelayTheNextOnceItsNodeHangsUp() {
+    while (fixture.calls.size() < 3) {
+      fixture.pass(100);
+      answerThePing();
+    }
+
+    first.laptop.onClosed();
+    fixture.pass(1_000);
+
+    assertThat(fixture.calls).hasSizeGreaterThan(3);
+  }
+
+  @Test
   void aNodeIsNotBlamedForTheLaptopsOwnPause() {
     story.insert(0, "Hello");
     fixture.pass(1);
