@@ -1,4 +1,4 @@
-import type { Route } from "playwright-core";
+import type { Response, Route } from "playwright-core";
 import { expect, test } from "vitest";
 import { Machine } from "../laptop/support/machine";
 import { expectNothingFromAxe } from "./support/accessibility";
@@ -379,15 +379,19 @@ test("a watcher fetches only what is new of a story's sign-offs", async () => {
   await release(ana, "Separate item…");
   await rui.page.locator(".card.signed").nth(1).waitFor();
   const fetched = new Set<string>();
-  rui.page.on("response", async (answer) => {
+  const note = async (answer: Response) => {
     if (!answer.url().includes("/sign-offs")) return;
     for (const { uri } of (await answer.json()).signOffs) fetched.add(uri);
-  });
+  };
+  rui.page.on("response", note);
 
   await release(ana, "Update…");
 
   await rui.page.getByText("2 · Update").waitFor();
   await expect.poll(() => fetched.size).toBe(1);
+  // An answer that is still being read would otherwise fail when the page closes.
+  await rui.page.removeAllListeners("response", { behavior: "wait" });
+  expect(fetched.size).toBe(1);
   expect(await rui.page.locator(".versions strong").allTextContents()).toEqual([
     "2 · Update",
     "1 · Release",
