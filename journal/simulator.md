@@ -63,6 +63,21 @@ half a second of any silence until the disk had caught up. That covered part of 
 
 ## The long run
 
+**No long run has passed since pledges replaced the allowances.** Each campaign on today's faults
+has found a few new failures. Every fix changes what the seeds draw, so the evidence for each is a
+scripted test ([holes in the rules](holes-in-the-rules.md), [cloned laptops](cloned-laptops.md)).
+
+| Commit | Seeds | Wrong answers | Stalls | A broken invariant | Excused |
+| --- | --: | --: | --: | --: | --: |
+| d9f7519 | 80,000 | 3 | 2 | | 1 |
+| e950528 | 72,000 | 1 | 5 | 9 | 8 |
+| 1d910147 | 72,000 | 1 | 3 | 0 | 5 |
+
+All are fixed but two stalls at 1d910147, seeds 3055631 and 3083476. In both, a forger's unsaved
+steps are still on two homes' disks after five seconds. We have not found why.
+
+### Before pledges
+
 Seeds 50,000,000 to 50,101,999 **all passed** at commit 1f364de, and again with the same
 fingerprints at 16b51d4. They ran as 30 ranges on 30 machines, in under two minutes: 1.8 billion
 steps and 500 simulated hours. Of them 143 were excused as [outside the
