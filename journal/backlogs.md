@@ -22,7 +22,7 @@ that it had missed, and so did every laptop that shared its thread.
 | Let live keys overtake the backlog | We first dismissed it: a typist who is further on types into the backlog and names it in stamps, so that key needs the backlog first. We built it later anyway, and [it lost](#overtaking-built-and-removed). |
 | A smaller window on the laptop | A slow line needs the large one, and fifty laptops do not know of each other's windows. Not built. |
 | A fixed rate at the node | Twenty reporters with 40,000 scattered edits each would break the promise of five seconds. Not built. |
-| **Slices at the node, only while many are typing** | Chosen: see `BacklogThrottle`. When the typing stops, so does the pacing. Each node counts the backlogs in the stream of saved edits (`TypingActivity`), so nodes share one pace with no new message. |
+| **Slices at the node, only while many are typing** | Chosen: see `OfflineEditThrottle`. When the typing stops, so does the pacing. Each node counts the backlogs in the stream of saved edits (`TypingActivity`), so nodes share one pace with no new message. |
 
 ## What slicing gained
 

@@ -68,7 +68,7 @@ progress. So a greeting carries the memory in both directions. A test on real pr
 A disk could also overtake what its peers remembered. Each start writes a higher incarnation number,
 so a rolled-back disk that started, and died before it had heard anybody, looked newer than all that
 its peers remembered. It was never found out. The disk now keeps how far each incarnation got
-(`Incarnations`), and a peer's memory must be among them. Seed 60001483 found it, and
+(`DiskHistory`), and a peer's memory must be among them. Seed 60001483 found it, and
 `RolledBackDiskTest` stages it.
 
 Two disks could also have the same incarnation number. It was the time of day, or the last number

@@ -21,7 +21,7 @@ than what it retries. No node had refused anything. The second was packets, and 
 window for guests' offers.
 
 The same typists in a story of 200,000 characters collapsed as well, which made a run short enough
-to profile. Guests spent 30 to 47% of their core thread in `PendingReports.check`, and a home 27%.
+to profile. Guests spent 30 to 47% of their core thread in `CatchUpTargets.check`, and a home 27%.
 After every message, a node that was waiting to catch up with a home's report (for [the read
 quorum](read-quorum.md)) compared it with its copy, author by author. With 150 authors and a wait of
 milliseconds, nobody had noticed. With 1,500, a node that fell behind got slower; its laptops timed
@@ -29,7 +29,7 @@ out and opened the story elsewhere, and each open was another report to wait for
 
 ## The fix
 
-`PendingReports` now remembers one author's steps that it lacked, and goes through the report again
+`CatchUpTargets` now remembers one author's steps that it lacked, and goes through the report again
 only when those have come (16b51d4). It changes the cost and nothing else: the simulator's 102,000
 seeds have the same fingerprints before and after.
 

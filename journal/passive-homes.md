@@ -96,7 +96,7 @@ laptops, with about 14,000 keys for each. Times are on the node, and the range i
 | Wait | Save p99, ms | Keys with a round of pledges, % |
 | --- | --: | --: |
 | 200 ms | 25-32 | 0 |
-| `HedgeDelay`, as shipped | 18-28 | 19 |
+| `ThirdVoteTimeout`, as shipped | 18-28 | 19 |
 | The median time of two votes | 16-24 | 38 |
 | 1 ms | 14-18 | 62 |
 | None | 13-17 | 95 |

@@ -116,9 +116,9 @@ machine with a load of 50 to 110 on 32 cores.
 
 | Attack | Why it fails now | Test |
 | --- | --- | --- |
-| Repeated deletes and an emoji stop the feed | All of it is saved. After a restart the feed and a kill answer 200. | `StorySpaceLimitsTest`, `FeedTest` |
-| Three such stories kill their homes | All of it is saved, and each node reads each story after a restart. | `StorySpaceLimitsTest` |
-| Repeated deletes freeze a story | 79 million deletes are saved, and then the editor's correction. | `StorySpaceLimitsTest` |
+| Repeated deletes and an emoji stop the feed | All of it is saved. After a restart the feed and a kill answer 200. | `UserShareLimitsTest`, `FeedTest` |
+| Three such stories kill their homes | All of it is saved, and each node reads each story after a restart. | `UserShareLimitsTest` |
+| Repeated deletes freeze a story | 79 million deletes are saved, and then the editor's correction. | `UserShareLimitsTest` |
 | 80,000 deletes hang browsers | They are saved. Opening and typing take 1.3 s, against 1.5 s before. | `cost.test.ts` |
 | Presences kill every node | A second subscription to a story on one connection is refused. The test also uses 300 connections. | `GreedyUserTest` |
 | Made-up versions kill a node | The same. The test uses a connection for each, and meets `kept_bytes`. | `GreedyUserTest` |
@@ -126,7 +126,7 @@ machine with a load of 50 to 110 on 32 cores.
 | Empty stories fill the memory | The reader is refused at 21,945, and a reporter saves. | `GreedyUserTest` |
 | Long proofs starve the wire | A customer has a flash's words within 153 ms. | `GreedyUserTest`, `SignOffTest` |
 | Tiny offers stall the core | All 4,000 are compared and refused. The slowest key takes 97 ms. | `GreedyUserTest`, `WriteQuorumTest` |
-| Too many authors lock laptops out | Each node puts the offer off part way. The editor saves after a reload. | `StorySpaceLimitsTest` |
+| Too many authors lock laptops out | Each node puts the offer off part way. The editor saves after a reload. | `UserShareLimitsTest` |
 | An embargo binds no token | A wire token gets 403 from all but the feed, which lacks the words. | `SignOffTest` |
 | A kill with a fast clock breaks an embargo | The kill is taken, and neither it nor the release is listed early. | `SignOffTest` |
 | Hidden characters in a sign-off | The dialog shows all 17, and sends nothing until they are confirmed or removed. | `sign-off.test.ts` |

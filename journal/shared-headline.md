@@ -70,7 +70,7 @@ beginning, as a diff would: two scripts that changed "12" to "20" and to "30" wo
 "2030", where now they give two whole headlines side by side.
 
 That made the fault run's check exact. Its values are all different, so a headline must be a row of
-whole values: those that were saved and that no other change had seen. `SharedFieldCheck` holds
+whole values: those that were saved and that no other change had seen. `HeadlineAndNoteCheck` holds
 every read to that.
 
 An old field edit named `headline` or `note` is still valid, and is ignored. Showing it when the

@@ -32,7 +32,7 @@ because no two nodes ever have to agree on a refusal (below).
 | A user may have as much as is left for the others, as in [quotas](quotas.md) | Reasoned only. One user gets half: 77 MB of the reporters' part, which is less than that typed story. |
 | **Seven eighths of what the others leave** | Chosen. One reporter alone can have 135 MB. When an attacker has taken all that she can, an honest user is refused only if he has more than she does. |
 
-What the attacker leaves to the other reporters is 19 MB and 3,584 authors. `StorySpaceLimitsTest`
+What the attacker leaves to the other reporters is 19 MB and 3,584 authors. `UserShareLimitsTest`
 fits a backlog of 100,000 scattered edits, and 150 deletes of a million characters, beside a full
 share.
 

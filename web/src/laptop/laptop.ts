@@ -11,8 +11,8 @@ import { LocalStory, type LocalStoryOwner } from "./local-story";
 import { Protocol } from "./protocol/protocol";
 import type { Member, Role } from "./protocol/reply";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
+import { describeFailure } from "./store/persistent-replica";
 import type { Storage, StorySummary } from "./store/storage";
-import { describeFailure } from "./store/stored-story";
 import { Story } from "./story";
 import { claimsOf } from "./token";
 

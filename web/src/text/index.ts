@@ -5,7 +5,6 @@ export { decodeBatch, encodeBatch, packBatch } from "./codec/batch";
 export { ByteReader } from "./codec/byte-reader";
 export { ByteWriter } from "./codec/byte-writer";
 export { Author } from "./edit/author";
-export { MalformedError } from "./edit/checks";
 export {
   type Annotation,
   type Edit,
@@ -16,6 +15,7 @@ export {
   transactionEnd,
 } from "./edit/edit";
 export type { Id, IdRange } from "./edit/id";
+export { MalformedError } from "./edit/preconditions";
 export { SECTIONS, type Section } from "./edit/section";
 export type { History } from "./history/history";
 export { TransactionAssembler } from "./history/transaction-assembler";

@@ -1,5 +1,5 @@
 import type { Author } from "../edit/author";
-import { MalformedError } from "../edit/checks";
+import { MalformedError } from "../edit/preconditions";
 
 /**
  * Small numbers for the authors on one stream of batches, in the order of their first mention.

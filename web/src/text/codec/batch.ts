@@ -3,8 +3,8 @@
  * The row form is for live typing, and the packed form for pages.
  */
 import { deflateSync, inflateSync } from "fflate";
-import { MalformedError } from "../edit/checks";
 import { BASE_WEIGHT, type Edit, totalWeight, weightOf } from "../edit/edit";
+import { MalformedError } from "../edit/preconditions";
 import { AuthorTable } from "./author-table";
 import { ByteReader } from "./byte-reader";
 import { ByteWriter } from "./byte-writer";

@@ -1,5 +1,5 @@
 import { Author } from "../edit/author";
-import { MalformedError } from "../edit/checks";
+import { MalformedError } from "../edit/preconditions";
 
 const MAX_INT = 2 ** 31 - 1;
 const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));

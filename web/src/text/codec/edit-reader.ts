@@ -1,4 +1,3 @@
-import { checkArgument } from "../edit/checks";
 import {
   annotationEdit,
   type CausalStamp,
@@ -9,6 +8,7 @@ import {
   signOffEdit,
 } from "../edit/edit";
 import { type Id, id, idRange } from "../edit/id";
+import { checkArgument } from "../edit/preconditions";
 import { SECTIONS, type Section } from "../edit/section";
 import type { AuthorTable } from "./author-table";
 import type { ByteReader } from "./byte-reader";

@@ -1,4 +1,4 @@
-import { checkArgument } from "./checks";
+import { checkArgument } from "./preconditions";
 import { compareCodePoints, fitsUtf8 } from "./unicode";
 
 const MAX_USER_BYTES = 128;

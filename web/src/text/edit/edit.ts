@@ -1,6 +1,6 @@
 import type { Author } from "./author";
-import { checkArgument } from "./checks";
 import { type Id, type IdRange, id, idRange, MAX_STEPS } from "./id";
+import { checkArgument } from "./preconditions";
 import type { Section } from "./section";
 import { codePointCount, fitsUtf8, offsetBy } from "./unicode";
 

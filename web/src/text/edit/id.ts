@@ -1,5 +1,5 @@
 import type { Author } from "./author";
-import { checkArgument } from "./checks";
+import { checkArgument } from "./preconditions";
 
 /** No author takes more steps than this. */
 export const MAX_STEPS = 2 ** 28;

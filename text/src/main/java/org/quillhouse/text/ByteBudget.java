@@ -2,7 +2,7 @@ package org.quillhouse.text;
 
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.text.edit.Checks;
+import org.quillhouse.text.edit.Preconditions;
 
 /// A bound on bytes, which may be part of a larger one: a connection's under its user's. Any thread
 /// may call it.
@@ -36,7 +36,7 @@ public final class ByteBudget implements BudgetSource {
 
   @Override
   public void giveBack(long bytes) {
-    Checks.checkState(usedBytes.addAndGet(-bytes) >= 0, "more was given back than taken");
+    Preconditions.checkState(usedBytes.addAndGet(-bytes) >= 0, "more was given back than taken");
     if (parent != null) {
       parent.giveBack(bytes);
     }

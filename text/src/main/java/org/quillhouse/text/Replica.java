@@ -1,7 +1,7 @@
 package org.quillhouse.text;
 
-import static org.quillhouse.text.edit.Checks.checkArgument;
-import static org.quillhouse.text.edit.Checks.checkState;
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
+import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;

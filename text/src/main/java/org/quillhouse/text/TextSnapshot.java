@@ -15,9 +15,9 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.text.edit.Checks;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Preconditions;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.AuthorLog.Kind;
@@ -84,7 +84,7 @@ public final class TextSnapshot {
   /// version, because it lacks a character that its edits refer to, or ends inside a transaction.
   /// O(spans).
   public Optional<TextSnapshot> at(Version earlier) {
-    Checks.checkArgument(version.covers(earlier), "that version has not arrived");
+    Preconditions.checkArgument(version.covers(earlier), "that version has not arrived");
     AuthorLogs cut = logs.frozenAt(log -> earlier.count(log.author));
     return Optional.of(new TextSnapshot(cut, earlier, fieldChanges, transactionSteps))
         .filter(TextSnapshot::isSelfContained);

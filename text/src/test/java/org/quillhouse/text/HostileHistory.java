@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
-import org.quillhouse.text.edit.Checks;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Preconditions;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.edit.Side;
 import org.quillhouse.text.history.History;
@@ -139,7 +139,7 @@ public final class HostileHistory {
   }
 
   private void add(Edit edit) {
-    Checks.checkState(
+    Preconditions.checkState(
         history.apply(edit) instanceof ApplyResult.Applied, "a valid edit was refused");
     edits.add(edit);
     for (int number = edit.number(); edit instanceof Edit.Insert && number < edit.end(); number++) {

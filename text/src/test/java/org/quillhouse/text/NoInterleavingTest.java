@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.text.edit.Checks;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Preconditions;
 
 /// Searches *every* small history of three authors for a breach of the promise: two characters that
 /// an author typed one after the other are never separated by text from anyone who had not yet
@@ -63,7 +63,8 @@ class NoInterleavingTest {
     private static Replica replica(List<Edit> edits) {
       var replica = new Replica();
       for (Edit edit : edits) {
-        Checks.checkState(replica.apply(edit) instanceof ApplyResult.Applied, "a view has a gap");
+        Preconditions.checkState(
+            replica.apply(edit) instanceof ApplyResult.Applied, "a view has a gap");
       }
       return replica;
     }

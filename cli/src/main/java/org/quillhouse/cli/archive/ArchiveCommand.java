@@ -102,7 +102,7 @@ public final class ArchiveCommand implements Callable<Integer> {
     }
     return without == null || after == null
         ? Version.EMPTY
-        : new UserVersions(history, without)
+        : new UserCutPoints(history, without)
             .upTo(after)
             .orElseThrow(() -> new SetupException("`history --user` has no version " + after));
   }

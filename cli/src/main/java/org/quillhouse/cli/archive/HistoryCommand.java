@@ -42,7 +42,7 @@ public final class HistoryCommand implements Runnable {
     if (user == null) {
       listUsers(history);
     } else {
-      listVersions(new UserVersions(history, user).bursts());
+      listVersions(new UserCutPoints(history, user).bursts());
     }
   }
 
@@ -53,17 +53,17 @@ public final class HistoryCommand implements Runnable {
         .map(count -> count.getKey().user())
         .distinct()
         .forEach(name -> {
-          var bursts = new UserVersions(history, name).bursts();
+          var bursts = new UserCutPoints(history, name).bursts();
           long typed = bursts.stream().mapToLong(it -> it.typed).sum();
           long deleted = bursts.stream().mapToLong(it -> it.deleted).sum();
           System.out.printf(format, bursts.size(), typed, deleted, name);
         });
   }
 
-  private static void listVersions(List<UserVersions.Burst> bursts) {
+  private static void listVersions(List<UserCutPoints.Burst> bursts) {
     String format = "%-12s  %-20s  %9s  %9s  %s%n";
     System.out.printf(format, "VERSION", "BY THEIR CLOCK", "TYPED", "DELETED", "BEGINNING");
-    for (UserVersions.Burst it : bursts) {
+    for (UserCutPoints.Burst it : bursts) {
       System.out.printf(
           format, it.name, Instant.ofEpochSecond(it.epochSeconds), it.typed, it.deleted, it.sample);
     }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
-import org.quillhouse.sync.laptop.store.StoredStory;
+import org.quillhouse.sync.laptop.store.PersistentReplica;
 import org.quillhouse.sync.laptop.store.UnsavedEdits;
 import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.sync.protocol.Protocol;
@@ -42,7 +42,7 @@ final class LocalStory {
   private final LaptopContext context;
   private final Owner owner;
   private final String story;
-  private final StoredStory stored;
+  private final PersistentReplica stored;
 
   private final UnsavedEdits unsavedEdits;
 
@@ -57,7 +57,7 @@ final class LocalStory {
     this.owner = owner;
     this.story = story;
     stored =
-        new StoredStory(
+        new PersistentReplica(
             story,
             context.clock(),
             context.random(),
@@ -74,7 +74,7 @@ final class LocalStory {
     return story;
   }
 
-  StoredStory stored() {
+  PersistentReplica stored() {
     return stored;
   }
 
@@ -291,7 +291,7 @@ final class LocalStory {
         if (listener != null) {
           listener.onApplied(part);
         }
-      } else if (!StoredStory.fits(result)) {
+      } else if (!PersistentReplica.fits(result)) {
         throw new MalformedException("a node sent an edit that does not apply: " + result);
       }
     }

@@ -3,7 +3,7 @@ package org.quillhouse.sync.laptop;
 import java.util.List;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
-import org.quillhouse.sync.laptop.store.StoredStory;
+import org.quillhouse.sync.laptop.store.PersistentReplica;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
@@ -25,7 +25,7 @@ final class StandbyWatch {
 
   private final Clock clock;
   private final NodeConnection connection;
-  private final StoredStory stored;
+  private final PersistentReplica stored;
   private final int number;
 
   /// The count that the laptop is timed against, until it has reached that.

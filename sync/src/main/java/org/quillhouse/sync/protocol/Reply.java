@@ -142,7 +142,7 @@ public sealed interface Reply {
   /// The votes or pledges of a home that is in sync: its disk has these authors' edits (R5).
   ///
   /// @param pledged true for pledges, which it gives up only for saved steps; false for votes
-  record Durable(int subscriptionId, long placement, boolean pledged, List<Vote> votes)
+  record Votes(int subscriptionId, long placement, boolean pledged, List<Vote> votes)
       implements OnSubscription, ToNode {}
 
   /// Answers a [Request.Quarantine]: this home is in sync, has `count` steps of the author, all

@@ -15,7 +15,6 @@ import org.quillhouse.sync.protocol.Reply.AudienceSize;
 import org.quillhouse.sync.protocol.Reply.Busy;
 import org.quillhouse.sync.protocol.Reply.Chunk;
 import org.quillhouse.sync.protocol.Reply.Differs;
-import org.quillhouse.sync.protocol.Reply.Durable;
 import org.quillhouse.sync.protocol.Reply.Edits;
 import org.quillhouse.sync.protocol.Reply.Elsewhere;
 import org.quillhouse.sync.protocol.Reply.Forked;
@@ -45,6 +44,7 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 import org.quillhouse.sync.protocol.Reply.Summaries;
 import org.quillhouse.sync.protocol.Reply.Summary;
 import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.Reply.Votes;
 import org.quillhouse.sync.protocol.Reply.Welcome;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -187,7 +187,7 @@ public final class ReplyCodec {
         writeList(out, report.pledged(), ReplyCodec::writeVote);
         writeList(out, report.quarantined(), ByteWriter::writeAuthor);
       }
-      case Durable(int subscriptionId, long placement, boolean pledged, var votes) -> {
+      case Votes(int subscriptionId, long placement, boolean pledged, var votes) -> {
         begin(out, 36, subscriptionId);
         out.writeLong(placement);
         out.writeBoolean(pledged);
@@ -278,7 +278,7 @@ public final class ReplyCodec {
                   readList(in, ReplyCodec::readVote),
                   readList(in, ByteReader::readAuthor));
           case 36 ->
-              new Durable(
+              new Votes(
                   in.readInt(),
                   in.readLong(),
                   in.readBoolean(),

@@ -59,7 +59,7 @@ public sealed interface Request {
   ///
   /// @param batch standalone: the steps themselves, if the receiver may have others, and then there
   ///   is one vote; otherwise no edits
-  record Second(int subscriptionId, long placement, List<Reply.Vote> votes, byte[] batch)
+  record AskForPledges(int subscriptionId, long placement, List<Reply.Vote> votes, byte[] batch)
       implements OnSubscription, FromNode {}
 
   /// Tells a home that does not follow the sender how far some authors are saved there.

@@ -6,6 +6,7 @@ import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.protocol.Request.Announce;
+import org.quillhouse.sync.protocol.Request.AskForPledges;
 import org.quillhouse.sync.protocol.Request.Close;
 import org.quillhouse.sync.protocol.Request.Compare;
 import org.quillhouse.sync.protocol.Request.CountAudience;
@@ -23,7 +24,6 @@ import org.quillhouse.sync.protocol.Request.Pace;
 import org.quillhouse.sync.protocol.Request.Ping;
 import org.quillhouse.sync.protocol.Request.Probe;
 import org.quillhouse.sync.protocol.Request.Quarantine;
-import org.quillhouse.sync.protocol.Request.Second;
 import org.quillhouse.sync.protocol.Request.ShardDigest;
 import org.quillhouse.sync.protocol.Request.TellSaved;
 import org.quillhouse.sync.protocol.Request.TellSignedOff;
@@ -69,7 +69,7 @@ public final class RequestCodec {
         begin(out, 8, subscriptionId);
         out.writeBytes(presenceBytes);
       }
-      case Second(int subscriptionId, long placement, var votes, byte[] batch) -> {
+      case AskForPledges(int subscriptionId, long placement, var votes, byte[] batch) -> {
         begin(out, 39, subscriptionId);
         out.writeLong(placement);
         writeList(out, votes, ReplyCodec::writeVote);
@@ -166,7 +166,7 @@ public final class RequestCodec {
           case 37 -> new Handover(readShard(in), in.readLong());
           case 38 -> new Pace(in.readInt(), in.readBoolean());
           case 39 ->
-              new Second(
+              new AskForPledges(
                   in.readInt(), in.readLong(), readList(in, ReplyCodec::readVote), in.readBytes());
           case 40 -> new Quarantine(in.readInt(), in.readAuthor());
           case 41 -> new Forward(in.readInt(), in.readBytes(), readList(in, ByteReader::readLong));

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.replica.StoryReplica;
-import org.quillhouse.sync.node.replica.StorySpaceLimits;
+import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.Checksum;
@@ -74,7 +74,7 @@ class SharesUnderPartitionTest {
   }
 
   private static boolean fits(StoryReplica replica, Edit edit) {
-    return new StorySpaceLimits(replica, QUOTAS).judge(List.of(edit), false) == null;
+    return new UserShareLimits(replica, QUOTAS).judge(List.of(edit), false) == null;
   }
 
   private static Edit typed(Author author, String text) {

@@ -1,7 +1,7 @@
 package org.quillhouse.text.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.quillhouse.text.edit.Checks.checkArgument;
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 import java.util.Arrays;
 import org.quillhouse.text.edit.Author;

@@ -1,6 +1,6 @@
 package org.quillhouse.text.codec;
 
-import static org.quillhouse.text.edit.Checks.checkArgument;
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package org.quillhouse.text.edit;
 
-import static org.quillhouse.text.edit.Checks.checkArgument;
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 /// One sequential writer of one story: a user, and 64 random bits drawn after each start.
 ///

@@ -1,6 +1,6 @@
 package org.quillhouse.text.edit;
 
-import static org.quillhouse.text.edit.Checks.checkArgument;
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 import org.jspecify.annotations.Nullable;
 

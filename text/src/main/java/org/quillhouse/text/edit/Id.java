@@ -1,6 +1,6 @@
 package org.quillhouse.text.edit;
 
-import static org.quillhouse.text.edit.Checks.checkArgument;
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 /// One step of one author. A character's permanent identity is the step that inserted it.
 public record Id(Author author, int number) implements Comparable<Id> {

@@ -1,6 +1,6 @@
 package org.quillhouse.text.edit;
 
-import static org.quillhouse.text.edit.Checks.checkArgument;
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 /// The steps that `author` numbered from `from` up to, but excluding, `to`.
 public record IdRange(Author author, int from, int to) {

@@ -50,7 +50,7 @@ public enum Section {
 
   /// @throws IllegalArgumentException if no section has that number
   public static Section numbered(int number) {
-    Checks.checkArgument(0 <= number && number < COUNT, "there is no such section");
+    Preconditions.checkArgument(0 <= number && number < COUNT, "there is no such section");
     return ALL[number];
   }
 

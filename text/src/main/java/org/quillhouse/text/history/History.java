@@ -1,7 +1,7 @@
 package org.quillhouse.text.history;
 
 import static java.util.Objects.requireNonNull;
-import static org.quillhouse.text.edit.Checks.checkArgument;
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -178,7 +178,7 @@ public final class History implements KnownSteps {
   /// cut only if it is too heavy by itself. The cost follows the number of authors and the size of
   /// the answer.
   public List<Edit> lacking(Version have, int maxWeight) {
-    var walk = new SpanWalk(logs);
+    var walk = new ArrivalOrderMerge(logs);
     for (int index = 0; index < logs.size(); index++) {
       AuthorLog log = logs.get(index);
       walk.include(log, have.count(log.author));
@@ -189,7 +189,7 @@ public final class History implements KnownSteps {
   /// The same for only the authors in `have`, at a cost that does not follow the others. These
   /// edits may refer to steps of the others.
   public List<Edit> lackingOf(Map<Author, Integer> have, int maxWeight) {
-    var walk = new SpanWalk(logs);
+    var walk = new ArrivalOrderMerge(logs);
     have.forEach((author, count) -> {
       AuthorLog log = logs.find(author);
       if (log != null) {
@@ -199,7 +199,7 @@ public final class History implements KnownSteps {
     return editsOn(walk, maxWeight);
   }
 
-  private List<Edit> editsOn(SpanWalk walk, int maxWeight) {
+  private List<Edit> editsOn(ArrivalOrderMerge walk, int maxWeight) {
     var edits = new ArrayList<Edit>();
     // A transaction is applied in one go, so its edits are neighbours in the walk.
     int wholeEdits = 0;

@@ -1,6 +1,6 @@
 package org.quillhouse.text.history;
 
-import static org.quillhouse.text.edit.Checks.checkArgument;
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package org.quillhouse.text.order;
 
-import static org.quillhouse.text.edit.Checks.checkState;
+import static org.quillhouse.text.edit.Preconditions.checkState;
 import static org.quillhouse.text.order.TreeNodes.NONE;
 import static org.quillhouse.text.order.TreeNodes.SLOTS;
 import static org.quillhouse.text.order.TreeNodes.high;

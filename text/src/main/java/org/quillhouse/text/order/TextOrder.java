@@ -14,11 +14,11 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.history.ArrivalOrderMerge;
 import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.AuthorLogs;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Piece;
-import org.quillhouse.text.history.SpanWalk;
 
 /// Own-first Fugue: where each character of a [History] stands in the text.
 ///
@@ -60,14 +60,14 @@ public final class TextOrder {
 
   private int behindCount;
   private int spansPlaced;
-  private final SpanWalk backlog;
+  private final ArrivalOrderMerge backlog;
   private final PendingRuns runs = new PendingRuns();
   private final DeletedRanges deleted = new DeletedRanges();
 
   public TextOrder(History history) {
     this.history = history;
     logs = history.logs;
-    backlog = new SpanWalk(logs);
+    backlog = new ArrivalOrderMerge(logs);
     history.onGrowth(this::fallBehind);
   }
 

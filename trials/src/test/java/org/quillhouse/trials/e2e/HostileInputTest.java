@@ -304,7 +304,7 @@ final class HostileInputTest {
     handBack.writeVarint(SUBSCRIPTION_ID);
     handBack.writeBytes(batch);
     var second =
-        new Request.Second(SUBSCRIPTION_ID, 0, List.of(new Reply.Vote(author, 1, 0)), batch);
+        new Request.AskForPledges(SUBSCRIPTION_ID, 0, List.of(new Reply.Vote(author, 1, 0)), batch);
 
     for (byte[] message : List.of(handBack.toBytes(), RequestCodec.encode(second))) {
       try (var raw = RawSocket.reading(target, token("mallory", UserRole.ADMIN), "unsigned")) {

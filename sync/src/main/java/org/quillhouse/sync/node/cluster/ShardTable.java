@@ -43,7 +43,7 @@ public final class ShardTable {
   private final List<Shard> shards = new ArrayList<>();
   private final List<Shard> own = new ArrayList<>();
   private final List<Shard> catchingUp = new ArrayList<>();
-  private final Incarnations incarnations;
+  private final DiskHistory diskHistory;
 
   private DiskState disk = DiskState.ORIGINAL;
   private boolean startedInRestoredFolder;
@@ -54,12 +54,12 @@ public final class ShardTable {
     this.commit = commit;
     this.placementStore = placementStore;
     this.cluster = cluster;
-    incarnations = new Incarnations(commit);
+    diskHistory = new DiskHistory(commit);
   }
 
   /// Call it right after the new incarnation is begun, so that one write records both.
   public void restore(List<Placement> first, NodeMetadata metadata, List<ShardDigests> digests) {
-    incarnations.restore(metadata);
+    diskHistory.restore(metadata);
     disk = metadata.lostDisk() ? DiskState.REPLACED : DiskState.ORIGINAL;
     for (Placement placement : first) {
       int index = placement.shard();
@@ -146,10 +146,10 @@ public final class ShardTable {
 
   /// Checks for a rollback, given that `peer` last knew this node's disk to be at `remembered`.
   public void checkDisk(String peer, DiskProgress remembered) {
-    if (disk == DiskState.ORIGINAL && incarnations.beginsAfter(remembered)) {
+    if (disk == DiskState.ORIGINAL && diskHistory.beginsAfter(remembered)) {
       onEarlierDiskRemembered(peer);
     }
-    if (incarnations.includes(remembered)) {
+    if (diskHistory.includes(remembered)) {
       return;
     }
     if (disk != DiskState.RECORDING_ROLLBACK && disk != DiskState.ROLLED_BACK) {
@@ -163,16 +163,16 @@ public final class ShardTable {
     }
     if (remembered.incarnation() > commit.incarnation()) {
       // The clock has gone back as well, and the next start must not look like a rollback again.
-      commit.beginIncarnation(Incarnations.nextAfter(remembered.incarnation(), context), () -> {});
+      commit.beginIncarnation(DiskHistory.nextAfter(remembered.incarnation(), context), () -> {});
     }
-    incarnations.beginAgain();
+    diskHistory.beginAgain();
   }
 
   /// The restored folder has no marks, or one of its shards has caught up with both other homes.
   /// The rest will too, so a peer that connects later and remembers more of the disk must not void
   /// them.
   void onRestoredFolderAccepted() {
-    incarnations.beginAgain();
+    diskHistory.beginAgain();
   }
 
   /// A restored folder's first shard to catch up may be one that it had to copy whole. That counts

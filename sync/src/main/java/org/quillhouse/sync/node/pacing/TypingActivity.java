@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 
 /// Estimates from a story's saved edits whether many people are typing, and how many backlogs are
-/// coming in, for [BacklogThrottle]. Every node that has the story sees the same edits, so the
+/// coming in, for [OfflineEditThrottle]. Every node that has the story sees the same edits, so the
 /// nodes agree without exchanging messages.
 ///
 /// A keystroke is saved alone, whereas a slice of a backlog is a *streak* of 16 or more edits by

@@ -2,5 +2,6 @@
 /// decide what counts as saved or as current, so a mistake here costs time and never an answer.
 /// Start at [FanOut].
 ///
-/// Tested by `FanOutDelayTest`, `HedgeDelayTest`, `BacklogThrottleTest` and `UserLimitsTest`.
+/// Tested by `FanOutDelayTest`, `ThirdVoteTimeoutTest`, `OfflineEditThrottleTest` and
+/// `UserLimitsTest`.
 package org.quillhouse.sync.node.pacing;

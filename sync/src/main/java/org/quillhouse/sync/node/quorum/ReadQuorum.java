@@ -31,19 +31,19 @@ public final class ReadQuorum {
   }
 
   private final Meters meters;
-  private final List<PendingReports> slots = new ArrayList<>();
+  private final List<CatchUpTargets> slots = new ArrayList<>();
   private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
 
   public ReadQuorum(StoryReplica replica, Meters meters) {
     this.meters = meters;
     while (slots.size() < Placement.HOMES) {
       slots.add(
-          new PendingReports(report ->
+          new CatchUpTargets(report ->
               Stream.concat(
-                  PendingReports.each(
+                  CatchUpTargets.each(
                       Stream.concat(report.unsaved().stream(), report.pledged().stream()),
                       replica::hasSaved),
-                  PendingReports.each(report.saved().stream(), replica::hasSaved))));
+                  CatchUpTargets.each(report.saved().stream(), replica::hasSaved))));
     }
   }
 
@@ -77,7 +77,7 @@ public final class ReadQuorum {
     if (waiting.isEmpty()) {
       return;
     }
-    slots.forEach(PendingReports::check);
+    slots.forEach(CatchUpTargets::check);
     while (!waiting.isEmpty() && homesThatAnswered(waiting.getFirst().probe) >= 2) {
       Ticket first = waiting.getFirst();
       withdraw(first);
@@ -87,7 +87,7 @@ public final class ReadQuorum {
 
   /// The homes may have changed, so waiting reads must hear from two homes anew.
   public void forgetReports() {
-    slots.forEach(PendingReports::clear);
+    slots.forEach(CatchUpTargets::clear);
   }
 
   private long homesThatAnswered(long probe) {

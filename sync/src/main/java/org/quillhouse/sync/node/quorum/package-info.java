@@ -2,5 +2,5 @@
 /// when a read may be answered (R10). They only count what they are told, and send nothing. Start
 /// at [WriteQuorum].
 ///
-/// Tested by `WriteQuorumTest`, `ReadQuorumTest` and `PendingReportsTest`.
+/// Tested by `WriteQuorumTest`, `ReadQuorumTest` and `CatchUpTargetsTest`.
 package org.quillhouse.sync.node.quorum;

@@ -1,6 +1,6 @@
 package org.quillhouse.sync.node.replica;
 
-import static org.quillhouse.text.edit.Checks.checkState;
+import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.Collection;
 import java.util.List;
@@ -45,10 +45,10 @@ public final class AuthorProgress {
   }
 
   public final Author author;
-  final StoryUsage.Account usage = new StoryUsage.Account();
+  final StoryUsageByUser.Account usage = new StoryUsageByUser.Account();
 
   /// The sums for all the authors of the same user.
-  final StoryUsage.Account userUsage;
+  final StoryUsageByUser.Account userUsage;
 
   private final Checksum checksum;
   private final TreeMap<Integer, Unsaved> unsaved = new TreeMap<>();
@@ -69,7 +69,7 @@ public final class AuthorProgress {
   private int pledgedOnDisk;
   private int awaited;
 
-  AuthorProgress(Author author, StoryUsage.Account userUsage, Checksum checksum) {
+  AuthorProgress(Author author, StoryUsageByUser.Account userUsage, Checksum checksum) {
     this.author = author;
     this.userUsage = userUsage;
     this.checksum = checksum;

@@ -39,7 +39,7 @@ public final class SnapshotPages {
   }
 
   private final History saved;
-  private final StoryUsage usage;
+  private final StoryUsageByUser usage;
   private final List<Page> pages = new ArrayList<>();
   private Version sealed = Version.EMPTY;
   private long sealAtWeight = PAGE_WEIGHT;

@@ -1,7 +1,7 @@
 package org.quillhouse.sync.node.replica;
 
 import static java.util.Comparator.comparingLong;
-import static org.quillhouse.text.edit.Checks.checkState;
+import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ public final class StoryReplica implements KnownSteps {
 
   private final Checksum checksum;
   private final History saved = new History();
-  private final StoryUsage usage = new StoryUsage(saved);
+  private final StoryUsageByUser usage = new StoryUsageByUser(saved);
   private final TransactionAssembler arriving = new TransactionAssembler(saved);
   private final Map<Author, AuthorProgress> progressByAuthor = new LinkedHashMap<>();
   private final Set<AuthorProgress> unsettled = new LinkedHashSet<>();
@@ -121,7 +121,7 @@ public final class StoryReplica implements KnownSteps {
     return usage.total().unsavedBytes();
   }
 
-  public StoryUsage usage() {
+  public StoryUsageByUser usage() {
     return usage;
   }
 

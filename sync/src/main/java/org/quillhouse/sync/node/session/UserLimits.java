@@ -1,8 +1,9 @@
 package org.quillhouse.sync.node.session;
 
 import org.quillhouse.sync.node.pacing.UserRates;
-import org.quillhouse.sync.node.story.OpenStoryQuota;
+import org.quillhouse.sync.node.story.StoryMemoryQuota;
 import org.quillhouse.sync.quota.Quotas;
 
 /// The limits that a node keeps for each user, across all that user's connections.
-record UserLimits(Quotas quotas, UserRates rates, OpenStoryQuota storyQuota, UserLoadQueue loads) {}
+record UserLimits(
+    Quotas quotas, UserRates rates, StoryMemoryQuota storyQuota, UserLoadQueue loads) {}

@@ -16,7 +16,7 @@ import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.replica.StoryReplica;
-import org.quillhouse.sync.node.replica.StorySpaceLimits;
+import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
@@ -280,7 +280,7 @@ final class EditAdmission {
       // The sender is told where the two differ when its earlier steps are verified.
       return Outcome.REFUSED;
     }
-    StorySpaceLimits.Excess excess = judge(subscriber, parts);
+    UserShareLimits.Excess excess = judge(subscriber, parts);
     if (excess != null) {
       return refuse(subscriber, parts.getFirst(), excess);
     }
@@ -390,7 +390,7 @@ final class EditAdmission {
   }
 
   /// Another home's edits are on its disk, and reads wait until they are saved. So they are taken.
-  private StorySpaceLimits.@Nullable Excess judge(Subscriber subscriber, List<Edit> parts) {
+  private UserShareLimits.@Nullable Excess judge(Subscriber subscriber, List<Edit> parts) {
     if (subscriber.isFromStorer()) {
       return null;
     }
@@ -402,7 +402,7 @@ final class EditAdmission {
             : story.spaceLimits.editors().contains(user));
   }
 
-  private Outcome refuse(Subscriber subscriber, Edit first, StorySpaceLimits.Excess excess) {
+  private Outcome refuse(Subscriber subscriber, Edit first, UserShareLimits.Excess excess) {
     String reason = quotas.refuse(excess.limit(), first.author().user());
     if (excess.retryable()) {
       subscriber.refuse(

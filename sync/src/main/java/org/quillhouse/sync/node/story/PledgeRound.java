@@ -12,7 +12,7 @@ import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
-import org.quillhouse.sync.node.pacing.HedgeDelay;
+import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Reply.Vote;
@@ -36,14 +36,14 @@ final class PledgeRound {
   private final HostedStory story;
   private final StoryReplica replica;
   private final Clock clock;
-  private final HedgeDelay delay;
+  private final ThirdVoteTimeout delay;
   private final NodeContext context;
   private final Queue<Wait> waits =
       new PriorityQueue<>(1, Comparator.comparingLong(Wait::untilMillis));
   private final CoalescingTimer timer;
   private long repeatAtMillis = Long.MIN_VALUE;
 
-  PledgeRound(HostedStory story, NodeContext context, HedgeDelay delay) {
+  PledgeRound(HostedStory story, NodeContext context, ThirdVoteTimeout delay) {
     this.story = story;
     this.replica = story.replica;
     this.clock = context.clock();

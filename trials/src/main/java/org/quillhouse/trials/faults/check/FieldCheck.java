@@ -15,7 +15,7 @@ import org.quillhouse.trials.faults.history.StoryHistory.FieldChange;
 import org.quillhouse.trials.faults.history.StoryHistory.FieldsRead;
 
 /// Checks that one order of a field's values explains all that was seen of it. The headline and the
-/// note are merged and not replaced, and go to [SharedFieldCheck].
+/// note are merged and not replaced, and go to [HeadlineAndNoteCheck].
 ///
 /// The load never gives a field the same value twice. A value comes after the one that its author
 /// saw; and what a read gives comes after every value that was saved, or read, before it. Such an
@@ -37,7 +37,7 @@ final class FieldCheck {
     story.fieldsRead.forEach(read -> names.addAll(read.fields().propertyNames()));
     for (String name : names) {
       if (Section.ofField(name).isPresent()) {
-        new SharedFieldCheck(story, name, findings).run();
+        new HeadlineAndNoteCheck(story, name, findings).run();
       } else {
         check(name);
       }

@@ -2,5 +2,5 @@
 ///
 /// Start at [Checker]. It knows nothing of the CRDT, and can follow every character because the
 /// load never types the same code point twice into one story. `CheckerTest` and
-/// `BackgroundJobsCheckerTest` give it hand-written records that break promises.
+/// `NonTypingWorkloadCheckerTest` give it hand-written records that break promises.
 package org.quillhouse.trials.faults.check;

@@ -28,7 +28,7 @@ import org.quillhouse.trials.faults.workload.Journalist.Assignment;
 import org.quillhouse.trials.faults.workload.Journalist.Job;
 
 /// The load: every journalist and their laptops, in groups that share a process, the robots that
-/// read stories over HTTP, and the [BackgroundJobs]. One thread directs it.
+/// read stories over HTTP, and the [NonTypingWorkload]. One thread directs it.
 public final class Workload implements AutoCloseable {
   private static final int BURST_CHARACTERS = 20;
   private static final int READY_TIMEOUT_SECONDS = 180;
@@ -51,7 +51,7 @@ public final class Workload implements AutoCloseable {
   private final ReentrantReadWriteLock turns = new ReentrantReadWriteLock(true);
   private final Journalist.Shared shared;
   private final HttpReaders httpReaders;
-  private final BackgroundJobs backgroundJobs;
+  private final NonTypingWorkload backgroundJobs;
   private final Volumes volumes;
 
   public Workload(
@@ -72,7 +72,7 @@ public final class Workload implements AutoCloseable {
     shared = new Journalist.Shared(stories, recorder, turns.readLock(), shape.pace);
     assignments = drawAssignments();
     httpReaders = new HttpReaders(cluster, shared, shape.readsPerSecond(), random.split());
-    backgroundJobs = new BackgroundJobs(cluster, shared, httpReaders, new Random(shape.seed()));
+    backgroundJobs = new NonTypingWorkload(cluster, shared, httpReaders, new Random(shape.seed()));
   }
 
   public ClusterDirectory cluster() {

@@ -17,7 +17,7 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Side;
 
 /// Reporters come back to a story in which whatever is taken in is saved at once.
-class BacklogThrottleTest implements Clock {
+class OfflineEditThrottleTest implements Clock {
   private record Task(long atMillis, Runnable work) {}
 
   private final PriorityQueue<Task> tasks =
@@ -83,13 +83,14 @@ class BacklogThrottleTest implements Clock {
   }
 
   private List<Edit> comeBack(String user, int count) {
-    var backlogThrottle = new BacklogThrottle(this, random, typingActivity, budget, this::save);
+    var offlineEditThrottle =
+        new OfflineEditThrottle(this, random, typingActivity, budget, this::save);
     var author = new Author(user, 1);
     List<Edit> edits =
         IntStream.range(0, count)
             .<Edit>mapToObj(number -> new Edit.Insert(author, number, null, null, Side.RIGHT, "a"))
             .toList();
-    edits.stream().gather(Gatherers.windowFixed(400)).forEach(backlogThrottle::offer);
+    edits.stream().gather(Gatherers.windowFixed(400)).forEach(offlineEditThrottle::offer);
     return edits;
   }
 

@@ -16,7 +16,7 @@ import org.quillhouse.sync.protocol.Reply.Report;
 /// A report sets a condition for each author, and [#check] runs after every message. So it
 /// remembers one condition that failed, and checks them all again only once that one holds.
 /// Otherwise a node that fell behind many typists would get slower, and never catch up.
-public final class PendingReports {
+public final class CatchUpTargets {
   private static final int MAX_OPEN = 4;
 
   private final class Open {
@@ -41,7 +41,7 @@ public final class PendingReports {
 
   /// @param conditions what must all hold at one moment, for this node to have caught up with a
   ///   report
-  public PendingReports(Function<Report, Stream<BooleanSupplier>> conditions) {
+  public CatchUpTargets(Function<Report, Stream<BooleanSupplier>> conditions) {
     this.conditions = conditions;
   }
 

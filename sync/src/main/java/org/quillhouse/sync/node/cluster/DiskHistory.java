@@ -16,7 +16,7 @@ import org.quillhouse.sync.protocol.ValueCodecs;
 ///
 /// The last incarnation alone would not do. A rolled-back disk that started, and died before it
 /// heard from anybody, would look newer than all that its peers remember.
-public final class Incarnations {
+public final class DiskHistory {
   private static final int MAX_INCARNATIONS = 1_000;
   private static final long NUMBERS_PER_MILLI = 1_000_000;
 
@@ -25,7 +25,7 @@ public final class Incarnations {
 
   private final GroupCommit commit;
 
-  Incarnations(GroupCommit commit) {
+  DiskHistory(GroupCommit commit) {
     this.commit = commit;
   }
 

@@ -21,7 +21,7 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// Edits that wait here have not been admitted, and are discarded with the subscription. Their
 /// sender still has them (R7).
-public final class BacklogThrottle {
+public final class OfflineEditThrottle {
   /// An offer of fewer edits is not the start of a backlog.
   public static final int LEAST_EDITS = 200;
 
@@ -56,7 +56,7 @@ public final class BacklogThrottle {
   /// Jitter, drawn for each wait, so that laptops that reconnect together do not stay in step.
   private double jitter;
 
-  public BacklogThrottle(
+  public OfflineEditThrottle(
       Clock clock,
       RandomGenerator random,
       TypingActivity typingActivity,

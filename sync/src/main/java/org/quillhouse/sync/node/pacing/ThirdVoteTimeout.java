@@ -6,7 +6,7 @@ package org.quillhouse.sync.node.pacing;
 /// write. So the wait is a multiple of the time that two votes usually take, which grows with the
 /// load, and the multiple rises while more than one wait in ten ends in asking. The time of a whole
 /// save would not do as the measure: it includes this wait, and the two would drive each other up.
-public final class HedgeDelay {
+public final class ThirdVoteTimeout {
   /// The clock counts whole milliseconds, so a wait of one might be no wait at all.
   private static final int LEAST_MILLIS = 2;
 

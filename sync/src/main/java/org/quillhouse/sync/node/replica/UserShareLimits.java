@@ -17,7 +17,7 @@ import org.quillhouse.text.history.History;
 ///
 /// It judges what a laptop or a guest offers, before that is applied. What another home has taken,
 /// and what is saved, is never judged. So replicas that count a little differently still converge.
-public final class StorySpaceLimits {
+public final class UserShareLimits {
   /// Why some edits may not be taken.
   ///
   /// @param retryable whether they may fit once this user's unsaved edits are saved
@@ -37,7 +37,7 @@ public final class StorySpaceLimits {
   private final long maxDisputes;
   private final Set<String> editors = new LinkedHashSet<>();
 
-  public StorySpaceLimits(StoryReplica replica, Quotas quotas) {
+  public UserShareLimits(StoryReplica replica, Quotas quotas) {
     this.replica = replica;
     maxBytes = quotas.valueOf(Limit.BYTES_PER_STORY);
     maxAuthors = quotas.valueOf(Limit.AUTHORS_PER_STORY);
@@ -62,8 +62,8 @@ public final class StorySpaceLimits {
     if (last.end() <= known || last instanceof Edit.SignOff) {
       return null;
     }
-    StoryUsage.Account own = replica.usage().of(last.author().user());
-    StoryUsage.Account all = replica.usage().total();
+    StoryUsageByUser.Account own = replica.usage().of(last.author().user());
+    StoryUsageByUser.Account all = replica.usage().total();
     // Each dispute holds up the story's readers for a moment, and its quarantine is kept for good.
     if (own.quarantinedAuthors() >= maxDisputes) {
       return new Excess(Limit.DISPUTES_PER_STORY, false);

@@ -18,7 +18,7 @@ import org.quillhouse.text.history.Version;
 ///
 /// A version's name, such as `12-a3f9`, is its place in the list and a hash of the steps up to it.
 /// Homes can differ in that order, so a name that would mean other steps is not found.
-final class UserVersions {
+final class UserCutPoints {
   private static final int SAMPLE_CHARACTERS = 60;
 
   /// What the user did between the version before and this one.
@@ -55,7 +55,7 @@ final class UserVersions {
 
   private final List<Burst> bursts = new ArrayList<>();
 
-  UserVersions(History history, String user) {
+  UserCutPoints(History history, String user) {
     for (Edit edit :
         history.lackingOf(
             history.authorsOf(user).stream().collect(Collectors.toMap(author -> author, _ -> 0)),

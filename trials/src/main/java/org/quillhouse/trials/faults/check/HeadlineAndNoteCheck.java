@@ -19,7 +19,7 @@ import org.quillhouse.trials.faults.history.StoryHistory.FieldsRead;
 /// the values that the laptop had, and no others. So the text must be a row of whole values: all
 /// those that were saved and that nobody had seen and replaced, in the same order in every read.
 /// The cost is reads times changes and reads.
-final class SharedFieldCheck {
+final class HeadlineAndNoteCheck {
   private static final Pattern VALUE = Pattern.compile("[^;]*;|[^;]+");
 
   private record Read(long askedMicros, long answeredMicros, List<String> values) {}
@@ -34,7 +34,7 @@ final class SharedFieldCheck {
 
   private final Map<String, Long> replacementSavedMicros = new HashMap<>();
 
-  SharedFieldCheck(StoryHistory story, String name, Findings findings) {
+  HeadlineAndNoteCheck(StoryHistory story, String name, Findings findings) {
     this.story = story;
     this.name = name;
     this.findings = findings;

@@ -1,8 +1,8 @@
 package org.quillhouse.text.edit;
 
 /// The two failures that are thrown: a caller's bad argument, and a broken invariant.
-public final class Checks {
-  private Checks() {}
+public final class Preconditions {
+  private Preconditions() {}
 
   public static void checkArgument(boolean holds, String complaint) {
     if (!holds) {

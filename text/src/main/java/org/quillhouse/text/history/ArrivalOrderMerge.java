@@ -5,7 +5,7 @@ import java.util.Arrays;
 /// Visits the later spans of some authors in the order of their arrival, which is an order in which
 /// they apply. It merges the logs with a heap, at O(log authors) a span, and can be used again once
 /// it is done.
-public final class SpanWalk {
+public final class ArrivalOrderMerge {
   private final AuthorLogs logs;
 
   /// For each author in the walk: the log's index, its next span, and the step to start from.
@@ -18,7 +18,7 @@ public final class SpanWalk {
 
   private int size;
 
-  public SpanWalk(AuthorLogs logs) {
+  public ArrivalOrderMerge(AuthorLogs logs) {
     this.logs = logs;
   }
 

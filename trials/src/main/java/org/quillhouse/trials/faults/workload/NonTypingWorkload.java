@@ -16,7 +16,7 @@ import org.quillhouse.trials.faults.rig.StoryPool;
 ///
 /// Their requests start only while the load runs. A quiet period does not wait for the answers,
 /// since that would move the start of its five seconds.
-final class BackgroundJobs {
+final class NonTypingWorkload {
   private static final int FEED_CLIENTS = 2;
 
   private final Journalist.Shared shared;
@@ -29,7 +29,7 @@ final class BackgroundJobs {
 
   private volatile boolean stopped;
 
-  BackgroundJobs(
+  NonTypingWorkload(
       ClusterDirectory cluster, Journalist.Shared shared, HttpReaders httpReaders, Random random) {
     this.shared = shared;
     this.random = random;

@@ -9,7 +9,7 @@ import org.quillhouse.text.history.History;
 /// How much of one story each user has written, in bytes and in authors. It follows from the edits
 /// in a [StoryReplica], so it needs no place on disk, and replicas with the same edits roughly
 /// agree on it. Counting is O(1).
-public final class StoryUsage {
+public final class StoryUsageByUser {
   /// The sums for one author, one user or the whole story.
   public static final class Account {
     private long savedBytes;
@@ -73,7 +73,7 @@ public final class StoryUsage {
   private final Map<String, Account> users = new HashMap<>();
   private final Account total = new Account();
 
-  StoryUsage(History saved) {
+  StoryUsageByUser(History saved) {
     this.saved = saved;
   }
 

@@ -6,10 +6,10 @@ import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 
-class HedgeDelayTest {
+class ThirdVoteTimeoutTest {
   private static final int SAVES = 20_000;
 
-  private final HedgeDelay delay = new HedgeDelay();
+  private final ThirdVoteTimeout delay = new ThirdVoteTimeout();
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowMillis;
 

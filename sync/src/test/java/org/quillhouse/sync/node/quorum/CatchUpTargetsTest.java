@@ -10,14 +10,14 @@ import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.Reply.Report;
 import org.quillhouse.text.history.Version;
 
-class PendingReportsTest {
+class CatchUpTargetsTest {
   private static final int AUTHORS = 1_500;
 
   private final BitSet caughtUp = new BitSet();
   private int lookUps;
-  private final PendingReports pendingReports =
-      new PendingReports(_ ->
-          PendingReports.each(
+  private final CatchUpTargets pendingReports =
+      new CatchUpTargets(_ ->
+          CatchUpTargets.each(
               IntStream.range(0, AUTHORS).boxed().toList(),
               author -> {
                 lookUps++;

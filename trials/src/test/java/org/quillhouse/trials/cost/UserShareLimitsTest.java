@@ -19,7 +19,7 @@ import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Side;
 
 /// R17: no user can fill a story or a node with valid edits, and honest use meets no limit.
-class StorySpaceLimitsTest {
+class UserShareLimitsTest {
   private static final String STORY = "verdict";
   private static final int MILLION = 1_000_000;
   private static final Author MALLORY = new Author("mallory", 1);

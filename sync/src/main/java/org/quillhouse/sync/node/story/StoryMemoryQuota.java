@@ -15,7 +15,7 @@ import org.quillhouse.sync.quota.Quota;
 /// count against them too, although this node is not told whose they are. A story's size is known
 /// only once it has loaded, and may grow. So sizes are taken anew each second, and a user who then
 /// has far too much loses subscriptions.
-public final class OpenStoryQuota {
+public final class StoryMemoryQuota {
   /// A user with less than this part of the whole is not the one who has filled it.
   private static final int MODEST_PART = 16;
 
@@ -28,7 +28,7 @@ public final class OpenStoryQuota {
   private final ToLongFunction<String> bytesOfStory;
   private final Map<String, Map<String, Holding>> byUser = new LinkedHashMap<>();
 
-  public OpenStoryQuota(Quota quota, ToLongFunction<String> bytesOfStory) {
+  public StoryMemoryQuota(Quota quota, ToLongFunction<String> bytesOfStory) {
     this.quota = quota;
     this.bytesOfStory = bytesOfStory;
   }

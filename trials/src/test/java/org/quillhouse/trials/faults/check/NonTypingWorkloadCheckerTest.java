@@ -18,7 +18,7 @@ import org.quillhouse.trials.faults.history.Sha256;
 
 /// Tests the checks of fields, sign-offs, the feed, `put` and revocation. Each pairs a record that
 /// breaks a promise with one that keeps it.
-class BackgroundJobsCheckerTest {
+class NonTypingWorkloadCheckerTest {
   private static final String WORDS = "'words':{'version':'v','sha256':'" + Sha256.of("abc") + "'}";
   private static final String REQUEST = "{'kind':'release','reason':'take 1'," + WORDS + "}";
   private static final String ITEM = item("1", "{}");

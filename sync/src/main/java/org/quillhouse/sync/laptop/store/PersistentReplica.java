@@ -26,7 +26,7 @@ import org.quillhouse.text.history.Version;
 ///
 /// Whatever changes either is recorded here. Loading and compacting cost as much as the story is
 /// long, so both go in slices of a few milliseconds, between which the thread serves others.
-public final class StoredStory {
+public final class PersistentReplica {
   /// How long others' edits may wait to be written. They can be fetched again.
   private static final long LAZY_MILLIS = 5_000;
 
@@ -70,7 +70,7 @@ public final class StoredStory {
   private boolean closed;
 
   /// @param maxLooseBytes the file is not compacted before it holds this much that would shrink
-  public StoredStory(
+  public PersistentReplica(
       String story,
       Clock clock,
       RandomGenerator random,
@@ -362,7 +362,7 @@ public final class StoredStory {
     long weight = 0;
     for (Edit edit : edits) {
       // As when it came: a node's batch counts up to the first edit that does not apply.
-      if (!assembler.add(edit).stream().map(replica::apply).allMatch(StoredStory::fits)) {
+      if (!assembler.add(edit).stream().map(replica::apply).allMatch(PersistentReplica::fits)) {
         break;
       }
       weight += edit.weight();
