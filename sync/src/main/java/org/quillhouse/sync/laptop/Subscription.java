@@ -292,6 +292,10 @@ final class Subscription implements NodeConnection.Stream {
       }
       case Reply.Elsewhere _ -> {
         elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
+        if (refusals > 0) {
+          // The node is not merely slow, so being busy is no reason to stay with it.
+          connection.forgetBusy();
+        }
         connection.failover().reviewBy(clock.nowMillis());
       }
       case Reply.SignedOff _ -> {}

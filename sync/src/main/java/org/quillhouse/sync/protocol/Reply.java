@@ -74,8 +74,8 @@ public sealed interface Reply {
   /// The node has closed the subscription, and the asker should open another.
   record Reopen(int subscriptionId) implements OnSubscription {}
 
-  /// The node cannot reach two homes of the story. The subscription stays, but another node may do
-  /// better.
+  /// The node cannot reach two homes of the story, or is a home that is still copying it. The
+  /// subscription stays, but another node may do better.
   record Elsewhere(int subscriptionId) implements OnSubscription {}
 
   /// The story's sign-offs have changed. It is only a hint: HTTP says what they are.

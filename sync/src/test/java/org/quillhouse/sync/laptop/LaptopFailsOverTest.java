@@ -39,6 +39,29 @@ class LaptopFailsOverTest {
   }
 
   @Test
+  void aBusyNodeThatRefusesAnEditAndPointsElsewhereIsLeftAtOnce() {
+    first.say(new Reply.Busy(1_000));
+    for (int seconds = 0; seconds < 4; seconds++) {
+      hearHeartbeats(2, fixture::pass);
+      answerThePing();
+    }
+    story.insert(0, "Hello");
+    fixture.pass(1);
+
+    first.say(new Reply.Refused(1, true, "this home is still copying the story"));
+    first.say(new Reply.Elsewhere(1));
+    fixture.pass(5);
+    Call second = fixture.calls.getLast();
+    second.welcome();
+    fixture.pass(1);
+    second.answerPing();
+    fixture.pass(5);
+
+    assertThat(second).isNotSameAs(first);
+    assertThat(fixture.events).contains("link " + second.node);
+  }
+
+  @Test
   void anOverdueAcknowledgementGetsItAStandbyAtOnce() {
     story.insert(0, "Hello");
     fixture.pass(39);

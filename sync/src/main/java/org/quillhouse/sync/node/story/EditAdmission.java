@@ -93,6 +93,10 @@ final class EditAdmission {
       subscriber.refuse(true, "too many edits are waiting to be saved");
     } else if (!subscriber.isFromStorer() && story.isCopying()) {
       subscriber.refuse(true, "this home is still copying the story");
+      if (subscriber.isLaptop()) {
+        // The other two homes can save it, so any other node will do better.
+        subscriber.send(new Reply.Elsewhere(subscriber.id()));
+      }
     } else if (lacksMemoryFor(subscriber, edits)) {
       subscriber.refuse(true, "this node is short of memory");
     } else {
