@@ -68,8 +68,30 @@ pause's saves. One pair of runs in nine was over the 15% allowed for CPU; the me
 A kill is the worst, although it is noticed at
 once. We did not find where that time goes; two-core survivors taking 500 opens is our guess.
 
-**Not measured.** Behind the balancer, the benchmark never finished starting its laptops, with
-either design. Comparing passes the fault run's `balancer-cut`, which allows 5 s.
+**The merged code** (1d910147) ran twice more, and was worse than the drafts in several faults: see
+[docs/performance.md](../docs/performance.md). A rack's kill cost the hot story 474 and 554 ms, and
+its power loss 101 and 1,481.
+
+### Behind the balancer: missed, and worse than before
+
+The same load went through one HAProxy with TLS on both sides, on a VM of 4 cores. Times are the
+worst wait to be seen in any story, in ms. The runs are in
+[trials/results/balancer](../trials/results/balancer).
+
+| Design | Calm, before the rack's pause | Above calm, in the pause |
+| --- | --: | --: |
+| Ask sooner | 120 | 4,263 |
+| Ask sooner | 154 | 17,622 |
+| Compare | 5,657 | 0 |
+| Compare | 8,462 | 0 |
+| Compare, not racing dials while a node is only slow | 1,468 | 3,422 |
+
+Both miss the target of 1 s, and **with a standby the waits are seconds long with no fault**; the
+zeros say only that the pause was no worse. Two more runs gave no figures, since the benchmark fell
+behind its timetable. In the one run in which we looked, the balancer's machine was over 90% busy,
+and its health checks timed out. So a standby's connections and counts probably fill a balancer that
+asking sooner nearly filled. We guessed a storm of dials, but neither the last row's change nor
+dialling the standby four times later helped, and we kept neither. A larger balancer is not tried.
 
 ### `train`
 
