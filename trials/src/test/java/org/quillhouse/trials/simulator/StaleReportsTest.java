@@ -110,6 +110,10 @@ class StaleReportsTest {
   void aReadDoesNotCountAHomeThatIsInSyncUnderAnotherPlacement() {
     SimServer e = scene.spareBeside(a);
     scene.partition(List.of(a, d));
+    // Having met all three old homes, `d` would give way to the rival, and the scene show nothing.
+    d.crash(true);
+    d.start();
+    scene.pass(500);
     nodeOf(e).learn(first.replace(a.name(), e.name()));
     nodeOf(scene.spareBeside(b)).learn(first.replace(a.name(), e.name()));
     nodeOf(d).learn(first.replace(c.name(), d.name()));
