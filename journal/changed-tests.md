@@ -84,3 +84,12 @@ Reading the standby's code for this found three more faults, each now with a tes
   a standby.
 - A user's wait behind their own other connection counted as the node's queueing delay, which sets
   everybody's [gap](saturation.md).
+
+## Not yet read by a second person
+
+- `StaleReportsTest`: the newcomer of two rival placements began to give way, so the scene no longer
+  caught its planted bug. It now restarts first, and the bug is caught again.
+- `GreedyUserTest`: the other user's request once got no answer during the stream of proofs. It
+  shared a pool of connections with the attacker, which we think is why, and now has its own. We did
+  not reproduce the failure.
+- `sign-off.test.ts` now waits for the answers that it is reading before the page closes.

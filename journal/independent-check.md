@@ -11,6 +11,19 @@ It predates [pledges](forged-ids.md) and the work on abuse. 34 of the 36 kinds o
 verdict at full size, and the slowest copy matched 3.3 s after the typing stopped. `keeper-cut-off`
 and `none` were **not run**.
 
+## Since then: a miss, and its fix
+
+A third driver, again by somebody who wrote none of the product, ran 13 rounds with TLS on 6 nodes,
+4,096 shards and 300 laptops. They shared 8 cores of a machine whose load was 34 to 48.
+
+At 2f1acc3e **the five seconds were missed** after a folder was restored: 20 stories matched in 6.2
+to 7.3 s. Laptops stayed with the restored home, which refused their edits while it was copying and
+also said that it was busy. Such a home now sends them elsewhere. At 77107469, with the same seed,
+that round matched in 2.1 s, the slowest in 2.6 s, and all 42 checks held over 418,183 edits.
+
+That is one run of each, so it does not prove that the fix was the cause. The driver does not check
+power loss, embargoes, browsers, clones with their memory, or promises 20 to 27.
+
 ## The fault run at full size
 
 30 nodes and 4,200 laptops on one virtual machine of 32 cores, of which they kept 21 to 23 busy:

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -116,15 +118,23 @@ final class GreedyUserTest {
   }
 
   @Test
-  void aStreamOfLongProofsLeavesPlacesForOthers() throws InterruptedException {
+  void aStreamOfLongProofsLeavesPlacesForOthers() throws IOException, InterruptedException {
     users.startLaptop("eve", target, "flash");
     users.appendAndSave("eve", "flash", "Rates rise.");
     users.laptops.call("eve", "stop");
 
     assertThat(attack(Attack.LONG_PROOFS, target).refusals()).isNotEmpty();
 
-    for (int i = 0; i < 10; i++) {
-      assertThat(cluster.get(target, "/api/stories/flash/proof").join().status()).isEqualTo(200);
+    // A client of its own, or the other user's requests would go over the attacker's connections.
+    try (var other = HttpClient.newBuilder().sslContext(cluster.http().sslContext()).build()) {
+      var request =
+          cluster
+              .request(target, "/api/stories/flash/proof")
+              .header("Authorization", "Bearer " + cluster.adminToken())
+              .build();
+      for (int i = 0; i < 10; i++) {
+        assertThat(other.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+      }
     }
   }
 
