@@ -8,7 +8,7 @@ import { probingFirst } from "./connection/ready-probe";
 import type { LaptopContext } from "./laptop-context";
 import { Listeners } from "./listeners";
 import { LocalStory, type LocalStoryOwner } from "./local-story";
-import { Protocol } from "./protocol/protocol";
+import { EDITOR_TOO_OLD, Protocol } from "./protocol/protocol";
 import type { Member, Role } from "./protocol/reply";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
 import { describeFailure } from "./store/persistent-replica";
@@ -130,6 +130,11 @@ export class Laptop {
   /** Why the last node to answer would not take this user just now. The laptop keeps trying. */
   get deferral(): string | undefined {
     return this.#deferral;
+  }
+
+  /** Whether that was because the node is too new for this build. */
+  get isOutdated(): boolean {
+    return this.#deferral === EDITOR_TOO_OLD;
   }
 
   /** Whether stopping would lose edits, since neither storage nor a node has taken them. */

@@ -14,9 +14,20 @@ export function renew(laptop: Laptop, token: string): void {
   if (laptop.role !== role) location.reload();
 }
 
+/** A plain reload would get this build again, from the service worker's cache. */
+async function loadNewEditor(): Promise<void> {
+  const registration = await navigator.serviceWorker?.getRegistration();
+  await registration?.update().catch(console.warn);
+  const next = registration?.installing ?? registration?.waiting;
+  while (next && next.state !== "activated" && next.state !== "redundant") {
+    await new Promise((changed) => next.addEventListener("statechange", changed, { once: true }));
+  }
+  location.reload();
+}
+
 /**
- * Shows a notice when the browser's storage fails, the cluster defers this tab, or the sign-in
- * ends. `rescue` has the actions by which the user can get unsaved work out.
+ * Shows a notice when the browser's storage fails, the cluster defers this tab or is too new for
+ * it, or the sign-in ends. `rescue` has the actions by which the user can get unsaved work out.
  */
 export function reportLaptopTrouble(
   laptop: Laptop,
@@ -24,7 +35,7 @@ export function reportLaptopTrouble(
   rescue: Notice["actions"],
 ): void {
   const report = () => {
-    const { storageFailure, rejection, deferral } = laptop;
+    const { storageFailure, rejection, deferral, isOutdated } = laptop;
     notices.set(
       "storage",
       storageFailure === undefined
@@ -37,8 +48,19 @@ export function reportLaptopTrouble(
           },
     );
     notices.set(
+      "outdated",
+      isOutdated
+        ? {
+            alarm: true,
+            title: "The desk has been upgraded, and this tab is too old for it.",
+            detail: "Your edits wait on this laptop, and are sent once you load the new editor.",
+            actions: { "Load the new editor": loadNewEditor, ...rescue },
+          }
+        : undefined,
+    );
+    notices.set(
       "deferral",
-      deferral === undefined || rejection !== undefined
+      deferral === undefined || isOutdated || rejection !== undefined
         ? undefined
         : {
             alarm: false,

@@ -27,6 +27,7 @@ test("an admin sees saves being timed, and a node go and come back", async () =>
   const verdict = expect.poll(() => page.getByRole("status").textContent());
 
   await verdict.toBe("All 1,024 shards have three copies.");
+  expect(await page.getByText(/^Build \d+\.\d+\.\d+ \(.+\)\.$/).count()).toBe(3);
   await page.getByText(/^[1-9][\d,]* edits? (since|in the last)/).waitFor();
 
   cluster.signal(cluster.node(2), "SIGSTOP");

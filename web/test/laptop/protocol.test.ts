@@ -14,7 +14,7 @@ test("requests are written byte for byte as Java writes them", () => {
     [first, 128],
   ]);
   const requests: Request[] = [
-    { kind: "hello", protocol: 1, token: "a.b.c" },
+    { kind: "hello", protocols: { oldest: 1, newest: 2 }, token: "a.b.c" },
     { kind: "ping", id: 300 },
     { kind: "open", subscriptionId: 1, story: "budget", version },
     { kind: "close", subscriptionId: 128 },
@@ -36,8 +36,9 @@ test("replies are read as Java means them", () => {
     { key: "fffffffffffffffe", revision: 3, user: "ben", presenceBytes: Uint8Array.of() },
   ];
   const replies: Reply[] = [
-    { kind: "welcome", node: "n1", user: "zoë", role: "editor", members },
+    { kind: "welcome", protocol: 1, node: "n1", user: "zoë", role: "editor", members },
     { kind: "rejected", retryable: false, reason: "expired" },
+    { kind: "incompatible", protocols: { oldest: 2, newest: 3 } },
     { kind: "pong", id: 0 },
     { kind: "homes", subscriptionId: 1, names: ["n1", "n2"] },
     { kind: "chunk", subscriptionId: 1, remainingWeight: 2 ** 33, page: true, batch },

@@ -31,6 +31,21 @@ test("what is typed offline survives a crash, and is still counted as unsaved", 
   expect([story.text(), story.unsaved, story.unstored]).toEqual([editor.shown, 27, 0]);
 });
 
+test("storage that a newer editor has upgraded is left alone, and the reason is given", async () => {
+  const machine = new Machine();
+  const opening = indexedDB.open(`quillhouse/${machine.storageName}`, 99);
+  await new Promise((resolve) => opening.addEventListener("success", resolve));
+  opening.result.close();
+
+  const tab = await machine.offlineTab();
+  const editor = await tab.open("budget");
+  editor.type("Taxes rise");
+
+  await until(() => expect(tab.laptop.storageFailure).toContain("a newer editor"));
+  expect([editor.story.text(), editor.story.unstored]).toEqual(["Taxes rise", 10]);
+  expect(await indexedDB.databases()).toContainEqual({ name: opening.result.name, version: 99 });
+});
+
 test("a story that is only looked at leaves nothing behind", async () => {
   const machine = new Machine();
   const tab = await machine.offlineTab();

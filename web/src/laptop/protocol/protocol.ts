@@ -1,6 +1,13 @@
+/** The versions of the protocol that a build speaks: both of these, and all between. */
+export interface FormatRange {
+  oldest: number;
+  newest: number;
+}
+
 /** The protocol's fixed numbers, which laptops and nodes must agree on. See `docs/protocol.md`. */
 export const Protocol = {
-  PROTOCOL: 1,
+  /** The versions that this editor speaks. `Formats.java` has the nodes'. */
+  VERSIONS: { oldest: 1, newest: 1 },
   SOCKET_PATH: "/sync",
   /** The most for one offer, so that no offer holds up other people's keys. */
   OFFER_WEIGHT: 16 << 10,
@@ -21,3 +28,7 @@ export const Protocol = {
   /** The slowest network that a transfer is given time for: 1 Mbit/s. */
   SLOWEST_BYTES_PER_MILLI: 125,
 } as const;
+
+/** The reasons for a deferral by a node that speaks none of this editor's versions. */
+export const EDITOR_TOO_OLD = "the desk has been upgraded, and this editor is too old for it";
+export const NODE_TOO_OLD = "this editor is newer than the desk's servers, and cannot talk to them";

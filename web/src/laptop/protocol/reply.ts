@@ -1,4 +1,5 @@
 import { type Author, ByteReader, MalformedError } from "../../text";
+import type { FormatRange } from "./protocol";
 
 export const ROLES = ["reader", "reporter", "editor", "admin"] as const;
 export type Role = (typeof ROLES)[number];
@@ -29,6 +30,7 @@ export interface Presence {
 /** What a node says to a laptop. `docs/protocol.md` gives the meaning of each. */
 export type Reply =
   | Welcome
+  | { kind: "incompatible"; protocols: FormatRange }
   | { kind: "members"; members: Member[] }
   | ({ kind: "rejected" } & Refusal)
   | { kind: "pong"; id: number }
@@ -37,6 +39,7 @@ export type Reply =
 
 export interface Welcome {
   kind: "welcome";
+  protocol: number;
   node: string;
   user: string;
   role: Role;
@@ -77,6 +80,11 @@ function readReply(kind: number, input: ByteReader): Reply {
   switch (kind) {
     case 1:
       return readWelcome(input);
+    case 31:
+      return {
+        kind: "incompatible",
+        protocols: { oldest: input.readInt(), newest: input.readInt() },
+      };
     case 2:
       return { kind: "rejected", ...readRefusal(input) };
     case 3:
@@ -141,11 +149,12 @@ function readSubscriptionReply(kind: number, input: ByteReader): SubscriptionRep
 }
 
 function readWelcome(input: ByteReader): Welcome {
+  const protocol = input.readInt();
   const node = input.readString();
   const user = input.readString();
   const role = ROLES[input.readInt()];
   if (!role) throw new MalformedError("a role is unknown");
-  return { kind: "welcome", node, user, role, members: readMembers(input) };
+  return { kind: "welcome", protocol, node, user, role, members: readMembers(input) };
 }
 
 function readMembers(input: ByteReader): Member[] {

@@ -1,8 +1,9 @@
 import { ByteWriter, type Version, writeVersion } from "../../text";
+import type { FormatRange } from "./protocol";
 
 /** What a laptop says to a node. `docs/protocol.md` gives the meaning of each. */
 export type Request =
-  | { kind: "hello"; protocol: number; token: string }
+  | { kind: "hello"; protocols: FormatRange; token: string }
   | { kind: "ping"; id: number }
   | { kind: "open"; subscriptionId: number; story: string; version: Version }
   | { kind: "watch"; subscriptionId: number; story: string }
@@ -19,7 +20,9 @@ export function encodeRequest(request: Request): Uint8Array<ArrayBuffer> {
 function written(request: Request): ByteWriter {
   switch (request.kind) {
     case "hello":
-      return begin(1, request.protocol).writeString(request.token);
+      return begin(1, request.protocols.oldest)
+        .writeVarint(request.protocols.newest)
+        .writeString(request.token);
     case "ping":
       return begin(2, request.id);
     case "open":

@@ -1,7 +1,9 @@
 import type { Member } from "../protocol/reply";
 import type { LogHeader, Revision, Storage } from "./storage";
 
+/** IndexedDB upgrades a database in an older format, and refuses to open one in a newer. */
 const FORMAT = 1;
+const NEWER_FORMAT = "a newer editor has changed the format of its storage, so reload this tab";
 /** A browser's storage can also fail by never answering. */
 const TIMEOUT_MILLIS = 5_000;
 const STORES = ["covers", "batches", "notes"];
@@ -135,7 +137,8 @@ export class IndexedDbStorage implements Storage {
         database.createObjectStore("batches");
         database.createObjectStore("notes");
       };
-      opening.onerror = () => reject(opening.error);
+      opening.onerror = () =>
+        reject(opening.error?.name === "VersionError" ? new Error(NEWER_FORMAT) : opening.error);
       opening.onsuccess = () => {
         opening.result.onversionchange = () => this.#disconnect();
         opening.result.onclose = () => this.#disconnect();

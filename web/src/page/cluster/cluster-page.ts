@@ -75,6 +75,9 @@ function judge({ nodes, shards, shortShards }: Status): [string, string] {
   const stuck = shortShards.filter(({ copies }) => copies < 2).length;
   const who = down > 0 ? `${count(down, "node")} out of reach. ` : "";
   if (stuck > 0) return ["bad", `${who}${count(stuck, "shard")} cannot save.`];
+  if (nodes.some(({ incompatibleWith }) => incompatibleWith.length > 0)) {
+    return ["bad", `${who}Some nodes have no protocol in common.`];
+  }
   if (down > 0 || shortShards.length > 0) {
     return [
       "caution",
@@ -115,6 +118,7 @@ function describe(status: Status, earlier: Status | undefined): Child[] {
             nodes.filter((node) => node.rack === rack.name),
             earlier,
           ),
+          builds(nodes.filter((node) => node.rack === rack.name)),
         ),
       ),
     ),
@@ -207,8 +211,24 @@ function nodeTable(nodes: NodeStatus[], earlier: Status | undefined): HTMLElemen
   );
 }
 
-function troubleOf({ up, ready, fitFor, homeOf, waitsAsCopy, cannotReach }: NodeStatus): string {
+/** The builds that these nodes run, and which runs which if they differ. */
+function builds(nodes: NodeStatus[]): HTMLElement {
+  const running = new Map<string, string[]>();
+  for (const { up, name, build } of nodes) {
+    if (up) running.set(build, [...(running.get(build) ?? []), name]);
+  }
+  const lines = [...running].map(
+    ([build, who]) => `Build ${build}${running.size > 1 ? ` on ${names(who)}` : ""}.`,
+  );
+  return element("p", { class: "remark" }, lines.join(" "));
+}
+
+function troubleOf(node: NodeStatus): string {
+  const { up, ready, fitFor, homeOf, waitsAsCopy, cannotReach, incompatibleWith } = node;
   if (!up) return "out of reach";
+  if (incompatibleWith.length > 0) {
+    return `speaks protocol ${node.protocols}, and so cannot talk to ${names(incompatibleWith)}`;
+  }
   if (!ready) return "cut off from the other racks";
   if (cannotReach.length > 0) return `cannot reach ${names(cannotReach)}`;
   if (waitsAsCopy > 0) return "copied folder: waits for both other homes";

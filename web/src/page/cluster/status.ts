@@ -10,6 +10,8 @@ export interface NodeStatus {
   name: string;
   rack: string;
   url: string;
+  build: string;
+  protocols: string;
   up: boolean;
   ready: boolean;
   homeOf: number;
@@ -17,6 +19,7 @@ export interface NodeStatus {
   waitsAsCopy: number;
   laptops: number;
   cannotReach: string[];
+  incompatibleWith: string[];
   saves: Bucket[];
 }
 

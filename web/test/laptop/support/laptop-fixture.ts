@@ -101,8 +101,8 @@ class Call {
 
   welcome(): void {
     this.isWelcomed = true;
-    const head = new ByteWriter().writeByte(1).writeString(this.node).writeString("ana");
-    this.#sayWithMembers(head.writeByte(1), ["a1", "b1", "c1"]);
+    const head = new ByteWriter().writeByte(1).writeVarint(1).writeString(this.node);
+    this.#sayWithMembers(head.writeString("ana").writeByte(1), ["a1", "b1", "c1"]);
   }
 
   members(...names: string[]): void {

@@ -9,6 +9,7 @@ import org.quillhouse.cli.laptops.LaptopsCommand;
 import org.quillhouse.cli.scripts.CatCommand;
 import org.quillhouse.cli.scripts.PutCommand;
 import org.quillhouse.cli.scripts.TailCommand;
+import org.quillhouse.node.config.Build;
 import org.quillhouse.node.config.SetupException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,16 +24,6 @@ import picocli.CommandLine.ScopeType;
     name = "quillhouse",
     description = "A replicated text editor for a breaking-news desk.",
     synopsisSubcommandLabel = "COMMAND",
-    footerHeading = "For working on Quillhouse:%n",
-    footer = {
-      "  build     Only builds.",
-      "  test      Sets up what the tests need, and runs them all.",
-      "  simulate  Runs whole clusters in one thread, with faults drawn from a seed.",
-      "  model     Explores every state of a small model of the replication rules.",
-      "  fuzz      Searches for valid edits that cost most time and memory per byte.",
-      "  faults    Breaks a real cluster under load, and checks every promise.",
-      "  bench     Runs a benchmark."
-    },
     subcommands = {
       UpCommand.class,
       InitCommand.class,
@@ -56,6 +47,24 @@ public final class Quillhouse {
   /// Begins the one line that says why a command failed.
   static final String PREFIX = "quillhouse: ";
 
+  /// What the launcher of a checkout adds, and a release lacks.
+  private static final String[] CHECKOUT_COMMANDS = {
+    "  build     Only builds.",
+    "  test      Sets up what the tests need, and runs them all.",
+    "  dist      Builds the release archive, and prints its path.",
+    "  simulate  Runs whole clusters in one thread, with faults drawn from a seed.",
+    "  model     Explores every state of a small model of the replication rules.",
+    "  fuzz      Searches for valid edits that cost most time and memory per byte.",
+    "  faults    Breaks a real cluster under load, and checks every promise.",
+    "  bench     Runs a benchmark."
+  };
+
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Shows the release and its commit.")
+  boolean version;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -70,7 +79,16 @@ public final class Quillhouse {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Quillhouse())
+    var command = new CommandLine(new Quillhouse());
+    command.getCommandSpec().version("quillhouse " + Build.CURRENT);
+    if (System.getProperty("quillhouse.root") != null) {
+      command
+          .getCommandSpec()
+          .usageMessage()
+          .footerHeading("For working on Quillhouse:%n")
+          .footer(CHECKOUT_COMMANDS);
+    }
+    return command
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((wrong, _) -> wrongUsage(wrong))

@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Shows the nodes, the racks, and shards short of a copy. Fails if any is short.")
+    description =
+        "Shows the nodes and their builds, the racks, and shards short of a copy. Fails if any is short, or if two nodes have no protocol in common.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin FolderOption dir;
 
@@ -43,7 +44,7 @@ final class StatusCommand implements Callable<Integer> {
     }
     ClusterStatus status = ClusterStatus.of(members.values(), views);
     System.out.print(json ? Json.MAPPER.writeValueAsString(status) + "\n" : status.table());
-    return status.hasEveryCopy() ? 0 : 1;
+    return status.isHealthy() ? 0 : 1;
   }
 
   private static void ask(

@@ -67,7 +67,8 @@ public final class LaptopPool implements AutoCloseable {
   /// Starts a laptop on `folder`, which is made if need be. It loads what the folder holds, and
   /// sends what is unsaved without being asked. It does not wait for a node.
   ///
-  /// The future fails with a [LaptopException] if the folder is in use or is another user's.
+  /// The future fails with a [LaptopException] if the folder is in use, is another user's, or is in
+  /// a format that this build does not read.
   public CompletableFuture<Laptop> start(
       Path folder, LaptopOptions options, LaptopListener listener) {
     var started = new CompletableFuture<Laptop>();

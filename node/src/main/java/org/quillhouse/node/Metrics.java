@@ -27,12 +27,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.DoubleStream;
 import org.quillhouse.node.api.NodeStatus;
+import org.quillhouse.node.config.Build;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.DropCounters;
 import org.quillhouse.node.net.DropReason;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 
@@ -67,6 +69,11 @@ final class Metrics {
     new UptimeMetrics().bindTo(registry);
     Gauge.builder("process.resident.memory", Metrics::residentBytes)
         .baseUnit("bytes")
+        .register(registry);
+    Gauge.builder(PREFIX + "build_info", () -> 1)
+        .description("Always 1. Its labels name the build")
+        .tags("release", Build.CURRENT.release(), "commit", Build.CURRENT.commit())
+        .tag("protocols", Formats.PROTOCOL.toString())
         .register(registry);
   }
 

@@ -30,7 +30,10 @@ final class AotTraining implements Callable<Integer> {
   private static final List<String> STORIES =
       IntStream.range(0, 20).mapToObj(i -> "story-" + i).toList();
 
-  @Parameters(paramLabel = "CACHE")
+  @Parameters(index = "0", paramLabel = "LAUNCHER", description = "Of the nodes that will use it.")
+  private Path launcher;
+
+  @Parameters(index = "1", paramLabel = "CACHE")
   private Path cache;
 
   @Override
@@ -45,6 +48,7 @@ final class AotTraining implements Callable<Integer> {
     var options =
         LocalCluster.of(4)
             .tls()
+            .launcher(_ -> launcher)
             .jvmOptions(Launcher.QUICK_START)
             .wrapper(node -> node.name().equals("n1") ? recordingWrapper : List.of());
     try (var cluster = options.init()) {

@@ -1,7 +1,5 @@
 package org.quillhouse.cli.backup;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -11,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
@@ -19,12 +16,14 @@ import java.util.zip.GZIPOutputStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.sync.Formats;
 
 /// A backup, written and read as a stream. Inside gzip, whose checksum covers it all, are a line
 /// with the format, the archived stories, each [BackupEntry] after a byte 1, and a byte 0. It has
 /// its name only once it is complete and fsynced. Any thread may add to it.
 final class BackupFile implements AutoCloseable {
-  private static final byte[] FORMAT = "quillhouse backup 2\n".getBytes(US_ASCII);
+  private static final String HEADING = "quillhouse backup ";
+  private static final int MAX_HEADING_BYTES = 32;
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final Path path;
@@ -41,7 +40,7 @@ final class BackupFile implements AutoCloseable {
     file = new FileOutputStream(draft.toFile());
     zip = new GZIPOutputStream(file, BUFFER_BYTES);
     out = new DataOutputStream(new BufferedOutputStream(zip, BUFFER_BYTES));
-    out.write(FORMAT);
+    out.writeBytes(HEADING + Formats.BACKUP.newest() + "\n");
     out.writeInt(archived.size());
     for (Succession succession : archived) {
       out.writeUTF(succession.story());
@@ -57,9 +56,7 @@ final class BackupFile implements AutoCloseable {
     try (InputStream file = Files.newInputStream(path);
         var in =
             new DataInputStream(new BufferedInputStream(new GZIPInputStream(file, BUFFER_BYTES)))) {
-      if (!Arrays.equals(in.readNBytes(FORMAT.length), FORMAT)) {
-        throw new IOException("it is not a backup in a format that this version knows");
-      }
+      readHeading(in);
       for (int left = in.readInt(); left > 0; left--) {
         archived.accept(new Succession(in.readUTF(), in.readUTF(), in.readUTF(), in.readLong()));
       }
@@ -71,6 +68,20 @@ final class BackupFile implements AutoCloseable {
         throw new IOException("it goes on after its end");
       }
       return stories;
+    }
+  }
+
+  private static void readHeading(DataInputStream in) throws IOException {
+    var line = new StringBuilder();
+    for (int next; line.length() < MAX_HEADING_BYTES && (next = in.read()) != '\n'; ) {
+      line.append((char) next);
+    }
+    if (!line.toString().matches(HEADING + "[0-9]{1,9}")) {
+      throw new IOException("it is not a backup");
+    }
+    int format = Integer.parseInt(line.substring(HEADING.length()));
+    if (!Formats.BACKUP.contains(format)) {
+      throw new IOException(Formats.BACKUP.whyUnreadable("it", format));
     }
   }
 

@@ -16,10 +16,15 @@ import org.quillhouse.sync.Placement;
 /// node knows. Only homes that all reach each other are counted, since no others can form a quorum.
 public record ClusterStatus(
     List<NodeLine> nodes, List<RackLine> racks, int shards, List<ShortShard> shortShards) {
+  /// One node. `build` and `protocols` are empty if it is down.
+  ///
+  /// @param incompatibleWith the running nodes with which it has no protocol in common
   public record NodeLine(
       String name,
       String rack,
       String url,
+      String build,
+      String protocols,
       boolean up,
       boolean ready,
       long homeOf,
@@ -28,6 +33,7 @@ public record ClusterStatus(
       long laptops,
       long storiesLoaded,
       List<String> cannotReach,
+      List<String> incompatibleWith,
       List<NodeStatus.Bucket> saves) {}
 
   public record RackLine(String name, long up, long nodes) {}
@@ -53,18 +59,23 @@ public record ClusterStatus(
     return new ClusterStatus(nodes, racksOf(nodes), newest.size(), shortShards);
   }
 
-  /// Whether every shard has three copies, so that a rack may be taken down.
-  public boolean hasEveryCopy() {
-    return shards > 0 && shortShards.isEmpty();
+  /// Whether every shard has three copies and all nodes can talk, so that a rack may be taken down.
+  public boolean isHealthy() {
+    return shards > 0 && shortShards.isEmpty() && !isSplitByProtocol();
   }
 
   public String table() {
     int name = widest(nodes.stream().map(NodeLine::name).toList(), "NODE");
     int rack = widest(nodes.stream().map(NodeLine::rack).toList(), "RACK");
     int url = widest(nodes.stream().map(NodeLine::url).toList(), "URL");
-    String format = "%-" + name + "s  %-" + rack + "s  %-" + url + "s  %-7s  %7s  %7s  %7s  %s";
+    int build = widest(nodes.stream().map(NodeLine::build).toList(), "BUILD");
+    String format =
+        "%%-%ds  %%-%ds  %%-%ds  %%-7s  %%7s  %%7s  %%7s  %%-%ds  %%s"
+            .formatted(name, rack, url, build);
     var lines = new ArrayList<String>();
-    lines.add(format.formatted("NODE", "RACK", "URL", "STATE", "SHARDS", "LAPTOPS", "STORIES", ""));
+    lines.add(
+        format.formatted(
+            "NODE", "RACK", "URL", "STATE", "SHARDS", "LAPTOPS", "STORIES", "BUILD", ""));
     for (NodeLine node : nodes) {
       lines.add(
           format.formatted(
@@ -75,16 +86,30 @@ public record ClusterStatus(
               node.fitFor() + "/" + node.homeOf(),
               node.up() ? node.laptops() : "-",
               node.up() ? node.storiesLoaded() : "-",
+              node.up() ? node.build() : "-",
               remarksOn(node)));
     }
     lines.add("");
     racks.forEach(r -> lines.add("Rack %s: %d of %d nodes up.".formatted(r.name, r.up, r.nodes)));
     lines.addAll(shardLines());
+    if (isSplitByProtocol()) {
+      lines.add(
+          "Some nodes have NO PROTOCOL IN COMMON. Upgrade the older, or roll back the newer.");
+    }
     return lines.stream().map(String::stripTrailing).collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  private boolean isSplitByProtocol() {
+    return nodes.stream().anyMatch(node -> !node.incompatibleWith().isEmpty());
   }
 
   private static String remarksOn(NodeLine node) {
     var remarks = new ArrayList<String>();
+    if (!node.incompatibleWith().isEmpty()) {
+      remarks.add(
+          "speaks protocol %s, and so cannot talk to %s"
+              .formatted(node.protocols(), String.join(", ", node.incompatibleWith())));
+    }
     if (!node.cannotReach().isEmpty()) {
       remarks.add("cannot reach " + String.join(", ", node.cannotReach()));
     }
@@ -129,10 +154,13 @@ public record ClusterStatus(
     NodeStatus view = views.get(member.name());
     List<NodeStatus.Shard> own =
         shards.stream().filter(shard -> shard.homes().contains(member.name())).toList();
+    List<String> incompatible = view == null ? List.of() : incompatibleWith(view, views.values());
     return new NodeLine(
         member.name(),
         member.rack(),
         member.url(),
+        view == null ? "" : view.build(),
+        view == null ? "" : view.protocols().toString(),
         view != null,
         view != null && view.ready(),
         own.size(),
@@ -141,8 +169,21 @@ public record ClusterStatus(
         view == null ? 0 : view.laptops(),
         view == null ? 0 : view.storiesLoaded(),
         // Nodes that are down are left out, since their own rows say so.
-        view == null ? List.of() : view.unreachable().stream().filter(views::containsKey).toList(),
+        view == null
+            ? List.of()
+            : view.unreachable().stream()
+                .filter(other -> views.containsKey(other) && !incompatible.contains(other))
+                .toList(),
+        incompatible,
         view == null ? List.of() : view.saves());
+  }
+
+  private static List<String> incompatibleWith(NodeStatus view, Collection<NodeStatus> others) {
+    return others.stream()
+        .filter(other -> view.protocols().newestSharedWith(other.protocols()).isEmpty())
+        .map(NodeStatus::node)
+        .sorted()
+        .toList();
   }
 
   private static List<RackLine> racksOf(List<NodeLine> nodes) {

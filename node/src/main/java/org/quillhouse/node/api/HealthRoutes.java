@@ -69,7 +69,7 @@ public final class HealthRoutes {
     views.put(name, own);
     var answers =
         own.members().stream()
-            .filter(it -> !it.name().equals(name) && !own.unreachable().contains(it.name()))
+            .filter(it -> !it.name().equals(name) && own.knowsToBeRunning(it.name()))
             .map(it -> others.get(it, STATUS, NodeStatus.class))
             .toList();
     answers.forEach(answer -> answer.join().ifPresent(view -> views.put(view.node(), view)));

@@ -2,22 +2,30 @@ package org.quillhouse.node.api;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Build;
+import org.quillhouse.sync.FormatRange;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Meter;
 
 /// The cluster as one node sees it: the answer to `GET /api/status`.
 ///
+/// @param build its release and commit
 /// @param ready what `/ready` says
 /// @param unreachable the members that do not answer this node in time
+/// @param incompatible those of them that speak none of its `protocols`
 /// @param shards all of them in order, or none until the node has read its disk
 public record NodeStatus(
     String node,
+    String build,
+    FormatRange protocols,
     boolean ready,
     long laptops,
     long storiesLoaded,
     List<Member> members,
     List<String> unreachable,
+    List<String> incompatible,
     List<Shard> shards,
     List<Bucket> saves) {
 
@@ -40,6 +48,11 @@ public record NodeStatus(
   /// @param upToMillis null for the last
   public record Bucket(@Nullable Double upToMillis, long count) {}
 
+  /// Whether there is reason to think that `other` would answer over HTTP.
+  boolean knowsToBeRunning(String other) {
+    return !unreachable.contains(other) || incompatible.contains(other);
+  }
+
   boolean isInTouchWith(NodeStatus other) {
     return !unreachable.contains(other.node) && !other.unreachable.contains(node);
   }
@@ -49,6 +62,8 @@ public record NodeStatus(
     List<Member> members = List.copyOf(node.members());
     return new NodeStatus(
         name,
+        Build.CURRENT.toString(),
+        Formats.PROTOCOL,
         node.canServe(),
         node.meter(Meter.LAPTOPS),
         node.meter(Meter.STORIES_LOADED),
@@ -57,6 +72,7 @@ public record NodeStatus(
             .map(Member::name)
             .filter(other -> !other.equals(name) && !node.isReachable(other))
             .toList(),
+        members.stream().map(Member::name).filter(node::isIncompatible).toList(),
         node.shards().stream()
             .map(status ->
                 new Shard(

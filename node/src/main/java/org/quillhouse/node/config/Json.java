@@ -31,6 +31,14 @@ public final class Json {
     }
   }
 
+  /// Reads a node's answer. It may have more fields than `type`, if the node runs a newer release.
+  public static <T> T readAnswer(byte[] body, Class<T> type) {
+    return MAPPER
+        .readerFor(type)
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .readValue(body);
+  }
+
   public static String pretty(Object value) {
     return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
   }

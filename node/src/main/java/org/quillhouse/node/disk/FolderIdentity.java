@@ -9,6 +9,7 @@ import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Formats;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -16,11 +17,13 @@ import tools.jackson.databind.JsonNode;
 /// number of shards that its keys were made for.
 record FolderIdentity(int format, String cluster, String node, int shards) {
   private static final String FILE = "stamp.json";
-  private static final int FORMAT = 2;
 
   static FolderIdentity of(NodeConfig config) {
     return new FolderIdentity(
-        FORMAT, config.clusterId(), config.self().name(), config.shards().count());
+        Formats.DATA_FOLDER.newest(),
+        config.clusterId(),
+        config.self().name(),
+        config.shards().count());
   }
 
   /// Empty if it is missing or damaged. Throws if the folder is in a format that is not known here.
@@ -32,9 +35,9 @@ record FolderIdentity(int format, String cluster, String node, int shards) {
       return Optional.empty();
     }
     JsonNode format = json.path("format");
-    if (format.isInt() && format.intValue() != FORMAT) {
+    if (format.isInt() && !Formats.DATA_FOLDER.contains(format.intValue())) {
       throw new SetupException(
-          folder + " is in format " + format + ", and this Quillhouse reads format " + FORMAT);
+          Formats.DATA_FOLDER.whyUnreadable(folder.toString(), format.intValue()));
     }
     if (!format.isInt()
         || !json.path("cluster").isString()
@@ -44,7 +47,7 @@ record FolderIdentity(int format, String cluster, String node, int shards) {
     }
     return Optional.of(
         new FolderIdentity(
-            FORMAT,
+            format.intValue(),
             json.path("cluster").asString(),
             json.path("node").asString(),
             json.path("shards").intValue()));

@@ -73,7 +73,7 @@ public final class NodeClient {
         .thenApply(response ->
             Optional.of(response)
                 .filter(answer -> answer.statusCode() == 200)
-                .map(answer -> Json.MAPPER.readValue(answer.body(), type)))
+                .map(answer -> Json.readAnswer(answer.body(), type)))
         .exceptionally(_ -> Optional.empty());
   }
 

@@ -2,8 +2,6 @@ package org.quillhouse.sync.protocol;
 
 /// The protocol's fixed numbers, which laptops and nodes must agree on.
 public final class Protocol {
-  public static final int PROTOCOL = 1;
-
   /// Where a node takes a laptop's WebSocket.
   public static final String SOCKET_PATH = "/sync";
 

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.protocol;
 
 import java.util.List;
+import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.UserRole;
@@ -18,7 +19,14 @@ public sealed interface Reply {
   sealed interface ToNode extends Reply {}
 
   /// Answers a [Request.Hello] whose token is good.
-  record Welcome(String node, String user, UserRole role, List<Member> members) implements Reply {}
+  ///
+  /// @param protocol the version that both ends are to speak
+  record Welcome(int protocol, String node, String user, UserRole role, List<Member> members)
+      implements Reply {}
+
+  /// Answers a [Request.Hello] or a [Request.Greet] that offers none of this node's `protocols`,
+  /// and ends the connection. Every version of the protocol writes it in the same way.
+  record Incompatible(FormatRange protocols) implements Reply {}
 
   /// The members are no longer those that the laptop was last told.
   record Members(List<Member> members) implements Reply {}
@@ -98,8 +106,10 @@ public sealed interface Reply {
 
   /// Answers a [Request.Greet].
   ///
+  /// @param protocol the version that both ends are to speak
   /// @param remembered how far the asker's disk had got when this node last heard
-  record Greeted(long incarnation, DiskProgress remembered, List<Placement> placements)
+  record Greeted(
+      int protocol, long incarnation, DiskProgress remembered, List<Placement> placements)
       implements ToNode {}
 
   /// Answers a node's [Request.Ping], unless this node's disk is stuck.

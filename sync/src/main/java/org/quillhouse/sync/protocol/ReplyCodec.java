@@ -22,6 +22,7 @@ import org.quillhouse.sync.protocol.Reply.Greeted;
 import org.quillhouse.sync.protocol.Reply.Heartbeat;
 import org.quillhouse.sync.protocol.Reply.Holds;
 import org.quillhouse.sync.protocol.Reply.Homes;
+import org.quillhouse.sync.protocol.Reply.Incompatible;
 import org.quillhouse.sync.protocol.Reply.Listing;
 import org.quillhouse.sync.protocol.Reply.Live;
 import org.quillhouse.sync.protocol.Reply.Members;
@@ -86,12 +87,16 @@ public final class ReplyCodec {
         begin(out, 54, subscriptionId);
         out.writeVarint(savedSteps);
       }
-      case Welcome(String node, String user, UserRole role, var members) -> {
-        out.writeByte(1);
+      case Welcome(int protocol, String node, String user, UserRole role, var members) -> {
+        begin(out, 1, protocol);
         out.writeString(node);
         out.writeString(user);
         out.writeVarint(Arrays.asList(WELCOME_ROLES).indexOf(role));
         writeList(out, members, ValueCodecs::writeMember);
+      }
+      case Incompatible(var protocols) -> {
+        out.writeByte(31);
+        ValueCodecs.writeRange(out, protocols);
       }
       case Members(var members) -> {
         out.writeByte(14);
@@ -155,8 +160,8 @@ public final class ReplyCodec {
         begin(out, 12, subscriptionId);
         writeList(out, presences, ValueCodecs::writePresence);
       }
-      case Greeted(long incarnation, DiskProgress remembered, var placements) -> {
-        out.writeByte(32);
+      case Greeted(int protocol, long incarnation, DiskProgress remembered, var placements) -> {
+        begin(out, 32, protocol);
         out.writeVarint(incarnation);
         ValueCodecs.writeProgress(out, remembered);
         writeList(out, placements, ValueCodecs::writePlacement);
@@ -236,11 +241,13 @@ public final class ReplyCodec {
         switch (kind) {
           case 1 ->
               new Welcome(
+                  in.readInt(),
                   in.readString(),
                   in.readString(),
                   readEnum(in, WELCOME_ROLES),
                   readList(in, ValueCodecs::readMember));
           case 2 -> new Rejected(in.readBoolean(), in.readString());
+          case 31 -> new Incompatible(ValueCodecs.readRange(in));
           case 3 -> new Pong(in.readVarint());
           case 62 -> new Busy(in.readInt());
           case 4 -> new Homes(in.readInt(), readList(in, ByteReader::readString));
@@ -259,6 +266,7 @@ public final class ReplyCodec {
           case 17 -> new Forked(in.readInt(), in.readLong(), in.readInt());
           case 32 ->
               new Greeted(
+                  in.readInt(),
                   in.readVarint(),
                   ValueCodecs.readProgress(in),
                   readList(in, ValueCodecs::readPlacement));

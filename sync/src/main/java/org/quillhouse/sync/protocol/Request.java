@@ -1,6 +1,7 @@
 package org.quillhouse.sync.protocol;
 
 import java.util.List;
+import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.history.Version;
@@ -16,8 +17,9 @@ public sealed interface Request {
   /// A request that a laptop may not make.
   sealed interface FromNode extends Request {}
 
-  /// A laptop's first message, and how it hands over a renewed token.
-  record Hello(int protocol, String token) implements Request {}
+  /// A laptop's first message, and how it hands over a renewed token. Every version of the protocol
+  /// writes it in the same way.
+  record Hello(FormatRange protocols, String token) implements Request {}
 
   record Ping(long id) implements Request {}
 
@@ -69,12 +71,13 @@ public sealed interface Request {
   /// Asks a home to vote for no more steps of an author that has given one id two contents (R5).
   record Quarantine(int subscriptionId, Author author) implements OnSubscription, FromNode {}
 
-  /// A node's first message.
+  /// A node's first message. Every version of the protocol writes it in the same way.
   ///
   /// @param shards how many the sender was configured with
   /// @param incarnation of the sender, as in its [DiskProgress]
   /// @param remembered how far the greeted node's disk had got, as the sender remembers
-  record Greet(int protocol, int shards, Member from, long incarnation, DiskProgress remembered)
+  record Greet(
+      FormatRange protocols, int shards, Member from, long incarnation, DiskProgress remembered)
       implements FromNode {}
 
   /// Asks for a [Reply.Report].

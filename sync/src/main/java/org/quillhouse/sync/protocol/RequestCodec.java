@@ -41,8 +41,9 @@ public final class RequestCodec {
   public static byte[] encode(Request request) {
     var out = new ByteWriter();
     switch (request) {
-      case Hello(int protocol, String token) -> {
-        begin(out, 1, protocol);
+      case Hello(var protocols, String token) -> {
+        out.writeByte(1);
+        ValueCodecs.writeRange(out, protocols);
         out.writeString(token);
       }
       case Ping(long id) -> begin(out, 2, id);
@@ -88,8 +89,9 @@ public final class RequestCodec {
         begin(out, 40, subscriptionId);
         out.writeAuthor(author);
       }
-      case Greet(int protocol, int shards, var from, long incarnation, var remembered) -> {
-        begin(out, 32, protocol);
+      case Greet(var protocols, int shards, var from, long incarnation, var remembered) -> {
+        out.writeByte(32);
+        ValueCodecs.writeRange(out, protocols);
         out.writeVarint(shards);
         ValueCodecs.writeMember(out, from);
         out.writeVarint(incarnation);
@@ -142,7 +144,7 @@ public final class RequestCodec {
     int kind = in.readByte();
     Request request =
         switch (kind) {
-          case 1 -> new Hello(in.readInt(), in.readString());
+          case 1 -> new Hello(ValueCodecs.readRange(in), in.readString());
           case 2 -> new Ping(in.readVarint());
           case 3 -> new Open(in.readInt(), in.readString(), Version.read(in));
           case 4 -> new Close(in.readInt());
@@ -154,7 +156,7 @@ public final class RequestCodec {
 
           case 32 ->
               new Greet(
-                  in.readInt(),
+                  ValueCodecs.readRange(in),
                   in.readInt(),
                   ValueCodecs.readMember(in),
                   in.readVarint(),

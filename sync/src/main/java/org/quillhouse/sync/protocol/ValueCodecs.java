@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
@@ -26,6 +27,21 @@ public final class ValueCodecs {
       items.add(each.apply(in));
     }
     return items;
+  }
+
+  public static void writeRange(ByteWriter out, FormatRange range) {
+    out.writeVarint(range.oldest());
+    out.writeVarint(range.newest());
+  }
+
+  public static FormatRange readRange(ByteReader in) {
+    int oldest = in.readInt();
+    int newest = in.readInt();
+    try {
+      return new FormatRange(oldest, newest);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("bad range: " + e.getMessage());
+    }
   }
 
   public static void writeMember(ByteWriter out, Member member) {

@@ -70,7 +70,7 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
 
     void welcome() {
       welcomed = true;
-      say(new Reply.Welcome(node, "ana", UserRole.REPORTER, MEMBERS));
+      say(new Reply.Welcome(1, node, "ana", UserRole.REPORTER, MEMBERS));
     }
 
     void goLive() {

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.text.edit.Author;
@@ -26,7 +27,7 @@ class GoldenMessagesTest {
     Version version = Version.of(Map.of(new Author("ana", -1), 2, new Author("ana", 1), 128));
     List<Request> requests =
         List.of(
-            new Request.Hello(1, "a.b.c"),
+            new Request.Hello(new FormatRange(1, 2), "a.b.c"),
             new Request.Ping(300),
             new Request.Open(1, "budget", version),
             new Request.Close(128),
@@ -50,8 +51,9 @@ class GoldenMessagesTest {
     List<Reply> replies =
         List.of(
             new Reply.Welcome(
-                "n1", "zoë", UserRole.EDITOR, List.of(new Member("n1", "a", "http://h:1"))),
+                1, "n1", "zoë", UserRole.EDITOR, List.of(new Member("n1", "a", "http://h:1"))),
             new Reply.Rejected(false, "expired"),
+            new Reply.Incompatible(new FormatRange(2, 3)),
             new Reply.Pong(0),
             new Reply.Homes(1, List.of("n1", "n2")),
             new Reply.Chunk(1, 1L << 33, true, EMPTY_BATCH),

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import javax.net.SocketFactory;
-import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.codec.Batch;
@@ -108,7 +108,7 @@ public final class Attacker implements AutoCloseable {
     return connect()
         .filter(socket -> {
           try {
-            socket.send(new Request.Hello(Protocol.PROTOCOL, token));
+            socket.send(new Request.Hello(Formats.PROTOCOL, token));
             Reply reply = socket.read();
             onReply(reply);
             if (reply instanceof Reply.Welcome) {

@@ -55,6 +55,15 @@ public final class LaptopsDriver implements AutoCloseable {
 
   public LaptopsDriver(
       Path dir, @Nullable Path ca, List<String> jvmOptions, Consumer<JsonNode> events) {
+    this(Launcher.checkout(), dir, ca, jvmOptions, events);
+  }
+
+  public LaptopsDriver(
+      Path launcher,
+      Path dir,
+      @Nullable Path ca,
+      List<String> jvmOptions,
+      Consumer<JsonNode> events) {
     this.events = events;
     var arguments = new ArrayList<>(List.of("laptops", "--dir", dir.toString()));
     if (ca != null) {
@@ -62,7 +71,7 @@ public final class LaptopsDriver implements AutoCloseable {
     }
     process =
         Launcher.start(
-            Launcher.quillhouse(jvmOptions, arguments)
+            Launcher.quillhouse(launcher, jvmOptions, arguments)
                 .redirectError(Redirect.appendTo(Path.of(dir + ".log").toFile())));
     input = process.outputWriter(UTF_8);
     reader =

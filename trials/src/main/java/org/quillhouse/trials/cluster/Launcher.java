@@ -57,6 +57,11 @@ public final class Launcher {
         Objects.requireNonNull(System.getProperty("quillhouse.root"), "quillhouse.root is unset"));
   }
 
+  /// The repository's `./quillhouse`.
+  public static Path checkout() {
+    return root().resolve("quillhouse");
+  }
+
   /// The commit that is checked out, with `-dirty` after it if there are changes.
   public static String commit() {
     var git =
@@ -79,8 +84,14 @@ public final class Launcher {
 
   /// `./quillhouse` with these arguments and JVM options, not yet started.
   public static ProcessBuilder quillhouse(List<String> jvmOptions, List<String> arguments) {
+    return quillhouse(checkout(), jvmOptions, arguments);
+  }
+
+  /// The same with another `launcher`, such as a release's `bin/quillhouse`.
+  public static ProcessBuilder quillhouse(
+      Path launcher, List<String> jvmOptions, List<String> arguments) {
     var command = new ArrayList<>(arguments);
-    command.addFirst(root().resolve("quillhouse").toString());
+    command.addFirst(launcher.toString());
     var builder = new ProcessBuilder(command);
     builder.environment().put("QUILLHOUSE_JAVA_OPTS", String.join(" ", jvmOptions));
     return builder;

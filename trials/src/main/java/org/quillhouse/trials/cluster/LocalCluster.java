@@ -39,6 +39,7 @@ public final class LocalCluster extends ClusterDirectory {
     private List<String> initOptions = List.of();
     private List<String> jvmOptions = List.of();
     private Function<Node, List<String>> wrapper = _ -> List.of();
+    private Function<Node, Path> launcher = _ -> Launcher.checkout();
 
     private Options(int count) {
       this.count = count;
@@ -75,6 +76,12 @@ public final class LocalCluster extends ClusterDirectory {
     /// Puts a command that ends by `exec`ing its arguments, such as `taskset`, before each node's.
     public Options wrapper(Function<Node, List<String>> command) {
       wrapper = command;
+      return this;
+    }
+
+    /// Chooses the launcher at each start of a node, in place of `./quillhouse`.
+    public Options launcher(Function<Node, Path> choice) {
+      launcher = choice;
       return this;
     }
 
@@ -140,7 +147,8 @@ public final class LocalCluster extends ClusterDirectory {
       throw new IllegalStateException(node.name() + " is running already");
     }
     var builder =
-        Launcher.quillhouse(jvmOptions, List.of("node", node.config().toString()))
+        Launcher.quillhouse(
+                options.launcher.apply(node), jvmOptions, List.of("node", node.config().toString()))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log(node).toFile()));
     builder.command().addAll(0, options.wrapper.apply(node));

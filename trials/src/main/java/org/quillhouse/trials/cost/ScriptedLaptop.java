@@ -5,9 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
@@ -32,7 +32,7 @@ final class ScriptedLaptop implements Receiver {
   ScriptedLaptop(InProcessCluster cluster, Node node, String user, String story) {
     this.cluster = cluster;
     connection = cluster.connectLaptop(node, this);
-    send(new Request.Hello(Protocol.PROTOCOL, user));
+    send(new Request.Hello(Formats.PROTOCOL, user));
     send(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY));
   }
 

@@ -18,7 +18,7 @@ public final class PlantCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    for (var source : PlantedBug.read(tree, name).applyTo(tree).entrySet()) {
+    for (var source : PlantedBug.read(tree, name).patch().applyTo(tree).entrySet()) {
       Files.writeString(source.getKey(), source.getValue());
     }
     return 0;

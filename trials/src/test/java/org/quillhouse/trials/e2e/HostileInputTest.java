@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
@@ -222,7 +223,7 @@ final class HostileInputTest {
             new Tokens(secret, yesterday).issue("ana", UserRole.ADMIN, hour));
     for (String token : tokens) {
       try (var raw = RawSocket.webSocket(target)) {
-        raw.send(new Request.Hello(Protocol.PROTOCOL, token));
+        raw.send(new Request.Hello(Formats.PROTOCOL, token));
         raw.send(new Request.Open(SUBSCRIPTION_ID, STORY, Version.EMPTY));
         Reply.Rejected rejected = raw.await(Reply.Rejected.class);
         assertThat(rejected.retryable()).isFalse();
@@ -273,7 +274,7 @@ final class HostileInputTest {
   void aLaptopCannotPassForANode() throws IOException {
     var greet =
         new Request.Greet(
-            Protocol.PROTOCOL,
+            Formats.PROTOCOL,
             Shards.DEFAULT.count(),
             new Member("n2", "r2", cluster.node("n2").url()),
             0,

@@ -24,8 +24,13 @@ final class LaptopUsers implements AutoCloseable {
   private final LocalCluster cluster;
 
   LaptopUsers(LocalCluster cluster, Path dir) {
+    this(cluster, dir, Launcher.checkout());
+  }
+
+  LaptopUsers(LocalCluster cluster, Path dir, Path launcher) {
     this.cluster = cluster;
-    this.laptops = new LaptopsDriver(dir, cluster.ca(), List.of(Launcher.QUICK_START), _ -> {});
+    this.laptops =
+        new LaptopsDriver(launcher, dir, cluster.ca(), List.of(Launcher.QUICK_START), _ -> {});
   }
 
   /// Starts a laptop that will use no other node, and opens stories on it.

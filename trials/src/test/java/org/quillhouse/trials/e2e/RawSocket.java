@@ -12,7 +12,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
@@ -64,7 +64,7 @@ final class RawSocket implements AutoCloseable {
 
   static RawSocket signedIn(Node node, String token) throws IOException {
     RawSocket raw = webSocket(node);
-    raw.send(new Request.Hello(Protocol.PROTOCOL, token));
+    raw.send(new Request.Hello(Formats.PROTOCOL, token));
     raw.await(Reply.Welcome.class);
     return raw;
   }

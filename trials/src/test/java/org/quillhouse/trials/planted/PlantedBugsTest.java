@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +15,6 @@ import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -63,7 +60,8 @@ final class PlantedBugsTest {
 
   private List<String> plantAndCatch(String name) throws IOException, InterruptedException {
     PlantedBug bug = PlantedBug.read(ROOT, name);
-    Path classes = compile(bug);
+    Path classes = scratch.resolve(name);
+    bug.patch().compile(ROOT, classes);
     var verdicts = new ArrayList<String>();
     for (String catcher : bug.catchers()) {
       long startNanos = System.nanoTime();
@@ -96,21 +94,6 @@ final class PlantedBugsTest {
     }
   }
 
-  private Path compile(PlantedBug bug) throws IOException {
-    Path folder = Files.createDirectories(scratch.resolve(bug.name()));
-    var arguments = new ArrayList<>(List.of("-proc:none", "-cp", CLASS_PATH, "-d", folder + ""));
-    for (var source : bug.applyTo(ROOT).entrySet()) {
-      Path file = folder.resolve(String.valueOf(source.getKey().getFileName()));
-      arguments.add(Files.writeString(file, source.getValue()).toString());
-    }
-    var errors = new ByteArrayOutputStream();
-    int status =
-        ToolProvider.getSystemJavaCompiler()
-            .run(null, null, errors, arguments.toArray(String[]::new));
-    assertThat(status).as("%s compiles:%n%s", bug.name(), errors.toString(UTF_8)).isZero();
-    return folder;
-  }
-
   private static List<String> programFor(String catcher) {
     Matcher simulator = SIMULATOR.matcher(catcher);
     if (!simulator.matches()) {
@@ -128,7 +111,7 @@ final class PlantedBugsTest {
   private static String run(Path classes, List<String> program)
       throws IOException, InterruptedException {
     var classPath = new ArrayList<>(List.of(classes.toString(), CLASS_PATH));
-    PlantedBug.MODULES.forEach(
+    SourcePatch.MODULES.forEach(
         module -> classPath.add(ROOT.resolve(module) + "/target/test-classes"));
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -1,12 +1,16 @@
 package org.quillhouse.node.net.peer;
 
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Formats;
+import org.quillhouse.sync.protocol.ValueCodecs;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
 
 /// Carries the [GossipMap] over peer connections, unseen by the core. A node has one current
-/// message. It sends that whenever it changes, and on each new connection before any reply. Called
+/// message. It sends that whenever it changes, and on each new connection before any reply. That is
+/// before the two have agreed on a protocol, so the message begins with the sender's range. Called
 /// on the core's thread.
 final class Gossip {
   /// No request or reply is of this kind.
@@ -20,9 +24,11 @@ final class Gossip {
   }
 
   void set(byte[] payload) {
-    own = new byte[1 + payload.length];
-    own[0] = KIND;
-    System.arraycopy(payload, 0, own, 1, payload.length);
+    var out = new ByteWriter();
+    out.writeByte(KIND);
+    ValueCodecs.writeRange(out, Formats.PROTOCOL);
+    out.writeBytes(payload);
+    own = out.toBytes();
   }
 
   void setReader(Consumer<byte[]> reader) {
@@ -36,6 +42,10 @@ final class Gossip {
   }
 
   void hear(byte[] message) {
-    reader.accept(Arrays.copyOfRange(message, 1, message.length));
+    var in = new ByteReader(message);
+    in.readByte();
+    if (Formats.PROTOCOL.newestSharedWith(ValueCodecs.readRange(in)).isPresent()) {
+      reader.accept(in.readBytes());
+    }
   }
 }

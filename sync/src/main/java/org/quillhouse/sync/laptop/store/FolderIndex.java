@@ -2,7 +2,9 @@ package org.quillhouse.sync.laptop.store;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Shards;
 
 /// What the names in a laptop's folder say, so that starting reads no story that is saved.
@@ -12,12 +14,14 @@ import org.quillhouse.sync.Shards;
 /// | `STORY-HASH.story` | The story's [StoryFile]. The hash keeps `Vote` from `vote` on any disk. |
 /// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
 /// | `HASH.user` | Empty. Whose folder this is (R8). |
+/// | `N.format` | Empty. The highest N is the folder's format. |
 /// | `members` | The [AddressBook]. |
 ///
 /// A name becomes durable with the next fsync of any story, so before any edit that depends on it.
 public final class FolderIndex {
   private static final String UNSAVED = ".unsaved";
   private static final String USER = ".user";
+  private static final String FORMAT = ".format";
   private static final int HASH_CHARACTERS = 16;
 
   private final Storage storage;
@@ -34,9 +38,10 @@ public final class FolderIndex {
     return stem(story) + ".story";
   }
 
-  /// Returns whether this user may use a folder with these files.
-  public boolean load(List<String> files) {
+  /// Takes up a folder with these files, or else leaves it alone and says why.
+  public Optional<String> load(List<String> files) {
     boolean anothers = false;
+    int format = 0;
     for (String file : files) {
       int storyLength = file.length() - UNSAVED.length() - HASH_CHARACTERS - 1;
       if (file.endsWith(UNSAVED) && storyLength > 0) {
@@ -44,10 +49,21 @@ public final class FolderIndex {
       } else if (file.endsWith(USER)) {
         claimed = true;
         anothers |= !file.equals(hash(user) + USER);
+      } else if (file.matches("[0-9]{1,9}\\" + FORMAT)) {
+        format = Math.max(format, Integer.parseInt(file.replace(FORMAT, "")));
       }
     }
+    if (format != 0 && !Formats.LAPTOP_FOLDER.contains(format)) {
+      return Optional.of(Formats.LAPTOP_FOLDER.whyUnreadable("the laptop's folder", format));
+    }
     // With no user nothing is typed or sent, and the node will say what is wrong with the token.
-    return !anothers || user.isEmpty();
+    if (anothers && !user.isEmpty()) {
+      return Optional.of("the laptop's folder is another user's");
+    }
+    if (format < Formats.LAPTOP_FOLDER.newest()) {
+      storage.write(Formats.LAPTOP_FOLDER.newest() + FORMAT, 0, new byte[0]);
+    }
+    return Optional.empty();
   }
 
   public List<String> storiesWithUnsavedEdits() {

@@ -7,6 +7,7 @@ import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.AuthorTable;
@@ -328,9 +329,9 @@ public final class PersistentReplica {
   private long replay(StoryFileEntry entry) {
     List<Edit> edits = List.of();
     switch (entry) {
-      case StoryFileEntry.Format format -> {
-        if (!format.equals(StoryFileEntry.Format.CURRENT)) {
-          throw new MalformedException("it is in format " + format.version());
+      case StoryFileEntry.Format(int format) -> {
+        if (!Formats.LAPTOP_FOLDER.contains(format)) {
+          throw new MalformedException(Formats.LAPTOP_FOLDER.whyUnreadable("it", format));
         }
       }
       case StoryFileEntry.Page(byte[] batch) -> {

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.laptop.store;
 
 import java.util.List;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -14,7 +15,7 @@ import org.quillhouse.text.edit.Author;
 sealed interface StoryFileEntry {
   /// Opens every file.
   record Format(int version) implements StoryFileEntry {
-    static final Format CURRENT = new Format(1);
+    static final Format CURRENT = new Format(Formats.LAPTOP_FOLDER.newest());
   }
 
   /// A standalone batch: a chunk from a node, or a page of a compacted file.

@@ -86,7 +86,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     /// @param remembered how far it believes that the node's disk has got
     void connect(DiskProgress remembered) {
       connected = true;
-      reply(new Reply.Greeted(1, remembered, List.of()));
+      reply(new Reply.Greeted(1, 1, remembered, List.of()));
       reply(new Reply.Heartbeat(new DiskProgress(1, 0)));
     }
 

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
@@ -84,7 +84,7 @@ public final class BareSocket implements AutoCloseable {
       return Optional.empty();
     }
     var bare = new BareSocket(socket, replies);
-    bare.send(new Request.Hello(Protocol.PROTOCOL, token));
+    bare.send(new Request.Hello(Formats.PROTOCOL, token));
     if (Boolean.TRUE.equals(orNullOnTimeout(replies.welcomed))) {
       return Optional.of(bare);
     }

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Receiver;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.text.codec.Batch;
@@ -194,7 +194,7 @@ public final class HostileClient {
                   @Override
                   public void onClosed() {}
                 });
-    connection.send(RequestCodec.encode(new Request.Hello(Protocol.PROTOCOL, user)));
+    connection.send(RequestCodec.encode(new Request.Hello(Formats.PROTOCOL, user)));
     connection.send(RequestCodec.encode(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY)));
     return connection;
   }

@@ -1,0 +1,27 @@
+import { expect, test } from "vitest";
+import { Machine, savedText, tokenOf } from "./support/fixtures";
+
+const ONLY_PROTOCOLS_8_TO_9 = Buffer.of(31, 8, 9);
+
+test("a tab that is too old for the desk says so, and keeps its edits for the new editor", async () => {
+  const machine = await Machine.start();
+  // The test gives the answer of a node of a far later release, until the page has reloaded.
+  let isTooOld = true;
+  await machine.context.routeWebSocket(/\/sync$/, (socket) => {
+    if (isTooOld) socket.onMessage(() => socket.send(ONLY_PROTOCOLS_8_TO_9));
+    else socket.connectToServer();
+  });
+  const ana = await machine.open(tokenOf("ana"));
+  await ana.page.getByRole("alert").getByText("this tab is too old").waitFor();
+  await ana.editor.focus();
+  await ana.type("Typed in the old editor");
+  await ana.says(/on this laptop/i);
+
+  ana.page.once("framenavigated", () => {
+    isTooOld = false;
+  });
+  await ana.button("Load the new editor").click();
+
+  await ana.says("Saved");
+  expect(await savedText()).toBe("Typed in the old editor");
+});
