@@ -155,5 +155,10 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
       <version>3.3.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.github.java-diff-utils</groupId>
+      <artifactId>java-diff-utils</artifactId>
+      <version>4.18</version>
+    </dependency>
   </dependencies>
 </project>

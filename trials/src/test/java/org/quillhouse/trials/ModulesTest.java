@@ -60,6 +60,7 @@ class ModulesTest {
           "node.search.index",
           "node.signoff",
           "node.signoff.feed",
+          "node.put",
           "node.api",
           "node.archive",
           "node.backup",

@@ -12,6 +12,7 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.laptop.TokenUser;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.put.PutAttempt;
 import org.quillhouse.sync.laptop.OpenStory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,8 +53,9 @@ public final class PutCommand implements Callable<Integer> {
         switch (story.read(attempt::next)) {
           case PutAttempt.LookAgain _ -> {}
           case PutAttempt.Write write ->
-              write.values().forEach(it -> story.setField(PutLog.FIELD, it));
+              write.values().forEach(it -> story.setField(PutAttempt.FIELD, it));
           case PutAttempt.Send send -> story.take(send.edits());
+          case PutAttempt.Conflict _ -> throw new IllegalStateException("it has no precondition");
           case PutAttempt.Done done -> {
             System.err.println(done.changed() ? "Saved." : "Unchanged.");
             return 0;

@@ -52,10 +52,12 @@ public final class TailCommand implements Callable<Integer> {
     return laptop
         .open(id, new Printer())
         .thenApply(story -> {
-          print(new Splice(0, 0, story.text()));
+          print(new Change(0, 0, story.text()));
           return story;
         });
   }
+
+  private record Change(int at, int deleted, String inserted) {}
 
   /// A change after which the same edit has `more`.
   private record Part(int at, int deleted, String inserted, boolean more) {}
@@ -63,7 +65,7 @@ public final class TailCommand implements Callable<Integer> {
   private static final class Printer implements StoryWatcher {
     @Override
     public void changed(int at, int deleted, String inserted) {
-      print(new Splice(at, deleted, inserted));
+      print(new Change(at, deleted, inserted));
     }
 
     @Override

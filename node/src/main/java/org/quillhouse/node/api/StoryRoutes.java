@@ -1,5 +1,7 @@
 package org.quillhouse.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
@@ -7,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.EntityTags;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
@@ -14,8 +17,9 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Section;
 
-/// The HTTP routes that give a story's text and its homes.
+/// The HTTP routes that give a story's text, its headline and its homes.
 public final class StoryRoutes {
   private static final int MAX_READS = 32;
 
@@ -40,6 +44,10 @@ public final class StoryRoutes {
     return List.of(
         Route.get(
             "/api/stories/{story}/text", UserRole.READER, guard.apply(reads.serving(this::text))),
+        Route.get(
+            "/api/stories/{story}/headline",
+            UserRole.READER,
+            guard.apply(reads.serving(this::headline))),
         Route.get("/api/stories/{story}/homes", UserRole.READER, this::homes));
   }
 
@@ -57,11 +65,9 @@ public final class StoryRoutes {
         throw HttpProblem.badRequest("The only copy that can be asked for is local.");
       }
     }
-    Function<TextSnapshot, ApiResponse> text = snapshot -> ApiResponse.text(snapshot.utf8());
+    Function<TextSnapshot, ApiResponse> text = snapshot -> tagged(snapshot.utf8());
     if (!local) {
-      return renderer
-          .saved(story, text)
-          .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
+      return saved(story, text);
     }
     ApiResponse copy =
         renderer
@@ -70,6 +76,24 @@ public final class StoryRoutes {
     // Asked second, so that it is never older than the text.
     long sinceMillis = core.ask(() -> node.unchangedSinceMillis(story));
     return copy.with("Unchanged-Since", Instant.ofEpochMilli(sinceMillis).toString());
+  }
+
+  private ApiResponse headline(ApiRequest request) throws InterruptedException, CoreBusyException {
+    String name = Section.HEADLINE.fieldName();
+    return saved(
+        request.name("story"),
+        story -> tagged(story.fields().getOrDefault(name, "").getBytes(UTF_8)));
+  }
+
+  private ApiResponse saved(String story, Function<TextSnapshot, ApiResponse> reader)
+      throws InterruptedException, CoreBusyException {
+    return renderer
+        .saved(story, reader)
+        .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
+  }
+
+  private static ApiResponse tagged(byte[] utf8) {
+    return ApiResponse.text(utf8).with("ETag", EntityTags.of(utf8));
   }
 
   private ApiResponse homes(ApiRequest request) throws InterruptedException, CoreBusyException {

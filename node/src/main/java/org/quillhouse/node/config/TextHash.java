@@ -17,10 +17,18 @@ public final class TextHash {
 
   /// Hashes the parts as one text. No part may end in half of a surrogate pair.
   public static String sha256(Stream<String> parts) {
+    MessageDigest hash = newHash();
+    parts.forEachOrdered(part -> hash.update(part.getBytes(UTF_8)));
+    return HexFormat.of().formatHex(hash.digest());
+  }
+
+  public static String sha256(byte[] utf8) {
+    return HexFormat.of().formatHex(newHash().digest(utf8));
+  }
+
+  private static MessageDigest newHash() {
     try {
-      MessageDigest hash = MessageDigest.getInstance("SHA-256");
-      parts.forEachOrdered(part -> hash.update(part.getBytes(UTF_8)));
-      return HexFormat.of().formatHex(hash.digest());
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }

@@ -20,12 +20,31 @@ import tools.jackson.core.JacksonException;
 public record ApiRequest(
     Map<String, String> names,
     Map<String, List<String>> query,
-    byte[] body,
+    RawRequest raw,
     Authenticator.@Nullable Pass pass,
     Runnable checkTokenAgain) {
 
   public String name(String placeholder) {
     return Objects.requireNonNull(names.get(placeholder), placeholder);
+  }
+
+  public byte[] body() {
+    return raw.body();
+  }
+
+  /// The value of each header that has this name.
+  public List<String> headers(String name) {
+    return raw.headers().getAll(name);
+  }
+
+  /// The token of a request under `/api`.
+  public String token() {
+    return Router.tokenIn(raw.authorization());
+  }
+
+  /// Whether the caller is known to have hung up.
+  public boolean isAbandoned() {
+    return !raw.isConnected().getAsBoolean();
   }
 
   /// Whose quotas the request counts against.
@@ -50,7 +69,7 @@ public record ApiRequest(
 
   public <T> T json(Class<T> type) {
     try {
-      T value = Json.MAPPER.readValue(body, type);
+      T value = Json.MAPPER.readValue(body(), type);
       if (value == null) {
         throw HttpProblem.badRequest("The body is null.");
       }

@@ -22,13 +22,17 @@ final class Cors {
   /// The answer to a preflight request.
   static ApiResponse permission() {
     return allowing(API, ApiResponse.text(""))
-        .with("Access-Control-Allow-Methods", "GET, POST")
-        .with("Access-Control-Allow-Headers", "Authorization, Content-Type")
+        .with("Access-Control-Allow-Methods", "GET, POST, PUT")
+        .with("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
         .with("Access-Control-Max-Age", "7200");
   }
 
   /// Lets any page read `response`, if `target` is part of the API.
   static ApiResponse allowing(String target, ApiResponse response) {
-    return target.startsWith(API) ? response.with("Access-Control-Allow-Origin", "*") : response;
+    return target.startsWith(API)
+        ? response
+            .with("Access-Control-Allow-Origin", "*")
+            .with("Access-Control-Expose-Headers", "ETag")
+        : response;
   }
 }

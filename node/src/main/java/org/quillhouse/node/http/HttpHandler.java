@@ -1,7 +1,7 @@
 package org.quillhouse.node.http;
 
 import static org.quillhouse.node.http.BodyAggregator.MAX_BODY_BYTES;
-import static org.quillhouse.node.http.BodyAggregator.MAX_EDITOR_BYTES;
+import static org.quillhouse.node.http.BodyAggregator.MAX_LARGE_BYTES;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -67,21 +67,24 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
           context,
           new Exchange(Quotas.NOBODY, Cors::permission, true, HttpUtil.isKeepAlive(request)));
     } else {
-      String method = request.method().name();
       String target = request.uri();
-      String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
       String accepted = request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, "");
       byte[] body = ByteBufUtil.getBytes(request.content());
+      var raw =
+          new RawRequest(
+              request.method().name(),
+              target,
+              request.headers(),
+              body,
+              context.channel()::isActive);
       enqueue(
           context,
           new Exchange(
               router
-                  .passOf(authorization, target)
+                  .passOf(raw.authorization(), target)
                   .map(Authenticator.Pass::user)
                   .orElse(Quotas.NOBODY),
-              () ->
-                  Cors.allowing(target, router.answer(method, target, authorization, body))
-                      .encodedFor(accepted),
+              () -> Cors.allowing(target, router.answer(raw)).encodedFor(accepted),
               target.equals(Router.READY_PATH),
               HttpUtil.isKeepAlive(request)));
     }
@@ -90,7 +93,8 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof TooLongFrameException) {
-      String limits = MAX_BODY_BYTES + " bytes, or " + MAX_EDITOR_BYTES + " from an editor.";
+      String limits =
+          MAX_BODY_BYTES + " bytes, or " + MAX_LARGE_BYTES + " in a PUT or from an editor.";
       refuse(context, new HttpProblem(413, "A body is at most " + limits));
     } else {
       client.onError(cause);

@@ -34,4 +34,8 @@ public record Route(String method, String pattern, @Nullable UserRole role, Hand
   public static Route post(String pattern, UserRole role, Handler handler) {
     return new Route("POST", pattern, role, handler);
   }
+
+  public static Route put(String pattern, UserRole role, Handler handler) {
+    return new Route("PUT", pattern, role, handler);
+  }
 }

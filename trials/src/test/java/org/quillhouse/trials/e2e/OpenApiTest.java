@@ -68,6 +68,8 @@ class OpenApiTest {
     var release = Map.of("kind", "release", "signedAt", Instant.now().toString(), "words", words);
     signOff = call("post /api/stories/{story}/sign-offs", release, 200).get("id").asString();
     eventually(() -> assertThat(call("get /api/stories", "", 200).get("stories")).isNotEmpty());
+    call("put /api/stories/{story}/text", "Not guilty.", 200);
+    call("put /api/stories/{story}/headline", "Verdict", 200);
     call("post /api/revocations", Map.of("user", "mallory"), 200);
     call("post /api/archive", Map.of("story", "verdict", "successor", "verdict"), 400);
     call("post /api/cluster/roster", call("get /api/cluster/roster", "", 200), 200);

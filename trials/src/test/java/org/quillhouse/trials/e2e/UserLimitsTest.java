@@ -11,11 +11,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterAll;
@@ -30,6 +32,7 @@ import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Side;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LaptopsDriver;
 import org.quillhouse.trials.cluster.Launcher;
@@ -117,6 +120,28 @@ final class UserLimitsTest {
     laptops.awaitSaved("cleo", "results", type("cleo", "results", "Final"));
     assertThat(laptops.call("feed", "digest", "story", "results").get("unsaved").asLong()).isOne();
     List.of("feed", "cleo").forEach(name -> laptops.call(name, "stop"));
+  }
+
+  @Test
+  void whatIsPutOverHttpCountsTowardsItsUsersDay() {
+    assertThat(put("script", "Final").status()).isEqualTo(200);
+
+    Answer tooMuch = put("script", new Random(1).ints(10_000).boxed().toList().toString());
+
+    assertThat(tooMuch.status()).isEqualTo(503);
+    assertThat(tooMuch.body()).contains("this user has written more than a node allows in a day");
+    // More puts than the user may have connections, so each must have closed its own.
+    for (int i = 0; i < 5; i++) {
+      assertThat(put("another-script", "Count " + i).status()).isEqualTo(200);
+    }
+  }
+
+  private Answer put(String user, String text) {
+    var request =
+        cluster
+            .request(strict, "/api/stories/" + user + "/text")
+            .PUT(BodyPublishers.ofString(text));
+    return cluster.send(request, cluster.token(user, "reporter")).join();
   }
 
   @Test

@@ -1,4 +1,4 @@
-package org.quillhouse.cli.scripts;
+package org.quillhouse.node.put;
 
 /// A change to a text: at a position, so many characters go and others come. All in code points.
 record Splice(int at, int deleted, String inserted) {}

@@ -1,4 +1,4 @@
-package org.quillhouse.cli.scripts;
+package org.quillhouse.node.put;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -63,7 +63,7 @@ class PutAttemptTest {
         case PutAttempt.Write write ->
             write
                 .values()
-                .forEach(it -> unsaved.add(replica.setField(author, PutLog.FIELD, it, 0)));
+                .forEach(it -> unsaved.add(replica.setField(author, PutAttempt.FIELD, it, 0)));
         case PutAttempt.Send send -> {
           assertThat(send.edits().getFirst().transactionSteps())
               .as("one put is one transaction")
@@ -71,6 +71,7 @@ class PutAttemptTest {
           send.edits().forEach(replica::apply);
           unsaved.addAll(send.edits());
         }
+        case PutAttempt.Conflict _ -> throw new AssertionError("a conflict, with seed " + seed);
         case PutAttempt.Done _ -> {
           done = true;
           assertThat(saved.text()).as("seed %d", seed).isEqualTo(WANTED);

@@ -1,4 +1,4 @@
-package org.quillhouse.cli.scripts;
+package org.quillhouse.node.put;
 
 import java.util.ArrayList;
 import java.util.Base64;
@@ -16,7 +16,7 @@ import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
-/// A small consensus log, kept in the story's field [#FIELD], that puts one user's `put` commands
+/// A small consensus log, kept in the story's field [PutAttempt#FIELD], that keeps one user's puts
 /// in order, so that two never both make the same change. Each slot of the log is a *turn*.
 ///
 /// A *plan* is the edits of one put, under an author of their own. It is written down here before
@@ -28,7 +28,8 @@ import org.quillhouse.text.history.History;
 /// another plan in the later round needs a voter who saw that plan in the earlier round, and did
 /// not see the later one. So it would have been there already. Reading costs O(puts).
 final class PutLog {
-  static final String FIELD = "put";
+  /// More than the largest transaction weighs. Its user may have written anything in the field.
+  private static final int MAX_PLAN_WEIGHT = 32 << 20;
 
   private static final int PART_LENGTH = Edit.Field.MAX_VALUE_BYTES - 32;
   private static final Pattern PART = Pattern.compile("part (\\p{XDigit}{1,16}) (\\S+)");
@@ -48,7 +49,7 @@ final class PutLog {
 
   PutLog(History history, String user) {
     for (Edit.Field change : history.fieldChanges()) {
-      if (change.name().equals(FIELD) && change.author().user().equals(user)) {
+      if (change.name().equals(PutAttempt.FIELD) && change.author().user().equals(user)) {
         note(change.value());
       }
     }
@@ -68,7 +69,7 @@ final class PutLog {
       return Optional.empty();
     }
     String packed = String.join("", parts.getOrDefault(before.first(), List.of()));
-    return Optional.of(Batch.decode(Base64.getDecoder().decode(packed), Integer.MAX_VALUE));
+    return Optional.of(Batch.decode(Base64.getDecoder().decode(packed), MAX_PLAN_WEIGHT));
   }
 
   /// The value of the field that takes the latest turn nearer to a choice.

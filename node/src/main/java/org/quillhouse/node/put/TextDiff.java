@@ -1,4 +1,4 @@
-package org.quillhouse.cli.scripts;
+package org.quillhouse.node.put;
 
 import com.github.difflib.algorithm.Change;
 import com.github.difflib.algorithm.myers.MyersDiffWithLinearSpace;
@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
 ///
 /// It compares sentences, and then the words of those that differ. It never goes down to letters:
 /// two words that happen to share some are still two people's words. Comparing takes quadratic time
-/// at worst, so a stretch with too many pieces is replaced whole.
+/// at worst, so a stretch with too many pieces is replaced whole, as is all that is left after 50
+/// million comparisons.
 final class TextDiff {
   private record Granularity(Pattern boundary, int maxPieces) {}
 
@@ -21,17 +22,25 @@ final class TextDiff {
           new Granularity(Pattern.compile("(?<=\\n|[.!?] |。)"), 100_000),
           new Granularity(Pattern.compile("(?<=[ \\n.,;:!?、。])|(?=[ \\n.,;:!?、。])"), 20_000));
 
+  private static final class TooManyComparisons extends RuntimeException {
+    TooManyComparisons() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final List<Splice> splices = new ArrayList<>();
+  private int comparisonsLeft = 50_000_000;
+
   private TextDiff() {}
 
   /// From the end backwards, so that each position is still right when its turn comes.
   static List<Splice> between(String from, String to) {
-    var splices = new ArrayList<Splice>();
-    compare(from, to, 0, GRANULARITIES, splices);
-    return splices.reversed();
+    var diff = new TextDiff();
+    diff.compare(from, to, 0, GRANULARITIES);
+    return diff.splices.reversed();
   }
 
-  private static void compare(
-      String from, String to, int start, List<Granularity> granularities, List<Splice> splices) {
+  private void compare(String from, String to, int start, List<Granularity> granularities) {
     if (granularities.isEmpty()) {
       splices.add(new Splice(start, length(from), to));
       return;
@@ -48,14 +57,13 @@ final class TextDiff {
           String.join("", old.subList(stretch.oldFrom(), stretch.oldTo())),
           String.join("", next.subList(stretch.nextFrom(), stretch.nextTo())),
           at,
-          granularities.subList(1, granularities.size()),
-          splices);
+          granularities.subList(1, granularities.size()));
     }
   }
 
   private record Stretch(int oldFrom, int oldTo, int nextFrom, int nextTo) {}
 
-  private static List<Stretch> differing(List<String> old, List<String> next, int maxPieces) {
+  private List<Stretch> differing(List<String> old, List<String> next, int maxPieces) {
     int head = 0;
     int oldTo = old.size();
     int nextTo = next.size();
@@ -66,13 +74,20 @@ final class TextDiff {
       oldTo--;
       nextTo--;
     }
+    var whole = List.of(new Stretch(head, oldTo, head, nextTo));
     if (oldTo + nextTo - 2 * head > maxPieces) {
-      return List.of(new Stretch(head, oldTo, head, nextTo));
+      return whole;
+    }
+    List<Change> changes;
+    try {
+      changes =
+          new MyersDiffWithLinearSpace<String>(this::areEqual)
+              .computeDiff(old.subList(head, oldTo), next.subList(head, nextTo), null);
+    } catch (TooManyComparisons _) {
+      return whole;
     }
     var stretches = new ArrayList<Stretch>();
-    for (Change change :
-        new MyersDiffWithLinearSpace<String>()
-            .computeDiff(old.subList(head, oldTo), next.subList(head, nextTo), null)) {
+    for (Change change : changes) {
       int oldFrom = head + change.startOriginal;
       int nextFrom = head + change.startRevised;
       if (!stretches.isEmpty() && stretches.getLast().oldTo() == oldFrom) {
@@ -84,6 +99,15 @@ final class TextDiff {
           new Stretch(oldFrom, head + change.endOriginal, nextFrom, head + change.endRevised));
     }
     return stretches;
+  }
+
+  private boolean areEqual(String one, String other) {
+    if (comparisonsLeft == 0) {
+      throw new TooManyComparisons();
+    }
+    comparisonsLeft--;
+    // A string keeps its hash, so two long sentences that differ are seldom read.
+    return one.hashCode() == other.hashCode() && one.equals(other);
   }
 
   private static int length(String text) {

@@ -1,10 +1,11 @@
-package org.quillhouse.cli.scripts;
+package org.quillhouse.node.put;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TextDiffTest {
@@ -41,6 +42,18 @@ class TextDiffTest {
     var random = new Random(1);
     String to = prose(random, 400_000);
     assertThat(spliced(prose(random, 400_000), to).equals(to)).isTrue();
+  }
+
+  @Test
+  void whatWouldTakeBillionsOfComparisonsIsReplacedWhole() {
+    String from = IntStream.range(0, 45_000).mapToObj(i -> i + "\n").collect(Collectors.joining());
+    String to =
+        IntStream.range(0, 45_000)
+            .mapToObj(i -> (i % 9 == 4 ? i : ~i) + "\n")
+            .collect(Collectors.joining());
+
+    assertThat(TextDiff.between(from, to)).hasSize(1);
+    assertThat(spliced(from, to).equals(to)).isTrue();
   }
 
   private static String spliced(String from, String to) {

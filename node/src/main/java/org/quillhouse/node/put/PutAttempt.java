@@ -1,10 +1,11 @@
-package org.quillhouse.cli.scripts;
+package org.quillhouse.node.put;
 
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
@@ -12,26 +13,37 @@ import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
-/// The state machine of one `put` command. It first completes the latest plan in its user's
-/// [PutLog], whoever proposed it, and only then compares the texts. A retry needs nothing that this
-/// object holds.
-final class PutAttempt {
-  sealed interface Step {}
+/// The state machine of one put. It first completes the latest plan in its user's [PutLog], whoever
+/// proposed it, and only then compares the texts. A retry needs nothing that this object holds.
+public final class PutAttempt {
+  /// The story's field that holds the [PutLog]s.
+  public static final String FIELD = "put";
 
-  record LookAgain() implements Step {}
+  public sealed interface Step {}
 
-  /// Set the field [PutLog#FIELD] to each in turn.
-  record Write(List<String> values) implements Step {}
+  /// The last step.
+  public sealed interface Outcome extends Step {}
 
-  record Send(List<Edit> edits) implements Step {}
+  public record LookAgain() implements Step {}
+
+  /// Set the field [#FIELD] to each in turn.
+  public record Write(List<String> values) implements Step {}
+
+  public record Send(List<Edit> edits) implements Step {}
 
   /// @param changed false if the text was already as wanted
-  record Done(boolean changed) implements Step {}
+  public record Done(boolean changed) implements Outcome {}
+
+  /// The text is neither the wanted one nor one that may be replaced.
+  public record Conflict() implements Outcome {}
 
   private final String user;
+  private final Section section;
   private final String wanted;
+  private final Predicate<String> mayReplace;
   private final RandomGenerator random;
   private final InstantSource clock;
 
@@ -39,15 +51,30 @@ final class PutAttempt {
   private List<Edit> plan = List.of();
   private boolean sent;
 
-  PutAttempt(String user, String wanted, RandomGenerator random, InstantSource clock) {
+  /// An attempt to replace the body, whatever it says now.
+  public PutAttempt(String user, String wanted, RandomGenerator random, InstantSource clock) {
+    this(user, Section.BODY, wanted, _ -> true, random, clock);
+  }
+
+  /// `mayReplace` is asked about the very text that a plan is made from. A plan deletes only
+  /// characters of that text, so no other words can be lost.
+  PutAttempt(
+      String user,
+      Section section,
+      String wanted,
+      Predicate<String> mayReplace,
+      RandomGenerator random,
+      InstantSource clock) {
     this.user = user;
+    this.section = section;
+    this.mayReplace = mayReplace;
     this.wanted = wanted;
     this.random = random;
     this.clock = clock;
   }
 
   /// Each call needs a read (R10) that began after the last returned, and its step saved.
-  Step next(Replica story) {
+  public Step next(Replica story) {
     History history = story.history();
     if (!plan.isEmpty() && isIn(history, plan)) {
       return new Done(true);
@@ -68,16 +95,19 @@ final class PutAttempt {
       sent = true;
       return new Send(chosen.get());
     }
-    plan = planFor(story);
+    String text = story.text(section);
+    if (text.equals(wanted)) {
+      return new Done(sent);
+    }
+    if (!mayReplace.test(text)) {
+      return new Conflict();
+    }
+    plan = planFor(story, TextDiff.between(text, wanted));
     seen = null;
-    return plan.isEmpty() ? new Done(sent) : new Write(putLog.proposalOf(plan));
+    return new Write(putLog.proposalOf(plan));
   }
 
-  private List<Edit> planFor(Replica story) {
-    List<Splice> splices = TextDiff.between(story.text(), wanted);
-    if (splices.isEmpty()) {
-      return List.of();
-    }
+  private List<Edit> planFor(Replica story, List<Splice> splices) {
     var draft = Replica.load(List.of(story.snapshot()));
     var author = new Author(user, random.nextLong());
     long now = clock.instant().getEpochSecond();
@@ -88,10 +118,11 @@ final class PutAttempt {
             .sum());
     for (Splice splice : splices) {
       if (splice.deleted() > 0) {
-        edits.addAll(draft.delete(author, splice.at(), splice.at() + splice.deleted(), now));
+        edits.addAll(
+            draft.delete(author, section, splice.at(), splice.at() + splice.deleted(), now));
       }
       if (!splice.inserted().isEmpty()) {
-        edits.add(draft.insert(author, splice.at(), splice.inserted(), now));
+        edits.add(draft.insert(author, section, splice.at(), splice.inserted(), now));
       }
     }
     if (edits.size() > Protocol.MAX_TRANSACTION_RANGES) {

@@ -1,0 +1,16 @@
+package org.quillhouse.node.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// A request as it arrived, before the [Router] has judged it.
+///
+/// @param isConnected whether the caller is still there, as far as this node knows
+public record RawRequest(
+    String method, String target, HttpHeaders headers, byte[] body, BooleanSupplier isConnected) {
+  @Nullable String authorization() {
+    return headers.get(HttpHeaderNames.AUTHORIZATION);
+  }
+}

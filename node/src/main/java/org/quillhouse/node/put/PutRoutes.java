@@ -1,0 +1,144 @@
+package org.quillhouse.node.put;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.EntityTags;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Section;
+
+/// The HTTP routes with which a script writes a story's text or its headline.
+public final class PutRoutes {
+  /// Each may keep a processor busy for a second or two. One user gets at most half.
+  private static final int MAX_PUTS = 4;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /// Two replicas and a comparison, against what one read of the text takes.
+  private static final int MEMORY_PER_READ = 8;
+
+  /// The input as text, in pieces, as edits, and packed into the plan.
+  private static final int MEMORY_PER_INPUT_BYTE = 16;
+
+  private record Saved(boolean changed) {}
+
+  private final CoreLoop core;
+  private final Node node;
+  private final String nodeUrl;
+  private final ArchivedStories archived;
+  private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
+  private final SecureRandom random = new SecureRandom();
+
+  public PutRoutes(CoreLoop core, Node node, String nodeUrl, ArchivedStories archived) {
+    this.core = core;
+    this.node = node;
+    this.nodeUrl = nodeUrl;
+    this.archived = archived;
+  }
+
+  public List<Route> routes() {
+    return List.of(route("text", Section.BODY), route("headline", Section.HEADLINE));
+  }
+
+  /// Puts that are under way or waiting to be let in. Any thread may ask.
+  public int requests() {
+    return puts.inFlight();
+  }
+
+  private Route route(String name, Section section) {
+    return Route.put(
+        "/api/stories/{story}/" + name,
+        UserRole.REPORTER,
+        puts.serving(request -> put(request, section)));
+  }
+
+  private ApiResponse put(ApiRequest request, Section section)
+      throws InterruptedException, CoreBusyException {
+    String story = request.name("story");
+    archived.refuseIfArchived(story);
+    String wanted = inputOf(request, section);
+    EntityTags expected = EntityTags.ifMatchOf(request);
+    Optional<Long> bytesToRead = bytesToRead(story);
+    if (expected.isWildcard() && bytesToRead.isEmpty()) {
+      throw new HttpProblem(412, "There is no such story.");
+    }
+    long bytes =
+        MEMORY_PER_READ * bytesToRead.orElse(0L)
+            + (long) MEMORY_PER_INPUT_BYTE * request.body().length;
+    var attempt =
+        new PutAttempt(
+            request.user(), section, wanted, expected::matches, random, InstantSource.system());
+    return switch (run(request, attempt, bytes)) {
+      // The tag is of what was sent, so it never vouches for words that the caller has not seen.
+      case PutAttempt.Done done ->
+          ApiResponse.json(new Saved(done.changed())).with("ETag", EntityTags.of(request.body()));
+      case PutAttempt.Conflict _ ->
+          throw new HttpProblem(412, "It has changed since that ETag was given. Read it again.");
+    };
+  }
+
+  private Optional<Long> bytesToRead(String story) throws InterruptedException, CoreBusyException {
+    Optional<TextSnapshot> saved =
+        TextRenderer.contentOf(core.await(answer -> node.readText(story, answer)));
+    return saved.map(TextSnapshot::bytesToRead);
+  }
+
+  private PutAttempt.Outcome run(ApiRequest request, PutAttempt attempt, long bytes)
+      throws InterruptedException {
+    if (!node.heapBudget().tryBorrow(bytes)) {
+      throw HttpProblem.notNow("This node is short of memory.");
+    }
+    try {
+      return new InProcessPut(core, node::acceptLaptop, nodeUrl, request, attempt).run(TIMEOUT);
+    } catch (SetupException tooLarge) {
+      throw new HttpProblem(413, "Too large: " + tooLarge.getMessage() + ".");
+    } catch (HttpProblem refusal) {
+      // If the token was revoked meanwhile, the answer is 401.
+      request.checkTokenAgain().run();
+      throw refusal;
+    } finally {
+      node.heapBudget().giveBack(bytes);
+    }
+  }
+
+  private static String inputOf(ApiRequest request, Section section) {
+    String text;
+    try {
+      text = UTF_8.newDecoder().decode(ByteBuffer.wrap(request.body())).toString();
+    } catch (CharacterCodingException _) {
+      throw HttpProblem.badRequest("The body is not UTF-8.");
+    }
+    if (text.codePointCount(0, text.length()) > Protocol.MAX_TRANSACTION_CHARACTERS) {
+      throw new HttpProblem(413, "A text is at most 4,000,000 characters.");
+    }
+    // A command that fails before a pipe gives no input, or just the end of a line.
+    if (text.isBlank() && !List.of("true").equals(request.query().get("allow-empty"))) {
+      throw HttpProblem.badRequest("The body is empty. To empty it, add ?allow-empty=true.");
+    }
+    Optional<String> problem =
+        section == Section.BODY ? Optional.empty() : section.problemWith(text);
+    if (problem.isPresent()) {
+      throw HttpProblem.badRequest("Nothing was changed: " + problem.get() + ".");
+    }
+    return text;
+  }
+}

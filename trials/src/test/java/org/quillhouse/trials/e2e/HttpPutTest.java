@@ -1,0 +1,268 @@
+package org.quillhouse.trials.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.history.Sha256;
+
+/// Scripts that write over HTTP, to real nodes that pause and die. `UserLimitsTest` has the quotas.
+@Timeout(300)
+class HttpPutTest {
+  private static final LocalCluster cluster = LocalCluster.brief(3).start();
+  private static final Node n1 = cluster.node("n1");
+  private static final Node n2 = cluster.node("n2");
+  private static final String robot = cluster.token("robot", "reporter");
+
+  @TempDir Path scratch;
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aTextAndAHeadlineAreSavedUnderTheCallersName() {
+    assertThat(put(n1, "verdict/text", "The jury 😀 is out.").body())
+        .isEqualTo("{\"changed\":true}");
+    put(n1, "verdict/headline", "Jury out");
+    Answer saved = put(n1, "verdict/text", "The jury 😀 is back.");
+    put(n2, "verdict/headline", "Jury back");
+
+    assertThat(put(n2, "verdict/text", "The jury 😀 is back.").body())
+        .isEqualTo("{\"changed\":false}");
+    assertThat(get("verdict/text").body()).isEqualTo("The jury 😀 is back.");
+    assertThat(tagOf(get("verdict/text")))
+        .isEqualTo(tagOf(saved))
+        .isEqualTo('"' + Sha256.of("The jury 😀 is back.") + '"');
+    assertThat(get("verdict/headline").body()).isEqualTo("Jury back");
+    String history =
+        Launcher.run("history", "verdict", "--dir", cluster.dir().toString()).orThrow();
+    assertThat(history.lines().skip(1)).singleElement().asString().endsWith(" robot");
+  }
+
+  @Test
+  void aChangeInSeveralPlacesIsOneEdit() {
+    put(n1, "toll/text", "At least 12 died. More soon. Police said 12 died.");
+    try (var users = new LaptopUsers(cluster, scratch)) {
+      users.startLaptop("ana", n2, "toll");
+      var wanted = "At least 14 died. More soon. Police said 14 died.";
+      var answer = send(n1, "toll/text", wanted, robot);
+      while (!answer.isDone()) {
+        assertThat(users.text("ana", "toll")).matches("At least (1[24]) died.*said \\1 died.");
+      }
+      eventually(() -> assertThat(users.text("ana", "toll")).isEqualTo(wanted));
+    }
+  }
+
+  @Test
+  void ifMatchKeepsAColleaguesNewerWordsAndStillLetsARepeatSucceed() throws InterruptedException {
+    String first = tagOf(put(n1, "quote/text", "He will resign."));
+    String second = tagOf(put(n1, "quote/text", "He will resign today.", "If-Match", first));
+    assertThat(put(n2, "quote/text", "He will resign today.", "If-Match", first).status())
+        .isEqualTo(200);
+    try (var users = new LaptopUsers(cluster, scratch)) {
+      users.startLaptop("ana", n2, "quote");
+      users.appendAndSave("ana", "quote", " He denies it.");
+    }
+
+    assertThat(put(n1, "quote/text", "He has gone.", "If-Match", second).status()).isEqualTo(412);
+    assertThat(put(n1, "quote/text", "He has gone.", "If-Match", "").status()).isEqualTo(412);
+    assertThat(put(n1, "absent/text", "He has gone.", "If-Match", "*").status()).isEqualTo(412);
+
+    assertThat(get("quote/text").body()).isEqualTo("He will resign today. He denies it.");
+    assertThat(get("absent/text").status()).isEqualTo(404);
+  }
+
+  @Test
+  void ofOneUsersDifferentTextsWithOneTagOnlyOneIsTaken() {
+    String tag = tagOf(put(n1, "race/text", "Winner: none."));
+    var answers =
+        cluster.nodes().stream()
+            .map(it -> send(it, "race/text", "Winner: " + it.name() + ".", robot, "If-Match", tag))
+            .toList();
+
+    var statuses = answers.stream().map(it -> it.join().status()).toList();
+
+    assertThat(statuses).containsExactlyInAnyOrder(200, 412, 412);
+    assertThat(get("race/text").body()).isEqualTo("Winner: n" + (statuses.indexOf(200) + 1) + ".");
+  }
+
+  @Test
+  void oneLongTextThroughEveryNodeAtOnceIsThereOnce() {
+    String words = new Random(1).ints(20_000).mapToObj(Integer::toString).collect(joining(" "));
+    put(n1, "tally/text", "Declared: none.");
+    var answers = new ArrayList<CompletableFuture<Answer>>();
+    for (Node node : cluster.nodes()) {
+      answers.add(send(node, "tally/text", "Declared: " + words + ".", robot));
+      answers.add(send(node, "tally/text", "Declared: " + words + ".", robot));
+    }
+
+    assertThat(answers).map(it -> it.join().status()).containsOnly(200);
+    assertThat(get("tally/text").body().equals("Declared: " + words + ".")).isTrue();
+  }
+
+  @Test
+  void aRepeatAfterTheNodeDiedHalfwayNeverDoublesTheWords() throws InterruptedException {
+    List<String> feeds = IntStream.range(0, 4).mapToObj(i -> "feed" + i).toList();
+    for (int round = 1; round <= 2; round++) {
+      var writers = feeds.stream().map(Feed::new).toList();
+      eventually(() -> assertThat(writers).allMatch(it -> it.lines > 2));
+
+      cluster.kill(n1);
+      for (Feed feed : writers) {
+        feed.thread.join();
+        assertThat(send(n2, feed.path, feed.text, feed.token).join().status()).isEqualTo(200);
+      }
+      // What the first tries left on its disk is saved now.
+      cluster.start(n1);
+      cluster.awaitReady(n1);
+
+      for (Feed feed : writers) {
+        for (Node node : cluster.nodes()) {
+          eventually(
+              () -> assertThat(cluster.localText(node, feed.story).body()).isEqualTo(feed.text));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aTryThatANodeSleptThroughDoesNotUndoALaterText() throws IOException {
+    put(n1, "late/text", "Toll: 10.");
+    cluster.pause(n1);
+    try {
+      try (var socket =
+          new Socket(InetAddress.getLoopbackAddress(), URI.create(n1.url()).getPort())) {
+        String request =
+            "PUT /api/stories/late/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\nToll: 11."
+                .formatted(robot);
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+      }
+      put(n2, "late/text", "Toll: 11.");
+      put(n2, "late/text", "Toll: 12.");
+    } finally {
+      cluster.resume(n1);
+    }
+
+    eventually(() -> assertThat(cluster.text(n1, "late").status()).isEqualTo(200));
+    eventually(() -> assertThat(cluster.metric(n1, "quillhouse_puts")).isZero());
+    assertThat(get("late/text").body()).isEqualTo("Toll: 12.");
+  }
+
+  @Test
+  void aNodeThatIsAloneNeverSaysSaved() {
+    put(n1, "alone/text", "Before.");
+    List<Node> others = cluster.nodes().subList(1, 3);
+    cluster.pause(others);
+    try {
+      assertThat(send(n1, "alone/text", "After.", robot).join().status()).isEqualTo(503);
+    } finally {
+      cluster.resume(others);
+    }
+    cluster
+        .nodes()
+        .forEach(
+            it -> eventually(() -> assertThat(cluster.text(it, "alone").status()).isEqualTo(200)));
+  }
+
+  @Test
+  void whatMustNotBeWrittenChangesNothing() {
+    put(n1, "kept/text", "Guilty.");
+    String reader = cluster.token("rui", "reader");
+    var broken = request(n1, "kept/text").PUT(BodyPublishers.ofByteArray(new byte[] {-1}));
+
+    assertThat(send(n1, "kept/text", "Not guilty.", reader).join().status()).isEqualTo(403);
+    assertThat(cluster.send(broken, robot).join().status()).isEqualTo(400);
+    assertThat(put(n1, "kept/text", "\n").status()).isEqualTo(400);
+    assertThat(put(n1, "kept/headline", "Two\nlines").status()).isEqualTo(400);
+    assertThat(put(n1, "kept/text", "x".repeat(4_000_001)).status()).isEqualTo(413);
+
+    assertThat(get("kept/text").body()).isEqualTo("Guilty.");
+    assertThat(put(n1, "kept/text?allow-empty=true", "").status()).isEqualTo(200);
+    assertThat(get("kept/text").body()).isEmpty();
+  }
+
+  @Test
+  void notEvenAnAdminWritesInAnArchivedStory() {
+    put(n1, "old/text", "Guilty.");
+    Launcher.run("archive", "old", "--dir", cluster.dir().toString()).orThrow();
+
+    Answer refused = send(n1, "old/text", "Not guilty.", cluster.adminToken()).join();
+
+    assertThat(refused.status()).isEqualTo(403);
+    assertThat(refused.body()).contains("archived");
+    assertThat(get("old/text").body()).isEqualTo("Guilty.");
+  }
+
+  /// Adds a line to its story through `n1` again and again, until a request gets no answer.
+  private static final class Feed {
+    final String story = "feed-" + System.nanoTime();
+    final String path = story + "/text";
+    final String token;
+    final Thread thread;
+    volatile String text = "";
+    volatile int lines;
+
+    Feed(String user) {
+      token = cluster.token(user, "reporter");
+      thread = Thread.startVirtualThread(this::run);
+    }
+
+    private void run() {
+      for (int line = 1, status = -1; status != 0; lines = line++) {
+        text =
+            IntStream.rangeClosed(1, line).mapToObj(it -> "Line " + it + ".\n").collect(joining());
+        status = send(n1, path, text, token).join().status();
+      }
+    }
+  }
+
+  /// Asks until the answer is not "not now", as a script would.
+  private static Answer put(Node node, String path, String text, String... headers) {
+    Answer answer;
+    do {
+      answer = send(node, path, text, robot, headers).join();
+    } while (answer.status() == 503 && !Thread.currentThread().isInterrupted());
+    return answer;
+  }
+
+  private static CompletableFuture<Answer> send(
+      Node node, String path, String text, String token, String... headers) {
+    HttpRequest.Builder request = request(node, path).PUT(BodyPublishers.ofString(text));
+    return cluster.send(headers.length == 0 ? request : request.headers(headers), token);
+  }
+
+  private static HttpRequest.Builder request(Node node, String path) {
+    return cluster.request(node, "/api/stories/" + path);
+  }
+
+  private static Answer get(String path) {
+    return cluster.get(n2, "/api/stories/" + path).join();
+  }
+
+  private static String tagOf(Answer answer) {
+    return answer.headers().firstValue("ETag").orElseThrow();
+  }
+}
