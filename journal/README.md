@@ -54,6 +54,7 @@ The [words](#words) that the entries share are at the end.
 | [Pages](pages.md) | A snapshot is a list of immutable pages. Packing one takes 5 ms, not 280, for 16% more bytes. |
 | [Memory](memory.md) | Stories wait for memory in one order on every node. Reading a huge idle story still misses the 512 MB limit. |
 | [Backup, and `put`](backup.md) | Copy from one disk where two homes' digests agree. A million stories took 162 s. |
+| [Writing over HTTP](http-put.md) | The node runs `put` on a laptop inside itself, so a repeat on any node is safe and the core is unchanged. |
 
 ## Speed
 

@@ -1,0 +1,43 @@
+# Writing over HTTP
+
+A node answers `PUT /api/stories/ID/text` by running the steps of `quillhouse put` on a laptop inside
+its own process, signed in with the caller's token. A text's ETag is its SHA-256, and `If-Match` is
+checked against the very text that the edit is worked out from.
+
+## The problem
+
+A script could read over HTTP, but needed our command or a client library to write. A write whose
+answer is lost gets repeated, usually at another node, and the first may have left its edits on one
+home. If the repeat made its own edits, both would be saved in the end, and the words would double.
+
+## Options
+
+We built only the last, so the others have no figures.
+
+| Option | Why, or why not |
+| --- | --- |
+| An `Idempotency-Key` that nodes remember | The repeat's node may not hear of the first try, for the same reason that it may not see its edits. Two tries at once would need an agreement, which `PutLog` already is. |
+| The core applies the edits, as it does a sign-off | Roles, quotas, archiving, large uploads and waiting for the save would each need a second implementation. |
+| The node dials its own public port with the Java client | The same code path, but with a temporary folder, TLS to itself, and `node` depending on `laptop`. |
+| **The laptop's state machine, on an in-process connection** | Chosen. The core sees one more laptop, so nothing on a keystroke's path changed. A PUT and a `quillhouse put` by one user even finish each other's tries. |
+
+The price is that each request downloads the story and builds its text, on a thread of its own.
+
+## The tag
+
+A version vector would be an exact tag, but it grows with the story's authors, and it changes with
+every comment and with the put's own votes. A hash of the text changes only when the words do. The
+answer to a PUT has the tag of what was *sent*. The tag of the merged text would have let the next
+PUT delete a colleague's words that the script had never seen.
+
+`If-Match` is not a lock. A colleague's key that is saved just after the check is merged, and not
+refused. It cannot be lost, because the edit deletes only characters of the text that matched.
+
+## Two things that the command did not need
+
+- **A try can outlive its caller.** A script that gives up on `put` kills it. A paused node instead
+  wakes with the request in its socket, after the script has repeated it elsewhere and gone on to a
+  newer text. So a try stops as soon as its connection has closed. If the network hides the close,
+  only `If-Match` protects the newer text, as with any PUT.
+- **The comparison now runs on a server.** Two texts of 45,000 lines with little in common took
+  billions of steps. After 50 million, what is left is replaced whole.
