@@ -4,11 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.InstantSource;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,11 +24,9 @@ import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.sync.UserRole;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -36,11 +35,14 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "up",
-    description = "Runs a whole cluster on this machine, and prints a link that signs you in.")
+    description = "Runs a whole cluster on this machine, and prints links that sign two users in.")
 final class UpCommand implements Callable<Integer> {
   private static final int DEFAULT_PORT = 7400;
   private static final int POLL_MILLIS = 50;
   private static final int STOP_SECONDS = 5;
+
+  /// Apple's devices refuse a server's certificate that is valid for more than 825 days.
+  private static final Duration CERTIFICATE_LIFETIME = Duration.ofDays(820);
 
   @Spec CommandSpec spec;
 
@@ -53,6 +55,13 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--port", paramLabel = "PORT", description = "The first node's (7400).")
   @Nullable Integer port;
 
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description =
+          "This machine's name or address on the network, so that others can join, with TLS. Only for a new DIR.")
+  @Nullable String host;
+
   /// Guarded by `this`, like `stopping`, since Ctrl-C comes on a thread of its own.
   private final List<ChildNode> children = new ArrayList<>();
 
@@ -60,14 +69,21 @@ final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var folder = new ClusterFolder(dir);
+    var folder = new ClusterFolder(dir, CERTIFICATE_LIFETIME);
+    var examples = new ExampleStories(folder);
     List<Member> wanted = wantedNodes();
     if (!folder.isFounded()) {
       wanted.forEach(member -> checkIsFree(NodeAddress.of(member.url())));
       System.err.printf("Making a cluster of %d nodes in %s%n", wanted.size(), folder.path());
       InitCommand.found(folder, wanted, Shards.DEFAULT, InitCommand.REPLACE_AFTER, false);
+      examples.markDue();
     }
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
+    String founded = NodeAddress.of(nodes.getFirst().url()).host();
+    if (host != null && !founded.equals(NodeAddress.of(wanted.getFirst().url()).host())) {
+      throw new SetupException(
+          "the cluster in " + folder.path() + " is on " + founded + "; give --host a new --dir");
+    }
     if ((count != null && count != nodes.size())
         || (port != null && port != NodeAddress.of(nodes.getFirst().url()).port())) {
       System.err.println(
@@ -80,8 +96,8 @@ final class UpCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(this::onInterrupt));
       try {
         startAll(folder, nodes);
-        System.err.println("Open this link to sign in. Ctrl-C stops the cluster.");
-        System.out.println(link(folder, nodes.getFirst()));
+        examples.writeIfDue();
+        Invitation.print(folder);
         watch();
         Thread.currentThread().join();
         return 0;
@@ -105,15 +121,36 @@ final class UpCommand implements Callable<Integer> {
             new Member(
                 "n" + (i + 1),
                 "r" + (i % Placement.HOMES + 1),
-                new NodeAddress("127.0.0.1", first + i * NodeAddress.PORTS).url(false)))
+                urlAt(first + i * NodeAddress.PORTS)))
         .toList();
+  }
+
+  private String urlAt(int port) {
+    var address = new NodeAddress(host == null ? "127.0.0.1" : host, port);
+    String url = address.url(/* tls= */ !address.isLoopback());
+    try {
+      if (NodeAddress.of(url).literal().filter(InetAddress::isAnyLocalAddress).isEmpty()) {
+        return url;
+      }
+    } catch (IllegalArgumentException _) {
+      // It has a scheme, a port or a path.
+    }
+    throw new ParameterException(
+        spec.commandLine(), "--host takes the name or address by which others reach this machine");
   }
 
   // Before anything is written, so that the same folder can be tried with another port.
   private static void checkIsFree(NodeAddress address) {
+    InetAddress local;
+    try {
+      local = InetAddress.getByName(address.host());
+      new ServerSocket(0, 1, local).close();
+    } catch (IOException e) {
+      throw new SetupException(address.host() + " is not a name or address of this machine", e);
+    }
     for (int port : new int[] {address.port(), address.peerPort()}) {
       try {
-        new ServerSocket(port, 1, address.literal().orElseThrow()).close();
+        new ServerSocket(port, 1, local).close();
       } catch (IOException e) {
         throw new SetupException("cannot listen on port " + port + "; try another --port", e);
       }
@@ -124,6 +161,7 @@ final class UpCommand implements Callable<Integer> {
   private void startAll(ClusterFolder folder, List<ClusterFile.Entry> nodes)
       throws IOException, InterruptedException {
     int atOnce = Math.max(Placement.HOMES, Runtime.getRuntime().availableProcessors());
+    System.err.printf("Starting %d nodes%n", nodes.size());
     var waiting = new ArrayDeque<>(nodes);
     var starting = new ArrayList<ChildNode>();
     try (var admin = new AdminClient(folder)) {
@@ -156,16 +194,6 @@ final class UpCommand implements Callable<Integer> {
       throw new SetupException(child.entry().name() + " did not start: " + child.exitReason());
     }
     return answers;
-  }
-
-  private static String link(ClusterFolder folder, ClusterFile.Entry node) {
-    String login = System.getProperty("user.name", "");
-    String user = Tokens.isValidUser(login) ? login : "admin";
-    folder.tokenHolders().add(List.of(user));
-    String token =
-        new Tokens(folder.secret(), InstantSource.system())
-            .issue(user, UserRole.ADMIN, TokenCommand.LIFETIME);
-    return node.url() + "/#token=" + token;
   }
 
   // A node that dies stays dead: killing one is how people try the cluster out.

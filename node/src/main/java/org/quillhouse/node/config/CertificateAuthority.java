@@ -31,7 +31,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /// A cluster's own certificate authority, which signs its nodes' certificates. Its key stays in the
 /// cluster's folder: no node needs it.
 final class CertificateAuthority {
-  private static final Duration LIFETIME = Duration.ofDays(3650);
+  static final Duration LIFETIME = Duration.ofDays(3650);
 
   /// So that a machine whose clock is behind still accepts a new certificate.
   private static final Duration BACKDATING = Duration.ofDays(1);
@@ -56,7 +56,7 @@ final class CertificateAuthority {
       var authority = new CertificateAuthority(name, keys.getPublic(), keys.getPrivate());
       return authority.sign(
           authority
-              .draft(name, keys.getPublic())
+              .draft(name, keys.getPublic(), LIFETIME)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(
                   Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign)),
@@ -74,7 +74,7 @@ final class CertificateAuthority {
         Pem.keyOf(certificate, keyFile));
   }
 
-  Issued issue(String node, NodeAddress address) {
+  Issued issue(String node, NodeAddress address, Duration lifetime) {
     int kind = address.literal().isPresent() ? GeneralName.iPAddress : GeneralName.dNSName;
     KeyPurposeId[] uses = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     try {
@@ -82,7 +82,7 @@ final class CertificateAuthority {
       // A common name has room for 64 characters, and nothing checks it.
       var subject = new X500Principal("CN=" + node.substring(0, Math.min(64, node.length())));
       return sign(
-          draft(subject, keys.getPublic())
+          draft(subject, keys.getPublic(), lifetime)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
@@ -96,7 +96,8 @@ final class CertificateAuthority {
     }
   }
 
-  private X509v3CertificateBuilder draft(X500Principal subject, PublicKey subjectKey)
+  private X509v3CertificateBuilder draft(
+      X500Principal subject, PublicKey subjectKey, Duration lifetime)
       throws GeneralSecurityException, IOException {
     var ids = new JcaX509ExtensionUtils();
     Instant now = Instant.now();
@@ -104,7 +105,7 @@ final class CertificateAuthority {
             name,
             new BigInteger(127, new SecureRandom()),
             Date.from(now.minus(BACKDATING)),
-            Date.from(now.plus(LIFETIME)),
+            Date.from(now.plus(lifetime)),
             subject,
             subjectKey)
         .addExtension(

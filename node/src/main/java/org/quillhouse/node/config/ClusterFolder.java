@@ -31,8 +31,15 @@ public final class ClusterFolder {
   private static final int ZOOKEEPER_HOSTS = 3;
 
   private final Path dir;
+  private final Duration certificateLifetime;
 
   public ClusterFolder(Path dir) {
+    this(dir, CertificateAuthority.LIFETIME);
+  }
+
+  /// A folder whose new nodes get certificates for `certificateLifetime`.
+  public ClusterFolder(Path dir, Duration certificateLifetime) {
+    this.certificateLifetime = certificateLifetime;
     this.dir = dir.toAbsolutePath().normalize();
   }
 
@@ -137,7 +144,7 @@ public final class ClusterFolder {
       if (tls != null) {
         CertificateAuthority.Issued issued =
             CertificateAuthority.read(dir.resolve(CA), dir.resolve(CA_KEY))
-                .issue(member.name(), NodeAddress.of(member.url()));
+                .issue(member.name(), NodeAddress.of(member.url()), certificateLifetime);
         DurableFiles.write(folder.resolve(tls.certificate()), issued.certificate());
         DurableFiles.writeSecret(folder.resolve(tls.key()), issued.key());
         DurableFiles.write(folder.resolve(tls.ca()), Files.readString(dir.resolve(CA)));

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.TokenUser;
 import org.quillhouse.trials.cluster.ClusterDirectory;
 import org.quillhouse.trials.cluster.LaptopsDriver;
 import org.quillhouse.trials.cluster.Launcher;
@@ -41,6 +42,9 @@ final class UpTest {
     Process up = up();
     String link = up.inputReader(UTF_8).readLine();
     assertThat(link).startsWith("http://127.0.0.1:" + port + "/#token=");
+    String second = up.inputReader(UTF_8).readLine();
+    assertThat(second).startsWith("http://127.0.0.1:" + (port + 10) + "/#token=");
+    assertThat(TokenUser.of(second.substring(second.indexOf('=') + 1))).isEqualTo("colleague");
     List<ProcessHandle> nodes = nodes();
     assertFails(Launcher.run(arguments().toArray(String[]::new)), "is up already");
 
@@ -54,6 +58,10 @@ final class UpTest {
       laptops.call("ana", "open", "story", "first");
       laptops.call("ana", "type", "story", "first", "text", "Hello");
       laptops.awaitSaved("ana", "first", 1);
+
+      int length = laptops.call("ana", "open", "story", "example-ferry").get("length").asInt();
+      laptops.call("ana", "delete", "story", "example-ferry", "count", length);
+      laptops.awaitSaved("ana", "example-ferry", 1);
     }
     eventually(() -> assertThat(dir.resolve("up.log")).content().contains("n3 has stopped"));
 
@@ -67,6 +75,10 @@ final class UpTest {
     try (var cluster = new ClusterDirectory(dir.resolve("cluster"))) {
       eventually(
           () -> assertThat(cluster.text(cluster.node("n3"), "first").body()).isEqualTo("Hello"));
+      eventually(() ->
+          assertThat(cluster.text(cluster.node("n1"), "example-ferry").body())
+              .as("an example is not written again")
+              .isEmpty());
 
       Launcher.kill(again);
       eventually(() -> assertThat(cluster.nodes()).noneMatch(cluster::isReady));
@@ -97,9 +109,23 @@ final class UpTest {
     assertThat(dir).isEmptyDirectory();
   }
 
-  private List<String> arguments() {
-    return List.of(
-        "up", "--dir", dir.resolve("cluster").toString(), "--port", String.valueOf(port));
+  @Test
+  void aHostThatOthersCouldNotReachIsNamedBeforeAnythingIsWritten() {
+    assertFails(
+        Launcher.run(arguments("--host", "203.0.113.9").toArray(String[]::new)),
+        "203.0.113.9 is not a name or address of this machine");
+    assertThat(Launcher.run(arguments("--host", "0.0.0.0").toArray(String[]::new)).status())
+        .isEqualTo(2);
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  private List<String> arguments(String... more) {
+    var arguments =
+        new ArrayList<>(
+            List.of(
+                "up", "--dir", dir.resolve("cluster").toString(), "--port", String.valueOf(port)));
+    arguments.addAll(List.of(more));
+    return arguments;
   }
 
   private Process up() {
