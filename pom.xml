@@ -9,6 +9,13 @@
   <name>Quillhouse</name>
   <description>A replicated text editor for a breaking-news desk.</description>
 
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0</url>
+    </license>
+  </licenses>
+
   <modules>
     <module>text</module>
     <module>sync</module>
@@ -107,6 +114,18 @@
           <artifactId>maven-resources-plugin</artifactId>
           <version>3.5.0</version>
         </plugin>
+        <!-- For the Java client, and the two modules that it needs. -->
+        <plugin>
+          <artifactId>maven-source-plugin</artifactId>
+          <version>3.3.1</version>
+          <executions>
+            <execution>
+              <goals>
+                <goal>jar-no-fork</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
@@ -115,6 +134,7 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <quillhouse.root>${maven.multiModuleProjectDirectory}</quillhouse.root>
+              <quillhouse.version>${project.version}</quillhouse.version>
             </systemPropertyVariables>
           </configuration>
         </plugin>

@@ -31,6 +31,9 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-source-plugin</artifactId>
+      </plugin>
       <!-- Jazzer instruments every class in its JVM, so it gets a run of its own. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

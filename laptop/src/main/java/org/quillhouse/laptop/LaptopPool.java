@@ -88,6 +88,11 @@ public final class LaptopPool implements AutoCloseable {
     return started;
   }
 
+  /// Starts a laptop with no listener.
+  public CompletableFuture<Laptop> start(Path folder, LaptopOptions options) {
+    return start(folder, options, new LaptopListener() {});
+  }
+
   /// Stops every laptop, and waits until their edits are on disk.
   @Override
   public void close() {

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.text.Caret;
 import org.quillhouse.text.Replica;
@@ -114,6 +116,15 @@ public final class Story implements AutoCloseable {
   /// How many of this laptop's edits are not yet saved.
   public int unsaved() {
     return laptop.call(story::unsaved);
+  }
+
+  /// Completes once this laptop's edits so far are saved, however long an outage lasts. It fails
+  /// with a `LaptopException` if they are refused for good, or the laptop stops.
+  public CompletableFuture<@Nullable Void> saved() {
+    return laptop.call(() ->
+        story.unsaved() == 0
+            ? CompletableFuture.<@Nullable Void>completedFuture(null)
+            : laptop.saveWaiters().add(id(), story.lastEdit()));
   }
 
   /// Whether it has caught up with a node, and is getting each edit as it is saved.

@@ -3,11 +3,10 @@
 /// ```java
 /// try (var pool = new LaptopPool()) {
 ///   var options = LaptopOptions.of(token, List.of("http://127.0.0.1:7400"));
-///   Laptop ana = pool.start(Path.of("ana"), options, new LaptopListener() {
-///     @Override public void onSaved(String story, long edit) { ... }
-///   }).join();
+///   Laptop ana = pool.start(Path.of("ana"), options).join();
 ///   Story budget = ana.open("budget").join();
-///   long edit = budget.insert(0, "Hello");
+///   budget.insert(0, "Hello");
+///   budget.saved().join();
 /// }
 /// ```
 ///

@@ -76,6 +76,11 @@ public final class OpenStory {
     return open().stored().unsavedEdits().unsavedCount();
   }
 
+  /// The number of this laptop's latest edit, or 0.
+  public long lastEdit() {
+    return open().stored().unsavedEdits().last();
+  }
+
   /// Whether it has caught up with a node, and is getting each edit as it is saved.
   public boolean isLive() {
     return open().isLive();
@@ -123,7 +128,7 @@ public final class OpenStory {
     checkSize(replica.length(section));
     checkRanges(replica.idsBetween(section, 0, replica.length(section)).size() + 1);
     return text.isEmpty() && replica.length(section) == 0
-        ? localStory.stored().unsavedEdits().last()
+        ? lastEdit()
         : localStory.edit(author -> replica.replace(author, section, text, epochSeconds()));
   }
 

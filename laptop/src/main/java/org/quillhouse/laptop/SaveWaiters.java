@@ -1,0 +1,88 @@
+package org.quillhouse.laptop;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.laptop.LaptopException;
+import org.quillhouse.sync.laptop.LaptopListener;
+
+/// Passes a laptop's events on to its listener, and completes the futures of [Story#saved] from
+/// them. Called on the laptop's thread.
+final class SaveWaiters implements LaptopListener {
+  private record Waiter(String story, long edit, CompletableFuture<@Nullable Void> saved) {}
+
+  private final LaptopListener listener;
+  private final Executor laptopThread;
+  private final List<Waiter> waiters = new ArrayList<>(0);
+
+  /// By story, why its edits were refused for good. A wait may begin after that.
+  private final Map<String, String> refusals = new HashMap<>();
+
+  SaveWaiters(LaptopListener listener, Executor laptopThread) {
+    this.listener = listener;
+    this.laptopThread = laptopThread;
+  }
+
+  CompletableFuture<@Nullable Void> add(String story, long edit) {
+    String refusal = refusals.get(story);
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(new LaptopException(refusal));
+    }
+    waiters.add(new Waiter(story, edit, new CompletableFuture<>()));
+    return waiters.getLast().saved();
+  }
+
+  /// Refused edits are offered again with a new token, or on a new connection.
+  void onRetry() {
+    refusals.clear();
+  }
+
+  @Override
+  public void onSaved(String story, long edit) {
+    listener.onSaved(story, edit);
+    refusals.remove(story);
+    if (!waiters.isEmpty()) {
+      finish(it -> it.story().equals(story) && it.edit() <= edit, null);
+    }
+  }
+
+  @Override
+  public void onRefused(String story, boolean retryable, String reason) {
+    listener.onRefused(story, retryable, reason);
+    if (!retryable) {
+      refusals.put(story, reason);
+      finish(it -> it.story().equals(story), reason);
+    }
+  }
+
+  @Override
+  public void onLink(@Nullable String node) {
+    listener.onLink(node);
+  }
+
+  @Override
+  public void onDiskFailure(String reason) {
+    listener.onDiskFailure(reason);
+    failAll("the laptop's disk has failed: " + reason);
+  }
+
+  void failAll(String reason) {
+    finish(_ -> true, reason);
+  }
+
+  /// In a task of its own, since whatever follows a future may call the laptop.
+  private void finish(Predicate<Waiter> which, @Nullable String failure) {
+    for (Waiter waiter : waiters.stream().filter(which).toList()) {
+      laptopThread.execute(
+          failure == null
+              ? () -> waiter.saved().complete(null)
+              : () -> waiter.saved().completeExceptionally(new LaptopException(failure)));
+    }
+    waiters.removeIf(which);
+  }
+}

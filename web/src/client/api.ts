@@ -1,0 +1,75 @@
+/**
+ * All that the npm package promises. The editor's `Laptop` and `Story` have more, which may change.
+ * This file imports nothing, so that it alone gives the package its types.
+ */
+
+export interface LaptopOptions {
+  /** From `quillhouse token`, or from signing in. */
+  token: string;
+  /** The `http(s)` URLs of some nodes or load balancers. The first is tried first. */
+  servers: readonly string[];
+}
+
+/** One user's client. It reconnects and fails over by itself. */
+export interface Laptop {
+  readonly user: string;
+  /** The node that it is connected to. */
+  readonly node: string | undefined;
+  /** Why the token was turned down. Edits are kept, and sent after `renew`. */
+  readonly rejection: string | undefined;
+  /** Resolves with this laptop's own copy, which may be old or empty until `upToDate`. */
+  open(id: string): Promise<Story>;
+  /** Resolves once the story has all that was saved before it was opened or last reconnected. */
+  upToDate(story: Story): Promise<void>;
+  /**
+   * Resolves once every edit that was made here is on two servers. Like `upToDate`, it waits through
+   * any outage, and rejects only if waiting cannot help: the token was turned down, the edits were
+   * refused for good, the story is archived, or the laptop has stopped.
+   */
+  saved(story: Story): Promise<void>;
+  /** Takes a new token for the same user. */
+  renew(token: string): void;
+  /** Hears that `node` or `rejection` may have changed. Returns what unsubscribes. */
+  onStatus(listener: () => void): () => void;
+  /** A browser keeps unsaved edits for its next start. Node.js does not, so wait for `saved`. */
+  stop(): Promise<void>;
+}
+
+/**
+ * A copy of a story. An edit changes it at once, online or not. Positions count UTF-16 units, as
+ * JavaScript's strings do. A bad argument gets a `RangeError`, and then nothing has changed.
+ */
+export interface Story {
+  readonly id: string;
+  readonly length: number;
+  /** Whether it is getting each edit as that is saved. */
+  readonly live: boolean;
+  /** How many characters were typed or deleted here, and are not yet saved. */
+  readonly unsaved: number;
+  text(): string;
+  insert(at: number, text: string): void;
+  delete(from: number, to: number): void;
+  /** Makes one edit of all that `make` does, so that no copy ever shows a part of it. */
+  transact(make: () => void): void;
+  /** The same story, with the text and positions of its headline or its note to editors. */
+  section(name: "headline" | "note"): Story;
+  field(name: Field): string;
+  setField(name: Field, value: string): void;
+  /** Hears of changes from elsewhere, each to the text as the last left it. Returns what unsubscribes. */
+  onChange(listener: (changes: readonly Change[]) => void): () => void;
+  /** Hears that `live` or `unsaved` may have changed. Returns what unsubscribes. */
+  onStatus(listener: () => void): () => void;
+  /** Unsaved edits are still sent. */
+  close(): void;
+}
+
+export type Field = "slug" | "byline" | "dateline" | "urgency" | "embargo";
+
+export interface Change {
+  at: number;
+  deleted: number;
+  inserted: string;
+}
+
+/** Starts a laptop, without waiting for a node. */
+export declare function startLaptop(options: LaptopOptions): Promise<Laptop>;
