@@ -8,6 +8,7 @@ export type {
   Deed,
   Edit,
   FieldChange,
+  Id,
   IdRange,
   Run,
   Section,
@@ -19,4 +20,4 @@ export { Laptop, type LaptopOptions } from "./laptop";
 export type { Person } from "./presence";
 export { IndexedDbStorage } from "./store/indexed-db-storage";
 export type { Storage, StorySummary } from "./store/storage";
-export { type FieldName, isSection, Story, type StoryVersion } from "./story";
+export { type FieldName, isSection, type Story, type StoryVersion } from "./story";

@@ -22,7 +22,9 @@ export async function providerName(): Promise<string | undefined> {
 
 /** Leaves this page for the provider's, and comes back to it. */
 export function signInHere(): void {
-  location.assign(`${SIGN_IN_PATH}?back=${encodeURIComponent(location.pathname)}`);
+  location.assign(
+    `${SIGN_IN_PATH}?back=${encodeURIComponent(location.pathname + location.search)}`,
+  );
 }
 
 /**

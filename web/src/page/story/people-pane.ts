@@ -1,10 +1,11 @@
 import { EditorView } from "@codemirror/view";
-import { SECTIONS, type Story } from "../../laptop";
+import type { Story } from "../../laptop";
 import { avatar } from "../avatar";
 import type { SectionViews } from "../editor/editor";
 import { button, element, fill, say } from "../element";
 import { count, figure } from "../format";
 import { throttle } from "../throttle";
+import { caretOf, type Following } from "./following";
 import type { Pane } from "./side-panel";
 
 const MAX_FACES = 4;
@@ -28,13 +29,15 @@ export class PeoplePane implements Pane {
   readonly #me: string;
   readonly #story: Story;
   readonly #views: SectionViews;
+  readonly #following: Following;
   #faces = "";
   #rows = "";
 
-  constructor(me: string, story: Story, views: SectionViews) {
+  constructor(me: string, story: Story, views: SectionViews, following: Following) {
     this.#me = me;
     this.#story = story;
     this.#views = views;
+    this.#following = following;
     this.#search.addEventListener("input", () => this.refresh());
     story.onPeople(throttle(500, () => this.refresh()));
     this.refresh();
@@ -77,21 +80,28 @@ export class PeoplePane implements Pane {
       "li",
       {},
       button({ class: "tool" }, () => this.#scrollTo(user), avatar(user), name),
+      user !== this.#me &&
+        button(
+          { class: "button", "aria-label": `Follow ${user}` },
+          () => this.#follow(user),
+          "Follow",
+        ),
     );
   }
 
   #scrollTo(user: string): void {
-    const person = this.#story.people().find((each) => each.user === user);
-    for (const section of SECTIONS) {
-      const view = this.#views[section];
-      const position =
-        user === this.#me
-          ? view.state.selection.main.head
-          : person && this.#story.section(section).positionOf(person.head);
-      if (position === undefined) continue;
-      view.dispatch({ effects: EditorView.scrollIntoView(position, { y: "center" }) });
-      return;
-    }
+    const { body } = this.#views;
+    const caret =
+      user === this.#me
+        ? { view: body, position: body.state.selection.main.head }
+        : caretOf(user, this.#story, this.#views);
+    caret?.view.dispatch({ effects: EditorView.scrollIntoView(caret.position, { y: "center" }) });
+  }
+
+  #follow(user: string): void {
+    // Closes the panel, which on a phone hides the text.
+    this.opener.click();
+    this.#following.start(user);
   }
 }
 

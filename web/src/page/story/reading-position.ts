@@ -1,8 +1,8 @@
-import { StateEffect, StateField, Transaction } from "@codemirror/state";
-import { Decoration, EditorView } from "@codemirror/view";
+import { EditorView } from "@codemirror/view";
 import type { Caret, Story } from "../../laptop";
 import { Author } from "../../text";
 import { SCROLL_MARGINS } from "../editor/editor";
+import { tint } from "../editor/tint";
 import { recall, remember } from "../preferences";
 import { bestHit } from "../search-terms";
 import { currentUser } from "../token";
@@ -52,7 +52,7 @@ function goToHit(searched: string, view: EditorView): boolean {
   // Set only a caret: the next key would replace a selection, and a sign-off would offer it.
   view.dispatch({
     selection: { anchor: hit.from },
-    effects: [EditorView.scrollIntoView(hit.from, { y: "center" }), showHit(hit)],
+    effects: [EditorView.scrollIntoView(hit.from, { y: "center" }), tint(hit)],
   });
   return true;
 }
@@ -103,17 +103,4 @@ function caretOf(anchor: Anchor): Caret {
   return {
     left: anchor ? { author: Author.of(anchor[0], anchor[1]), number: anchor[2] } : undefined,
   };
-}
-
-/** Tints a hit until the user does anything. */
-function showHit({ from, to }: { from: number; to: number }): StateEffect<unknown> {
-  const tint = StateField.define({
-    create: () => Decoration.set(Decoration.mark({ class: "cm-searchMatch" }).range(from, to)),
-    update: (marks, transaction) =>
-      transaction.annotation(Transaction.userEvent)
-        ? Decoration.none
-        : marks.map(transaction.changes),
-    provide: (field) => EditorView.decorations.from(field),
-  });
-  return StateEffect.appendConfig.of(tint);
 }

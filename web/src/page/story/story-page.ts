@@ -17,6 +17,8 @@ import { topBar } from "../top-bar";
 import { wasBegunHere } from "../urls";
 import { followIfArchived } from "./archived-story";
 import { download } from "./download";
+import { Following } from "./following";
+import { copyLinkButton, followPassageLink } from "./passage-link";
 import { PeoplePane } from "./people-pane";
 import { printWhole } from "./print";
 import { keepReadingPosition } from "./reading-position";
@@ -90,7 +92,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
     headline: mountHeadline(hosts.headline, headline, optionsFor(headline), () => view.focus()),
     note: mountNote(hosts.note, note, optionsFor(note)),
   };
-  const people = new PeoplePane(laptop.user, story, views);
+  const people = new PeoplePane(laptop.user, story, views, new Following(story, views, notices));
   panel.add(people);
   const signOffPane = new SignOffPane(laptop, story, views, review, notices);
   tools.before(signOffPane.tags);
@@ -100,9 +102,11 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   reportLargeDeletes(laptop.user, story, notices, openHistory);
   const history = iconButton("history", "History", openHistory);
   fill(tools, ...toolbar(story, views), history, review.opener, signOffPane.opener, people.opener);
+  history.before(copyLinkButton(story, view, notices));
   bar.prepend(skip);
   panel.addShortcut(signOffPane, "Enter");
   keepReadingPosition(story, view);
+  followPassageLink(story, view, notices);
   view.focus();
 }
 
