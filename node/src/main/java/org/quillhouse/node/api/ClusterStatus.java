@@ -1,5 +1,6 @@
 package org.quillhouse.node.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -60,6 +61,7 @@ public record ClusterStatus(
   }
 
   /// Whether every shard has three copies and all nodes can talk, so that a rack may be taken down.
+  @JsonIgnore
   public boolean isHealthy() {
     return shards > 0 && shortShards.isEmpty() && !isSplitByProtocol();
   }
