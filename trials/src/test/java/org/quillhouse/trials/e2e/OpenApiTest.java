@@ -163,9 +163,11 @@ class OpenApiTest {
             .header("Authorization", "Bearer " + token)
             .method(
                 parts[0].toUpperCase(Locale.ROOT),
-                parts[0].equals("get")
-                    ? BodyPublishers.noBody()
-                    : BodyPublishers.ofString(JSON.writeValueAsString(body)))
+                switch (parts[0]) {
+                  case "get" -> BodyPublishers.noBody();
+                  case "put" -> BodyPublishers.ofString((String) body);
+                  default -> BodyPublishers.ofString(JSON.writeValueAsString(body));
+                })
             .build();
     HttpResponse<String> answer;
     do {
