@@ -21,7 +21,16 @@ We built only the last, so the others have no figures.
 | The node dials its own public port with the Java client | The same code path, but with a temporary folder, TLS to itself, and `node` depending on `laptop`. |
 | **The laptop's state machine, on an in-process connection** | Chosen. The core sees one more laptop, so nothing on a keystroke's path changed. A PUT and a `quillhouse put` by one user even finish each other's tries. |
 
-The price is that each request downloads the story and builds its text, on a thread of its own.
+The price is that each request downloads the story and builds its text, on a thread of its own, and
+that a change takes seven quorum reads and three saves, one after another. We have only rough
+figures, from `curl` against a cluster that `up` had just started, on 32 cores at a load average of
+166. We have not measured a quiet machine, nor what a large PUT does to other people's keystrokes.
+
+| PUT | Requests | Seconds |
+| --- | --: | --: |
+| One short sentence, median | 15 | 0.9 |
+| A new story of two million characters | 1 | 3.9 |
+| One more word in that story | 1 | 1.2 |
 
 ## The tag
 

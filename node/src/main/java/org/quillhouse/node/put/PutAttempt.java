@@ -109,7 +109,7 @@ public final class PutAttempt {
 
   private List<Edit> planFor(Replica story, List<Splice> splices) {
     var draft = Replica.load(List.of(story.snapshot()));
-    var author = new Author(user, random.nextLong());
+    var planAuthor = new Author(user, random.nextLong());
     long now = clock.instant().getEpochSecond();
     var edits = new ArrayList<Edit>();
     draft.beginTransaction(
@@ -119,10 +119,10 @@ public final class PutAttempt {
     for (Splice splice : splices) {
       if (splice.deleted() > 0) {
         edits.addAll(
-            draft.delete(author, section, splice.at(), splice.at() + splice.deleted(), now));
+            draft.delete(planAuthor, section, splice.at(), splice.at() + splice.deleted(), now));
       }
       if (!splice.inserted().isEmpty()) {
-        edits.add(draft.insert(author, section, splice.at(), splice.inserted(), now));
+        edits.add(draft.insert(planAuthor, section, splice.at(), splice.inserted(), now));
       }
     }
     if (edits.size() > Protocol.MAX_TRANSACTION_RANGES) {
