@@ -33,6 +33,7 @@ The [words](#words) that the entries share are at the end.
 | [Held edits](held-edits.md) | Early edits wait, up to a bound in bytes; past it the sender is told to retry. |
 | [Shards and placement](placement.md) | 1,024 shards on fixed triples of nodes: two peers each, not 20. The targets for growth are missed. |
 | [The protocol](protocol.md) | One binary protocol for laptops and nodes. A keystroke costs 33 bytes, both ways together. |
+| [Formats](formats.md) | Each build states a range of versions. The upgrade test runs this release as the old one, against a patched successor. |
 
 ## Failures
 

@@ -67,6 +67,8 @@ export default defineConfig({
   build: {
     outDir: "../target/classes/web",
     emptyOutDir: true,
+    // The licences of the packages in the bundle. A release copies the file out of the jar.
+    license: { fileName: "THIRD-PARTY-LICENSES.md" },
     // One script is one request, and the service worker keeps it. This is its budget, in kB.
     chunkSizeWarningLimit: 600,
     // The content security policy allows no data: URLs.

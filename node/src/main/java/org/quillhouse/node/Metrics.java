@@ -70,7 +70,8 @@ final class Metrics {
     Gauge.builder("process.resident.memory", Metrics::residentBytes)
         .baseUnit("bytes")
         .register(registry);
-    Gauge.builder(PREFIX + "build_info", () -> 1)
+    // Micrometer keeps the suffix `_info` only if it is written with a dot.
+    Gauge.builder("quillhouse.build.info", () -> 1)
         .description("Always 1. Its labels name the build")
         .tags("release", Build.CURRENT.release(), "commit", Build.CURRENT.commit())
         .tag("protocols", Formats.PROTOCOL.toString())
