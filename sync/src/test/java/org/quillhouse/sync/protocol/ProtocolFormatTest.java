@@ -1,0 +1,33 @@
+package org.quillhouse.sync.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.Formats;
+import org.quillhouse.sync.GoldenFormat;
+
+class ProtocolFormatTest {
+  private final GoldenFormat golden = new GoldenFormat("protocol", Formats.PROTOCOL);
+
+  @Test
+  void noMessageChangesWithoutANewNumber() throws IOException {
+    golden.check(messages());
+
+    // Not even a new number may change the messages by which two builds agree on one.
+    assertThat(golden.linesAt(Formats.PROTOCOL.oldest()))
+        .filteredOn(line -> line.matches("\\w+\\.(Hello|Greet|Incompatible) .*"))
+        .hasSize(3)
+        .isSubsetOf(messages());
+  }
+
+  private static List<String> messages() {
+    var lines =
+        new ArrayList<>(
+            GoldenFormat.linesOf(Request.class, RequestCodec::encode, RequestCodec::decode));
+    lines.addAll(GoldenFormat.linesOf(Reply.class, ReplyCodec::encode, ReplyCodec::decode));
+    return lines;
+  }
+}
