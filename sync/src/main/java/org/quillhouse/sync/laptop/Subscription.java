@@ -302,7 +302,12 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.Archived archived -> onArchived(archived);
       case Reply.Nearer(_, String node) -> connection.onNearer(node);
       case Reply.Presences(_, var presences) -> localStory.onPresences(presences);
-      case Reply.Report _, Reply.Votes _, Reply.Differs _, Reply.Quarantined _, Reply.OverLimit _ ->
+      case Reply.Report _,
+          Reply.Votes _,
+          Reply.Flush _,
+          Reply.Differs _,
+          Reply.Quarantined _,
+          Reply.OverLimit _ ->
           throw new MalformedException("a reply that is meant for nodes");
     }
   }

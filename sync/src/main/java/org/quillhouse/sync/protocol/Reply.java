@@ -155,6 +155,10 @@ public sealed interface Reply {
   record Votes(int subscriptionId, long placement, boolean pledged, List<Vote> votes)
       implements OnSubscription, ToNode {}
 
+  /// This home has just sent a batch to a large audience, and the other node should send its own
+  /// now. While the typing goes on, another follows in about `periodMillis`. It is only advice.
+  record Flush(int subscriptionId, int periodMillis) implements OnSubscription, ToNode {}
+
   /// Answers a [Request.Quarantine]: this home is in sync, has `count` steps of the author, all
   /// saved, and will vote for no more.
   record Quarantined(int subscriptionId, Author author, int count)

@@ -17,6 +17,7 @@ import org.quillhouse.sync.protocol.Reply.Chunk;
 import org.quillhouse.sync.protocol.Reply.Differs;
 import org.quillhouse.sync.protocol.Reply.Edits;
 import org.quillhouse.sync.protocol.Reply.Elsewhere;
+import org.quillhouse.sync.protocol.Reply.Flush;
 import org.quillhouse.sync.protocol.Reply.Forked;
 import org.quillhouse.sync.protocol.Reply.Greeted;
 import org.quillhouse.sync.protocol.Reply.Heartbeat;
@@ -198,6 +199,10 @@ public final class ReplyCodec {
         out.writeBoolean(pledged);
         writeList(out, votes, ReplyCodec::writeVote);
       }
+      case Flush(int subscriptionId, int periodMillis) -> {
+        begin(out, 84, subscriptionId);
+        out.writeVarint(periodMillis);
+      }
       case Differs(int subscriptionId, var author, int number) -> {
         begin(out, 37, subscriptionId);
         out.writeAuthor(author);
@@ -305,6 +310,7 @@ public final class ReplyCodec {
           case 48 -> new SignedOff(in.readInt());
           case 50 -> new AudienceSize(in.readString(), in.readInt());
           case 54 -> new Progress(in.readInt(), in.readVarint());
+          case 84 -> new Flush(in.readInt(), in.readInt());
           default -> throw new MalformedException("unknown kind of reply: " + kind);
         };
     in.expectEnd();

@@ -68,7 +68,15 @@ final class InProcessCluster implements Clock, NodeListener {
       disk.apply(DiskLayout.firstMarks(member.name(), Shards.DEFAULT, members));
       var node =
           new Node(
-              new NodeSettings(member, Shards.DEFAULT, members, members, 1, heapBytes, limits),
+              new NodeSettings(
+                  member,
+                  Shards.DEFAULT,
+                  members,
+                  members,
+                  1,
+                  heapBytes,
+                  limits,
+                  NodeSettings.LARGE_AUDIENCE),
               new NodePorts(
                   this,
                   new SplittableRandom(names.size()),

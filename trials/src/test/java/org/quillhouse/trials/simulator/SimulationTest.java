@@ -49,6 +49,7 @@ class SimulationTest {
             "disk: two lost in two racks",
             "disk: wiped",
             "meter: disputes_total",
+            "meter: flushes_total",
             "meter: old_disks_total",
             "meter: slow_readers_total",
             "meter: passive_home_wakes_total",

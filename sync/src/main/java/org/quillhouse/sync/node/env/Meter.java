@@ -25,6 +25,7 @@ public enum Meter {
   PLEDGE_ROUNDS_TOTAL("Times that this node asked for pledges, because a third vote was late"),
   PASSIVE_HOME_WAKES_TOTAL("Times that a passive home had to follow the other homes"),
   DELIVERIES_TOTAL("Live batches sent to readers"),
+  FLUSHES_TOTAL("Times that the leading home of a busy story told this node to send its batch"),
   DISK_WRITES_TOTAL("Fsynced writes"),
   STORIES_REPAIRED_TOTAL("Stories compared and brought up to a peer's replica"),
   REFUSALS_TOTAL("Offers refused"),

@@ -14,6 +14,7 @@ import org.quillhouse.sync.quota.Limit;
 ///   collision
 /// @param heapBytes all the memory that the node has
 /// @param limits those that differ from their defaults
+/// @param largeAudience from this many readers, a story's broadcasts are batched
 public record NodeSettings(
     Member self,
     Shards shards,
@@ -21,4 +22,7 @@ public record NodeSettings(
     List<Member> members,
     long checksumKey,
     long heapBytes,
-    Map<Limit, Long> limits) {}
+    Map<Limit, Long> limits,
+    int largeAudience) {
+  public static final int LARGE_AUDIENCE = 10;
+}

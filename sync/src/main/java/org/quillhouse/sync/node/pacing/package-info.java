@@ -1,7 +1,7 @@
 /// Batching, hedging and rate limits: when messages are sent, and to whom first. Nothing here may
 /// decide what counts as saved or as current, so a mistake here costs time and never an answer.
-/// Start at [FanOut].
+/// Start at [FanOutTimer].
 ///
-/// Tested by `FanOutDelayTest`, `ThirdVoteTimeoutTest`, `OfflineEditThrottleTest` and
-/// `UserLimitsTest`.
+/// Tested by `FanOutTimerTest`, `FanOutDelayTest`, `ThirdVoteTimeoutTest`,
+/// `OfflineEditThrottleTest` and `UserLimitsTest`.
 package org.quillhouse.sync.node.pacing;

@@ -9,13 +9,13 @@ class FanOutDelayTest {
   private static final int CROWD = 45;
 
   private final SaveLatency saveLatency = new SaveLatency();
-  private final FanOutDelay fanOutDelay = new FanOutDelay(1, saveLatency);
+  private final FanOutDelay fanOutDelay = new FanOutDelay(10, saveLatency);
   private final long quickDelay = fanOutDelay.delayMillis(CROWD);
 
   @Test
   void aCrowdIsServedLessOftenWhileSavesAreSlow() {
     saveEachMillisecond(20);
-    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(20);
+    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(30);
 
     saveEachMillisecond(1);
     assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickDelay);

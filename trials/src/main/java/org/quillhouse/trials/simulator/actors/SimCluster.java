@@ -232,7 +232,10 @@ public final class SimCluster {
                 members,
                 checksumKey,
                 512L << 20,
-                Map.of(Limit.AUTHORS_PER_STORY, (long) world.shape.authorsPerStory())));
+                Map.of(Limit.AUTHORS_PER_STORY, (long) world.shape.authorsPerStory()),
+                // Most runs have too few laptops for any batching, so a quarter of them batch
+                // sooner.
+                checksumKey % 4 == 0 ? 2 : NodeSettings.LARGE_AUDIENCE));
     servers.put(member.name(), server);
     return server;
   }

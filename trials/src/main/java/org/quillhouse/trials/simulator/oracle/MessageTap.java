@@ -144,7 +144,12 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Progress _ -> coverage.count("sent: progress to a standby");
       case Reply.Forked _ -> coverage.count("sent: forked");
       case Reply.Homes _, Reply.SignedOff _ -> {}
-      case Reply.Report _, Reply.Votes _, Reply.Differs _, Reply.Quarantined _, Reply.OverLimit _ ->
+      case Reply.Report _,
+          Reply.Votes _,
+          Reply.Flush _,
+          Reply.Differs _,
+          Reply.Quarantined _,
+          Reply.OverLimit _ ->
           throw new Violation(node + " tells a laptop " + reply);
     }
   }
