@@ -93,7 +93,7 @@ Reading the standby's code for this found three more faults, each now with a tes
   shared a pool of connections with the attacker, which we think is why, and now has its own. We did
   not reproduce the failure.
 - `FanOutDelayTest` expects a delay of 30 ms after saves of 20, and not 20, because [the rule
-  changed](fan-out.md) to one and a half saves.
+  changed](sending-together.md) to one and a half saves.
 - `sign-off.test.ts` now waits for the answers that it is reading before the page closes.
 - `GoldenMessagesTest`, `protocol.test.ts` and the laptops' fixtures have the new bytes of `Hello` and
   `Welcome`, which now carry [versions](formats.md). No assertion was weakened.

@@ -4,6 +4,9 @@ A node batches its broadcasts to laptops for 0.4 ms × √readers, and for at le
 save usually takes. Sending at once is about 2 ms faster when there is room to spare, but 25 ms
 slower when the network is full, and the peak is when it matters.
 
+The nodes have since come to [send together](sending-together.md), with one delay of at least 1.5
+saves in place of the two below.
+
 ## The problem
 
 The hot story takes 675 keys a second and has 1,350 readers, which is 900,000 deliveries. At the
