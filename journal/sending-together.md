@@ -40,7 +40,7 @@ Handing a write to the disk's thread and back took 0.1 ms, and timers were 0.1 m
 
 ## The options
 
-Commit TRIALS has both trials as patches. They changed their settings every 1.5 s within one run, and
+Commit f3d8b2ba has both trials as patches. They changed their settings every 1.5 s within one run, and
 the runs are in [trials/results/sending-together](../trials/results/sending-together). The first had 9
 nodes, 150 typists and 45 readers a node. Times are the hot story's.
 
