@@ -90,6 +90,7 @@ The [words](#words) that the entries share are at the end.
 | [The browser's replica](twin.md) | A TypeScript port, held to the Java by golden files and a differential fuzzer. |
 | [The editor](editor.md) | CodeMirror 6, with the replica on the page's thread. Key to paint is 24 ms at p99; one huge paragraph misses. |
 | [Sentence marks](sentence-marks.md) | A sentence is marked when two people changed it unaware of each other. |
+| [States and comments](states-and-comments.md) | A field and annotations, so the replication is unchanged. Undoing a spike or closing a thread covers only what was seen. |
 | [Review by words](merge-review.md) | The first rule for marks, since replaced by sentence marks. |
 | [Search](search.md) | Each home indexes its own disk in Lucene. A million stories: p99 38 to 89 ms. |
 

@@ -97,3 +97,5 @@ Reading the standby's code for this found three more faults, each now with a tes
 - `sign-off.test.ts` now waits for the answers that it is reading before the page closes.
 - `GoldenMessagesTest`, `protocol.test.ts` and the laptops' fixtures have the new bytes of `Hello` and
   `Welcome`, which now carry [versions](formats.md). No assertion was weakened.
+- `access.test.ts`: 30 presses of Shift+Tab no longer went once round the page, which has gained four
+  buttons. It now presses 40 times, and must still reach every control.

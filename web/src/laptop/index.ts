@@ -15,9 +15,19 @@ export type {
 } from "../text";
 export { Author, SECTIONS } from "../text";
 export type { Clock } from "./clock";
+export {
+  type CommentEvent,
+  decodeComment,
+  encodeComment,
+  MAX_COMMENT_LENGTH,
+  MAX_QUOTE_LENGTH,
+  type Passage,
+} from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
 export { Laptop, type LaptopOptions } from "./laptop";
 export type { Person } from "./presence";
+export { parseId, spellId } from "./spelled-id";
 export { IndexedDbStorage } from "./store/indexed-db-storage";
 export type { Storage, StorySummary } from "./store/storage";
 export { type FieldName, isSection, type Story, type StoryVersion } from "./story";
+export type { StoryState } from "./story-state";

@@ -11,6 +11,7 @@ const OUTLINES = {
   review: "M5 3v3c0 3 5 3 5 7v4M15 3v3c0 3-5 3-5 7M7 14.5l3 3 3-3",
   history: "M3.5 10a6.5 6.5 0 1 0 2-4.7L3.5 7.5M3.5 3.5v4h4M10 6.5V10l2.5 1.5",
   wire: "M17 3 3 8.5l5.5 3 3 5.5zM17 3l-8.5 8.5",
+  comment: "M3.5 4h13v9.5H9L5.5 17v-3.5h-2z",
   previous: "m5 12.5 5-5 5 5",
   next: "m5 7.5 5 5 5-5",
   close: "m5 5 10 10M15 5 5 15",

@@ -40,7 +40,7 @@ test.each([
 test("the keyboard alone reaches every control, and the text is no trap", async () => {
   const ana = await arrive("ana");
   const reached = await ana.page.evaluateHandle(() => new Set<Element | null>());
-  for (let presses = 0; presses < 30; presses++) {
+  for (let presses = 0; presses < 40; presses++) {
     await ana.press("Shift+Tab");
     await reached.evaluate((elements) => void elements.add(document.activeElement));
   }

@@ -17,6 +17,8 @@ test("when a story is archived, its readers go on in the next, and unsent edits 
   ben.proxy.cut();
   await ben.press("Control+End");
   await ben.type(" It is back.");
+  await ben.press("ControlOrMeta+Alt+m");
+  await ben.type("Check this.\n");
 
   const next = archive();
 
@@ -32,7 +34,9 @@ test("when a story is archived, its readers go on in the next, and unsent edits 
   await ben.says(`Not saved: the story is archived, and carries on as ${next}`);
   await ben.shows("The jury is out. It is back.");
   await ben.button("Set them aside…").click();
-  expect(await ben.download("Download the file")).toContain("It is back.");
+  const file = await ben.download("Download the file");
+  expect(file).toContain("It is back.");
+  expect(file).toContain("Commented on the story:\nCheck this.");
   await ben.button("Remove them from this laptop").click();
   await ben.shows("LISBON: The jury is out.");
 });

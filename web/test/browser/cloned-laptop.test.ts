@@ -39,3 +39,27 @@ test("a cloned browser keeps its words and its caret, and its twin's words are n
   await clone.page.reload();
   await clone.shows(text);
 });
+
+test("a cloned browser keeps its unsaved comments, on its own words", async () => {
+  const [twin, clone] = [await arriveAsClone(), await arriveAsClone()];
+  clone.proxy.cut();
+  await twin.paste("He is guilty as charged.");
+  await twin.says("Saved");
+  await clone.paste("She is free.");
+  await clone.select("free");
+  await clone.press("ControlOrMeta+Alt+m");
+  await clone.type("On bail?\n");
+  await clone.page.getByRole("textbox", { name: "Reply" }).fill("Asking.");
+  await clone.press("Enter");
+
+  clone.proxy.mend();
+
+  await twin.button("Comments 1").click();
+  for (const { page, editor } of [twin, clone]) {
+    await expect.poll(() => editor.textContent()).toMatch(/(?=.*free)(?=.*charged)/);
+    await expect
+      .poll(() => page.locator(".said p").allTextContents())
+      .toEqual(["On bail?", "Asking."]);
+    expect(await editor.locator(".commented").allTextContents()).toEqual(["free"]);
+  }
+});

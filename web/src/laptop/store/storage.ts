@@ -1,4 +1,5 @@
 import type { Member } from "../protocol/reply";
+import type { StoryState } from "../story-state";
 import type { StepCounts } from "./unsaved-edits";
 
 /** What is known of a story on this laptop without loading it. */
@@ -6,6 +7,9 @@ export interface StorySummary {
   id: string;
   slug: string;
   headline: string;
+  /** An older header lacks these two. */
+  state?: StoryState;
+  urgency?: string;
   /** About the first 200 characters. */
   opening: string;
   changedAtMillis: number;

@@ -1,3 +1,4 @@
+import type { StoryState } from "../../laptop";
 import { askCluster } from "../api";
 import type { WireState } from "../wire-state";
 
@@ -8,6 +9,7 @@ export interface StoryCard {
   headline: string;
   byline: string;
   urgency: string;
+  state: StoryState;
   excerpt: string;
   changedAtMillis: number;
   present: string[];
@@ -23,12 +25,16 @@ export interface Listing {
 export interface ListQuery {
   words: string;
   mine: boolean;
+  /** Empty for any story that is not spiked. */
+  state: StoryState | "";
+  /** The least urgent that is wanted, or empty for any story. */
+  urgency: string;
   limit: number;
 }
 
 /**
- * Nodes share one answer to the unfiltered list among all pages, so it is cheap to poll. Any other
- * query costs a scatter-gather of its own.
+ * Nodes share one answer to each list by state and urgency among all pages, so it is cheap to poll.
+ * Any other query costs a scatter-gather of its own.
  */
 const SHARED_POLL_MILLIS = 1_000;
 const UNSHARED_POLL_MILLIS = 10_000;
@@ -67,8 +73,11 @@ export class DeskQuery {
   }
 }
 
-async function ask({ words, mine, limit }: ListQuery, ended: AbortSignal): Promise<Listing> {
+async function ask(query: ListQuery, ended: AbortSignal): Promise<Listing> {
+  const { words, mine, state, urgency, limit } = query;
   const parameters = new URLSearchParams({ q: words, mine: String(mine), limit: String(limit) });
+  if (state) parameters.set("state", state);
+  if (urgency) parameters.set("urgency", urgency);
   const answer = await askCluster(`/api/stories?${parameters}`, {
     signal: AbortSignal.any([ended, AbortSignal.timeout(TIMEOUT_MILLIS)]),
   });

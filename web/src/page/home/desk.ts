@@ -1,20 +1,31 @@
-import type { Laptop, StorySummary } from "../../laptop";
+import type { Laptop, StoryState, StorySummary } from "../../laptop";
 import { button, element, fill, say } from "../element";
 import { icon } from "../icons";
 import { termsOf } from "../search-terms";
 import { throttle } from "../throttle";
 import { DeskQuery, type Listing } from "./desk-query";
+import { ReadyQueue } from "./ready-queue";
 import { type Row, StoryList } from "./story-list";
 
 const VIEWS = { all: "All", mine: "Mine", laptop: "On this laptop" };
 type View = keyof typeof VIEWS;
+
+const STATES = { "": "Any state", ready: "Ready", draft: "Drafts", spiked: "Spiked" };
+const URGENCIES = [
+  ["", "Any urgency"],
+  ["1", "Flashes"],
+  ["2", "Bulletin or above"],
+  ["3", "Urgent or above"],
+  ["4", "Priority or above"],
+  ["5", "Routine or above"],
+] as const;
 
 const PAGE = 50;
 const MAX_ROWS = 200;
 const TYPING_MILLIS = 250;
 
 /**
- * The list of stories, with its search and its views. The query is kept in the URL, so going back
+ * The list of stories, with its search and its filters. The query is kept in the URL, so going back
  * from a story leads to the same list. With no cluster it shows this laptop's stories.
  */
 export class Desk {
@@ -26,6 +37,13 @@ export class Desk {
     maxlength: "200",
   });
   readonly #views = new Map<View, HTMLElement>();
+  readonly #states = new Map<StoryState | "", HTMLElement>();
+  readonly #urgency = element(
+    "select",
+    { "aria-label": "Urgency" },
+    ...URGENCIES.map(([value, label]) => element("option", { value }, label)),
+  );
+  readonly #ready = new ReadyQueue();
   readonly #caveat = element("p", { class: "caveat", role: "status" });
   readonly #list = new StoryList();
   readonly #foot = element("div", { class: "desk-foot" });
@@ -35,6 +53,7 @@ export class Desk {
     this.#draw();
   });
   #view: View;
+  #state: StoryState | "";
   #words = "";
   #limit = PAGE;
   #listing: Listing | "unreachable" | undefined;
@@ -44,11 +63,22 @@ export class Desk {
     const asked = new URLSearchParams(location.search);
     const view = asked.get("view") ?? "";
     this.#view = Object.hasOwn(VIEWS, view) ? (view as View) : "all";
+    const state = asked.get("state") ?? "";
+    this.#state = Object.hasOwn(STATES, state) ? (state as StoryState) : "";
+    this.#urgency.value = URGENCIES.find(([value]) => value === asked.get("urgency"))?.[0] ?? "";
+    this.#urgency.addEventListener("change", () => this.#ask(PAGE));
     this.#search.value = (asked.get("q") ?? "").slice(0, this.#search.maxLength);
     this.element = element(
       "section",
       { class: "desk", "aria-label": "Stories" },
       element("div", { class: "desk-bar" }, this.#viewButtons(), this.#searchForm()),
+      element(
+        "div",
+        { class: "desk-bar filters" },
+        this.#stateButtons(),
+        this.#ready.news,
+        this.#urgency,
+      ),
       this.#caveat,
       this.#list.element,
       this.#foot,
@@ -71,6 +101,18 @@ export class Desk {
       this.#views.set(view, button({ class: "tool" }, choose, label));
     }
     return element("div", { role: "group", "aria-label": "Show" }, ...this.#views.values());
+  }
+
+  #stateButtons(): HTMLElement {
+    for (const [state, label] of Object.entries(STATES) as [StoryState | "", string][]) {
+      const choose = () => {
+        this.#state = state;
+        this.#ask(PAGE);
+      };
+      const badge = state === "ready" && this.#ready.badge;
+      this.#states.set(state, button({ class: "tool" }, choose, label, badge));
+    }
+    return element("div", { role: "group", "aria-label": "State" }, ...this.#states.values());
   }
 
   #searchForm(): HTMLElement {
@@ -96,11 +138,17 @@ export class Desk {
     const address = new URL("/", location.origin);
     if (this.#view !== "all") address.searchParams.set("view", this.#view);
     if (this.#words) address.searchParams.set("q", this.#words);
+    const [state, urgency] = [this.#state, this.#urgency.value];
+    if (state) address.searchParams.set("state", state);
+    if (urgency) address.searchParams.set("urgency", urgency);
     history.replaceState(null, "", address);
     for (const [view, control] of this.#views) {
       control.setAttribute("aria-pressed", String(view === this.#view));
     }
-    const query = { words: this.#words, mine: this.#view === "mine", limit };
+    for (const [each, control] of this.#states) {
+      control.setAttribute("aria-pressed", String(each === state));
+    }
+    const query = { words: this.#words, mine: this.#view === "mine", state, urgency, limit };
     this.#deskQuery.follow(this.#view === "laptop" ? undefined : query);
     this.#list.release();
     this.#draw();
@@ -142,19 +190,34 @@ export class Desk {
     };
     return (wanted.length > 0 ? this.#local.filter(matches) : this.#local)
       .toSorted((a, b) => b.changedAtMillis - a.changedAtMillis)
-      .map(({ opening, ...story }) => ({ ...story, ...UNKNOWN_HERE, excerpt: opening }));
+      .map(({ opening, ...story }) => ({ ...UNKNOWN_HERE, ...story, excerpt: opening }))
+      .filter((row) => this.#passesFilters(row));
+  }
+
+  /** Unsaved edits are never hidden by a spike, or their writer would not know of them. */
+  #passesFilters({ state, urgency, unsaved }: Row): boolean {
+    const least = this.#urgency.value;
+    if (least && !(/^[1-9]$/.test(urgency) && urgency <= least)) return false;
+    return this.#state ? state === this.#state : state !== "spiked" || unsaved > 0;
   }
 
   #nothing(local: boolean): HTMLElement {
     const [title, hint] = this.#words
       ? NOTHING[local ? "localSearch" : "search"]
-      : NOTHING[local ? "laptop" : this.#view];
+      : NOTHING[this.#state || this.#urgency.value ? "filter" : local ? "laptop" : this.#view];
     const words = [element("h2", {}, title), element("p", {}, hint)];
     return element("div", { class: "nothing-yet" }, ...words);
   }
 }
 
-const UNKNOWN_HERE = { byline: "", urgency: "", present: [], presentCount: 0, wire: [] };
+const UNKNOWN_HERE = {
+  byline: "",
+  urgency: "",
+  state: "draft" as StoryState,
+  present: [],
+  presentCount: 0,
+  wire: [],
+};
 
 const NOTHING = {
   all: ["No stories yet", "Start one, and send its address to a colleague to write together."],
@@ -163,6 +226,7 @@ const NOTHING = {
     "No stories on this laptop",
     "Every story that you open stays here, for when there is no network.",
   ],
+  filter: ["Nothing here", "No story has this state and urgency."],
   search: ["No story matches", "A story must have all of these words, each of them whole."],
   localSearch: ["No story matches", "On this laptop, only headlines and openings are searched."],
 } as const;

@@ -2,6 +2,7 @@ import { avatar } from "../avatar";
 import { type Child, element, fill } from "../element";
 import { count, moment } from "../format";
 import { termsOf } from "../search-terms";
+import { stateTag } from "../state-tag";
 import { storyAddress } from "../urls";
 import { stateTags } from "../wire-state";
 import type { StoryCard } from "./desk-query";
@@ -83,6 +84,7 @@ function contents(row: Row, when: string, wanted: Set<string>): Child[] {
     element(
       "span",
       { class: "tags" },
+      stateTag(row.state),
       ...stateTags(row.wire),
       pressing && element("span", { class: "eyebrow pressing" }, pressing),
       element("span", { class: "eyebrow slug" }, ...highlightTerms(row.slug || row.id, wanted)),

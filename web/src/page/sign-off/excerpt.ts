@@ -1,4 +1,5 @@
-import { Author, type Story } from "../../laptop";
+import { parseId, type Story } from "../../laptop";
+import { placeOf } from "../character-place";
 import type { Excerpt } from "./sign-offs";
 
 export interface Range {
@@ -16,9 +17,10 @@ export interface Range {
  */
 export function findExcerpt(story: Story, text: string, excerpt: Excerpt): Range | undefined {
   if (excerpt.first === null || excerpt.last === null) return { from: 0, to: 0 };
-  const [first, last] = [placeOf(story, excerpt.first), placeOf(story, excerpt.last)];
-  const before = excerpt.before === null ? { to: 0 } : placeOf(story, excerpt.before);
-  const after = excerpt.after === null ? { from: text.length } : placeOf(story, excerpt.after);
+  const place = (spelled: string) => placeOf(story, parseId(spelled));
+  const [first, last] = [place(excerpt.first), place(excerpt.last)];
+  const before = excerpt.before === null ? { to: 0 } : place(excerpt.before);
+  const after = excerpt.after === null ? { from: text.length } : place(excerpt.after);
   if (!first || !last || !before || !after) return undefined;
   const isGone = first.from === last.to;
   if (isGone && text.slice(before.to, after.from).includes("\n")) return undefined;
@@ -29,17 +31,6 @@ export function findExcerpt(story: Story, text: string, excerpt: Excerpt): Range
     from: Math.max(before.to, lineStart),
     to: Math.min(after.from, lineEnd < 0 ? text.length : lineEnd),
   };
-
-  /** Empty if the character has been deleted. */
-  function placeOf(story: Story, spelled: string): Range | undefined {
-    const [, nonce = "", step, user = ""] = /^(\w+):(\d+):(.*)$/s.exec(spelled) ?? [];
-    const left = { author: Author.of(user, nonce), number: Number(step) };
-    const to = story.positionOf({ left });
-    if (to === undefined) return undefined;
-    const there = story.caretAt(to).left;
-    if (there?.author !== left.author || there.number !== left.number) return { from: to, to };
-    return { from: to - (/[\udc00-\udfff]/.test(text.charAt(to - 1)) ? 2 : 1), to };
-  }
 }
 
 /** Whether a selection is whole lines or sentences, and so is unlikely to be a stray one. */

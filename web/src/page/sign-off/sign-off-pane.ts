@@ -64,6 +64,10 @@ export class SignOffPane implements Pane {
     watchEmbargo(this.#context, notices, this.#maySign);
   }
 
+  get history(): SignOffHistory {
+    return this.#context.history;
+  }
+
   refresh(): void {
     this.#showItems();
     this.#context.history.refresh();

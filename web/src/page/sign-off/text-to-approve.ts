@@ -111,6 +111,10 @@ export class TextToApprove {
     return this.#versionedText.fields.embargo ?? "";
   }
 
+  get isWholeStory(): boolean {
+    return this.#choice?.from === 0 && this.#choice.to === this.#versionedText.text.length;
+  }
+
   words(): Promise<Words> {
     if (!this.#choice) throw new Error("the form lets nothing be sent before a choice");
     return this.#versionedText.words(this.#choice.from, this.#choice.to);

@@ -21,7 +21,7 @@ function printCopy(story: Story): HTMLElement {
   const copy = element(
     "article",
     { class: "print-copy" },
-    element("header", {}, story.field("slug") || story.id),
+    element("header", {}, story.field("slug") || story.id, story.state === "spiked" && " · Spiked"),
     element("h1", { dir: "auto" }, story.field("headline")),
     details.length > 0 && element("dl", {}, ...details),
   );

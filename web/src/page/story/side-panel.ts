@@ -8,6 +8,8 @@ export interface Pane {
   readonly element: HTMLElement;
   /** Called when it comes into view. A pane out of view need not keep itself up to date. */
   refresh(): void;
+  /** Called when it has gone out of view. */
+  onHidden?(): void;
 }
 
 /** The panel beside the text, which shows one pane at a time. */
@@ -39,16 +41,21 @@ export class SidePanel {
       const isIt = event.key === key && (event.ctrlKey || event.metaKey) && !event.altKey;
       if (!isIt || document.querySelector("dialog[open]")) return;
       event.preventDefault();
-      const from = event.composedPath()[0];
-      if (from instanceof HTMLElement && !this.element.contains(from)) this.#cameFrom = from;
-      this.show(pane);
-      this.element.focus();
+      this.enter(pane, event.composedPath()[0]);
     });
+  }
+
+  /** Shows the pane and gives it the focus. Escape then leads back to `from`. */
+  enter(pane: Pane, from: EventTarget | undefined): void {
+    if (from instanceof HTMLElement && !this.element.contains(from)) this.#cameFrom = from;
+    this.show(pane);
+    this.element.focus();
   }
 
   show(pane: Pane): void {
     if (this.#open === pane) return;
     this.#open?.opener.setAttribute("aria-expanded", "false");
+    const before = this.#open;
     this.#open = pane;
     pane.opener.setAttribute("aria-expanded", "true");
     const close = iconButton("close", "Close the panel", () => this.#close());
@@ -56,6 +63,7 @@ export class SidePanel {
     fill(this.element, head, pane.element);
     this.element.setAttribute("aria-label", pane.title);
     this.element.hidden = false;
+    before?.onHidden?.();
     pane.refresh();
   }
 
@@ -63,8 +71,9 @@ export class SidePanel {
     this.#open?.opener.setAttribute("aria-expanded", "false");
     (this.#cameFrom ?? this.#open?.opener)?.focus({ preventScroll: true });
     this.#cameFrom = undefined;
-    this.#open = undefined;
     this.element.hidden = true;
     fill(this.element);
+    this.#open?.onHidden?.();
+    this.#open = undefined;
   }
 }

@@ -1,5 +1,6 @@
 import type { Extension } from "@codemirror/state";
 import type { Laptop, Story } from "../../laptop";
+import { CommentsPane } from "../comments/comments-pane";
 import { authorship } from "../editor/authorship";
 import { type EditorOptions, mountEditor, type SectionViews } from "../editor/editor";
 import { mountHeadline, mountNote } from "../editor/headline-and-note";
@@ -25,6 +26,7 @@ import { keepReadingPosition } from "./reading-position";
 import { askToSetAside } from "./refused-edits-dialog";
 import { SaveIndicator } from "./save-indicator";
 import { SidePanel } from "./side-panel";
+import { StateControls } from "./state-controls";
 import { StatusLine } from "./status-line";
 import { storyHeader } from "./story-header";
 import { toolbar } from "./toolbar";
@@ -49,6 +51,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   };
   const header = storyHeader(story, readOnly, hosts);
   const review = new Review(laptop, story, header, notices, panel);
+  const comments = new CommentsPane(laptop, story, panel);
   const title = element("h1", { class: "unseen" });
   const tools = element("div", { class: "tools" });
   const sheet = element("div", { class: "sheet" }, element("p", { class: "opening" }, "Opening…"));
@@ -86,7 +89,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
       }),
   });
   const [headline, note] = [story.section("headline"), story.section("note")];
-  const view = mountEditor(sheet, story, optionsFor(story, status.extension));
+  const view = mountEditor(sheet, story, optionsFor(story, comments.extension, status.extension));
   const views: SectionViews = {
     body: view,
     headline: mountHeadline(hosts.headline, headline, optionsFor(headline), () => view.focus()),
@@ -98,10 +101,19 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   tools.before(signOffPane.tags);
   status.element.prepend(signOffPane.narrowTags);
   panel.add(signOffPane);
+  header.prepend(new StateControls(laptop, story, signOffPane.history, notices).element);
   const openHistory = () => showHistory(story, views);
   reportLargeDeletes(laptop.user, story, notices, openHistory);
   const history = iconButton("history", "History", openHistory);
-  fill(tools, ...toolbar(story, views), history, review.opener, signOffPane.opener, people.opener);
+  fill(
+    tools,
+    ...toolbar(story, views),
+    history,
+    comments.opener,
+    review.opener,
+    signOffPane.opener,
+    people.opener,
+  );
   history.before(copyLinkButton(story, view, notices));
   bar.prepend(skip);
   panel.addShortcut(signOffPane, "Enter");

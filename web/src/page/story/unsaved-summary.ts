@@ -1,4 +1,4 @@
-import { type AttributedText, isSection, type Story } from "../../laptop";
+import { type AttributedText, decodeComment, isSection, type Story } from "../../laptop";
 import { FIELD_LABELS, FIELD_NAMES } from "../fields";
 
 const CONTEXT_LENGTH = 40;
@@ -18,7 +18,16 @@ export function describeUnsavedEdits(story: Story): string[] {
     const isUnsaved = change && change.set.step >= story.firstUnsaved(change.set.author);
     return isUnsaved ? `${FIELD_LABELS[name]} set to:\n${change.value}` : [];
   });
-  return fields.concat(describeText(story, ""));
+  return fields.concat(describeText(story, ""), describeComments(story));
+}
+
+function describeComments(story: Story): string[] {
+  return story.annotations.flatMap(({ author, number, body }) => {
+    const event = number >= story.firstUnsaved(author) && decodeComment(body);
+    if (!event || event.kind === "resolve" || event.text === "") return [];
+    if (event.kind === "reply") return `Replied to a comment:\n${event.text}`;
+    return `Commented on ${event.passage ? `“${event.passage.quote}”` : "the story"}:\n${event.text}`;
+  });
 }
 
 function describeText(story: Story, where: string): string[] {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
@@ -15,6 +16,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
@@ -70,9 +72,11 @@ final class SearchRoutes {
           new SearchQuery(
               parameter(request, "q", ""),
               mine ? Objects.requireNonNull(request.pass()).user() : "",
+              stateNamed(parameter(request, "state", "")),
+              Integer.parseInt(parameter(request, "urgency", "0")),
               Integer.parseInt(parameter(request, "limit", DEFAULT_LIMIT)));
     } catch (NumberFormatException _) {
-      throw HttpProblem.badRequest("The limit is not a number.");
+      throw HttpProblem.badRequest("The limit or the urgency is not a number.");
     } catch (IllegalArgumentException e) {
       throw HttpProblem.badRequest(String.valueOf(e.getMessage()));
     }
@@ -135,6 +139,16 @@ final class SearchRoutes {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof HttpProblem problem ? problem : new CompletionException(e);
     }
+  }
+
+  private static @Nullable StoryState stateNamed(String name) {
+    return switch (name) {
+      case "" -> null;
+      case "draft" -> StoryState.DRAFT;
+      case "ready" -> StoryState.READY;
+      case "spiked" -> StoryState.SPIKED;
+      default -> throw new IllegalArgumentException("The state is draft, ready or spiked.");
+    };
   }
 
   private static String parameter(ApiRequest request, String name, String otherwise) {

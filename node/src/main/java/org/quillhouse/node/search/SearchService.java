@@ -32,6 +32,7 @@ public final class SearchService {
       ArchivedStories archived) {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes();
+    node.listenToStoryStates(watched::onStateWritten);
     indexer =
         new Indexer(folder, config.shards(), watched.disk(), watched.changes(), node.heapBudget());
     localSearch =

@@ -55,6 +55,12 @@ final class SignOffStates {
     return known.states;
   }
 
+  /// Whether customers may use one of the story's items, now or when its embargo ends.
+  boolean isOnWire(String story) {
+    List<WireItem.State> states = of(story, Instant.now());
+    return states.contains(WireItem.State.RELEASED) || states.contains(WireItem.State.EMBARGOED);
+  }
+
   /// A log may repeat what its snapshot has.
   private static History historyOf(List<byte[]> batches) {
     var history = new History();

@@ -117,7 +117,14 @@ class SearchTest {
   @Test
   @Order(5)
   void aQuestionThatMakesNoSenseIsRefused() {
-    for (String bad : List.of("limit=0", "limit=201", "limit=many", search("a".repeat(201)))) {
+    for (String bad :
+        List.of(
+            "limit=0",
+            "limit=201",
+            "limit=many",
+            "state=gone",
+            "urgency=10",
+            search("a".repeat(201)))) {
       assertThat(send("n1", bad).statusCode()).as(bad).isEqualTo(400);
     }
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -25,6 +26,7 @@ import org.quillhouse.text.history.History;
 record IndexInput(
     String id,
     Map<String, String> fields,
+    StoryState state,
     String text,
     Set<String> writers,
     long typedAtMillis,
@@ -74,10 +76,12 @@ record IndexInput(
   private static IndexInput build(String id, List<byte[]> batches, long bytes) {
     var history = new History();
     var writers = new HashSet<String>();
+    var states = new StoryState.Reader();
     long typedAtSeconds = 0;
     for (byte[] batch : batches) {
       for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
         history.apply(edit);
+        states.add(edit);
         CausalStamp stamp = edit.stamp();
         if (stamp != null) {
           writers.add(edit.author().user());
@@ -87,7 +91,9 @@ record IndexInput(
     }
     TextSnapshot story = TextSnapshot.of(history);
     String text = story.text();
-    return new IndexInput(id, story.fields(), text, writers, typedAtSeconds * 1000, bytes);
+    Map<String, String> fields = story.fields();
+    StoryState state = states.state(fields.getOrDefault(StoryState.FIELD, ""));
+    return new IndexInput(id, fields, state, text, writers, typedAtSeconds * 1000, bytes);
   }
 
   /// When the story last changed, given that it had by `seenAtMillis`. A disk is also written by
@@ -104,6 +110,7 @@ record IndexInput(
         field("headline"),
         field("byline"),
         field("urgency"),
+        state,
         SearchTerms.excerpt(text, 0),
         changedAtMillis,
         List.of(),

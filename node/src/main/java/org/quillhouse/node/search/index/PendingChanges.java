@@ -17,13 +17,20 @@ import org.quillhouse.sync.Shards;
 public final class PendingChanges {
   private static final int MAX_STORIES = 8_192;
 
+  /// The desk is waiting for a change of state, so that cuts a story's delay by this factor. With
+  /// no delay at all, switching a big story's state to and fro would keep the indexer from other
+  /// work.
+  private static final int STATE_CHANGE_SPEED_UP = 20;
+
   /// What the indexer made of a story when it last read it.
   ///
   /// @param summary null unless somebody was typing then, since a repair must not move a story to
   ///   the top of the list
   /// @param delayMillis how long to wait before indexing it again, which grows with its size
+  /// @param stateChanges those of the [Change] that was read
   public record Reading(
       long digest,
+      int stateChanges,
       long atMillis,
       long delayMillis,
       @Nullable StorySummary summary,
@@ -32,18 +39,30 @@ public final class PendingChanges {
   /// One story's latest change.
   ///
   /// @param unreadSinceMillis the time of its first change since `reading`
+  /// @param stateChanges how many of its writes may have changed its state
   public record Change(
-      String story, long digest, long atMillis, long unreadSinceMillis, @Nullable Reading reading) {
+      String story,
+      long digest,
+      int stateChanges,
+      long atMillis,
+      long unreadSinceMillis,
+      @Nullable Reading reading) {
 
     public boolean isRead() {
       return reading != null && reading.digest() == digest;
     }
 
+    boolean hasUnreadState() {
+      return stateChanges != (reading == null ? 0 : reading.stateChanges());
+    }
+
     /// When it should be read, if somebody is looking at the desk.
     public long dueAtMillis() {
-      return reading == null
-          ? unreadSinceMillis
-          : Math.max(unreadSinceMillis, reading.atMillis() + reading.delayMillis());
+      if (reading == null) {
+        return unreadSinceMillis;
+      }
+      long delayMillis = reading.delayMillis() / (hasUnreadState() ? STATE_CHANGE_SPEED_UP : 1);
+      return Math.max(unreadSinceMillis, reading.atMillis() + delayMillis);
     }
   }
 
@@ -59,13 +78,14 @@ public final class PendingChanges {
     doubtAll();
   }
 
-  void onWritten(String story, long digest, long nowMillis) {
+  void onWritten(String story, long digest, boolean changesState, long nowMillis) {
+    int stateChanges = changesState ? 1 : 0;
     stories.compute(
         story,
         (_, was) -> {
           if (was == null) {
             if (stories.size() < MAX_STORIES) {
-              return new Change(story, digest, nowMillis, nowMillis, null);
+              return new Change(story, digest, stateChanges, nowMillis, nowMillis, null);
             }
             doubt(shards.of(story));
             return null;
@@ -73,7 +93,13 @@ public final class PendingChanges {
           long unreadSince = was.isRead() ? nowMillis : was.unreadSinceMillis();
           return was.digest() == digest
               ? was
-              : new Change(story, digest, nowMillis, unreadSince, was.reading());
+              : new Change(
+                  story,
+                  digest,
+                  was.stateChanges() + stateChanges,
+                  nowMillis,
+                  unreadSince,
+                  was.reading());
         });
   }
 
@@ -85,7 +111,14 @@ public final class PendingChanges {
   void onRead(String story, Reading reading) {
     stories.computeIfPresent(
         story,
-        (_, was) -> new Change(story, was.digest(), was.atMillis(), reading.atMillis(), reading));
+        (_, was) ->
+            new Change(
+                story,
+                was.digest(),
+                was.stateChanges(),
+                was.atMillis(),
+                reading.atMillis(),
+                reading));
   }
 
   /// Does nothing if the story has changed again.

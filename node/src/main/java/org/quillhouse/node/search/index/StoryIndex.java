@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -50,8 +52,10 @@ import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.disk.FileTrees;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.StoryState;
 
 /// A Lucene index with one document for each story on this node's disk. Each carries the digest of
 /// the story that it was made from, so the index needs no log: whatever a crash loses shows as a
@@ -65,6 +69,8 @@ public final class StoryIndex implements Closeable {
   private static final String DIGEST = "digest";
   private static final String CHANGED = "changed";
   private static final String WRITER = "writer";
+  private static final String STATE = "state";
+  private static final String URGENCY = "urgency";
   private static final String SUMMARY = "card";
   private static final String TEXT = "text";
   private static final List<String> SEARCHED_FIELDS =
@@ -133,6 +139,8 @@ public final class StoryIndex implements Closeable {
     document.add(new NumericDocValuesField(DIGEST, digest));
     document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.NO));
     story.writers().forEach(user -> document.add(new StringField(WRITER, user, Field.Store.NO)));
+    document.add(new StringField(STATE, summary.state().name(), Field.Store.YES));
+    document.add(new StringField(URGENCY, summary.urgency(), Field.Store.NO));
     Stream.of(summary.id(), summary.slug(), summary.headline(), summary.byline(), summary.urgency())
         .forEach(value -> document.add(new StoredField(SUMMARY, value)));
     document.add(new StoredField(TEXT, SearchTerms.beginning(story.text(), KEPT_CHARS)));
@@ -169,7 +177,10 @@ public final class StoryIndex implements Closeable {
   }
 
   /// Looks in all shards but `unwanted`, of which there are mostly none.
-  public Found find(SearchQuery question, List<Integer> unwanted) throws IOException {
+  ///
+  /// @param isOnWire see [SearchQuery#admits]
+  public Found find(SearchQuery question, List<Integer> unwanted, Predicate<String> isOnWire)
+      throws IOException {
     Query words = SearchTerms.queryFor(question.words());
     var query = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
     if (!unwanted.isEmpty()) {
@@ -182,26 +193,36 @@ public final class StoryIndex implements Closeable {
     if (!question.writer().isEmpty()) {
       query.add(new TermQuery(new Term(WRITER, question.writer())), Occur.FILTER);
     }
+    if (question.state() != null) {
+      query.add(new TermQuery(new Term(STATE, question.state().name())), Occur.FILTER);
+    }
+    if (question.urgency() > 0) {
+      var urgencies = question.urgencies().stream().map(BytesRef::new).toList();
+      query.add(new TermInSetQuery(URGENCY, urgencies), Occur.FILTER);
+    }
     IndexSearcher shared = searchers.acquire();
     try {
       var searcher = new IndexSearcher(shared.getIndexReader());
       searcher.setQueryCache(null);
       searcher.setTimeout(new QueryTimeoutImpl(TIMEOUT.toMillis()));
-      var latest = new TopFieldCollectorManager(LATEST_FIRST, question.limit(), question.limit());
       StoredFields stored = searcher.storedFields();
       var summaries = new ArrayList<StorySummary>();
-      for (ScoreDoc hit : searcher.search(query.build(), latest).scoreDocs) {
-        Document document = stored.document(hit.doc);
-        String text = document.get(TEXT);
-        String excerpt =
-            question.hasWords() ? SearchTerms.passage(text, words) : SearchTerms.excerpt(text, 0);
-        String[] fields = document.getValues(SUMMARY);
-        long changed = (Long) ((FieldDoc) hit).fields[0];
-        summaries.add(
-            new StorySummary(
-                fields[0], fields[1], fields[2], fields[3], fields[4], excerpt, changed, List.of(),
-                0, List.of()));
-      }
+      int limit = question.limit();
+      FieldDoc last = null;
+      ScoreDoc[] page;
+      // The index does not know the wire, so spiked stories are left out here, a page at a time.
+      do {
+        var latest = new TopFieldCollectorManager(LATEST_FIRST, limit, last, limit);
+        page = searcher.search(query.build(), latest).scoreDocs;
+        for (int i = 0; i < page.length && summaries.size() < limit; i++) {
+          last = (FieldDoc) page[i];
+          StorySummary summary =
+              summaryOf(stored.document(last.doc), last, question.hasWords() ? words : null);
+          if (question.admits(summary, isOnWire)) {
+            summaries.add(summary);
+          }
+        }
+      } while (page.length == limit && summaries.size() < limit && !searcher.timedOut());
       return new Found(summaries, !searcher.timedOut());
     } finally {
       searchers.release(shared);
@@ -212,6 +233,25 @@ public final class StoryIndex implements Closeable {
   @Override
   public void close() {
     IOUtils.closeWhileHandlingException(searchers, writer, directory);
+  }
+
+  private static StorySummary summaryOf(Document document, FieldDoc hit, @Nullable Query words)
+      throws IOException {
+    String text = document.get(TEXT);
+    String[] fields = document.getValues(SUMMARY);
+    String state = Objects.requireNonNullElse(document.get(STATE), StoryState.DRAFT.name());
+    return new StorySummary(
+        fields[0],
+        fields[1],
+        fields[2],
+        fields[3],
+        fields[4],
+        StoryState.valueOf(state),
+        words == null ? SearchTerms.excerpt(text, 0) : SearchTerms.passage(text, words),
+        (Long) hit.fields[0],
+        List.of(),
+        0,
+        List.of());
   }
 
   private Map<String, Long> digestsOf(Term term) throws IOException {

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import org.quillhouse.node.signoff.feed.WireItem;
+import org.quillhouse.sync.StoryState;
 
 /// What the desk shows of one story.
 ///
@@ -17,6 +18,7 @@ public record StorySummary(
     String headline,
     String byline,
     String urgency,
+    StoryState state,
     String excerpt,
     long changedAtMillis,
     List<String> present,
@@ -42,12 +44,22 @@ public record StorySummary(
 
   public StorySummary changedAt(long millis) {
     return new StorySummary(
-        id, slug, headline, byline, urgency, excerpt, millis, present, presentCount, wire);
+        id, slug, headline, byline, urgency, state, excerpt, millis, present, presentCount, wire);
   }
 
   public StorySummary with(List<String> users, List<WireItem.State> states) {
     List<String> some = users.stream().sorted().limit(MAX_PRESENT).toList();
     return new StorySummary(
-        id, slug, headline, byline, urgency, excerpt, changedAtMillis, some, users.size(), states);
+        id,
+        slug,
+        headline,
+        byline,
+        urgency,
+        state,
+        excerpt,
+        changedAtMillis,
+        some,
+        users.size(),
+        states);
   }
 }

@@ -1,7 +1,9 @@
 package org.quillhouse.node.search.index;
 
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quillhouse.node.disk.RocksDisk;
@@ -14,6 +16,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 public final class WatchedDisk implements Disk, DiskLayout.Observer {
   private final RocksDisk disk;
   private final PendingChanges changes;
+  private final Set<String> withNewState = new HashSet<>();
 
   public WatchedDisk(Shards shards, RocksDisk disk) {
     this.disk = disk;
@@ -43,9 +46,14 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
     disk.read(prefix, decode, then);
   }
 
+  /// The core says that the write which it has just heard of may have changed a story's state.
+  public void onStateWritten(String story) {
+    withNewState.add(story);
+  }
+
   @Override
   public void onStoryWritten(String story, long digest) {
-    changes.onWritten(story, digest, System.currentTimeMillis());
+    changes.onWritten(story, digest, withNewState.remove(story), System.currentTimeMillis());
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class NodeContext {
   private final Disk disk;
   private final Meters meters = new Meters();
   private State state = State.STARTING;
+  private volatile Consumer<String> storyStateListener = _ -> {};
 
   public NodeContext(
       Member self,
@@ -104,6 +105,15 @@ public final class NodeContext {
 
   public void markFailed() {
     state = State.FAILED;
+  }
+
+  /// Any thread may call this.
+  public void listenToStoryStates(Consumer<String> listener) {
+    storyStateListener = listener;
+  }
+
+  public void onStoryStateWritten(String story) {
+    storyStateListener.accept(story);
   }
 
   /// See [Disk#read].

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -54,6 +55,7 @@ public final class StoryLog implements GroupCommit.Writer {
   private int pagesWritten;
   private long durableDigest;
   private long unwrittenBytes;
+  private boolean unwrittenChangesState;
   private boolean snapshotWanted;
   private boolean queued;
   private boolean writing;
@@ -82,6 +84,7 @@ public final class StoryLog implements GroupCommit.Writer {
 
   public void append(Edit edit) {
     unwritten.add(edit);
+    unwrittenChangesState |= StoryState.mayBeChangedBy(edit);
     authors.add(edit.author());
     unwrittenBytes += edit.weight();
     context.meters().add(Meter.UNWRITTEN_BYTES, edit.weight());
@@ -153,6 +156,9 @@ public final class StoryLog implements GroupCommit.Writer {
     List<Vote> pledged =
         pledgers.stream().map(progress -> progress.voteAt(progress.bound())).toList();
     pledging.clear();
+    if (unwrittenChangesState) {
+      whenDurable.add(() -> context.onStoryStateWritten(story));
+    }
     forgetUnwritten();
     writing = true;
     int disputesWritten = disputes;
@@ -222,6 +228,7 @@ public final class StoryLog implements GroupCommit.Writer {
 
   private void forgetUnwritten() {
     unwritten.clear();
+    unwrittenChangesState = false;
     authors.clear();
     context.meters().add(Meter.UNWRITTEN_BYTES, -unwrittenBytes);
     unwrittenBytes = 0;

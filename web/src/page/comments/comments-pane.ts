@@ -1,0 +1,278 @@
+import type { Extension } from "@codemirror/state";
+import { EditorView, keymap, ViewPlugin } from "@codemirror/view";
+import type { Laptop, Passage, Story } from "../../laptop";
+import { button, element, say } from "../element";
+import { figure } from "../format";
+import { icon } from "../icons";
+import type { Pane, SidePanel } from "../story/side-panel";
+import { throttle } from "../throttle";
+import { commentHighlights, highlightComments } from "./comment-highlights";
+import { Composer } from "./composer";
+import { findPassage, passageAt, quoteOf, type Range } from "./passages";
+import { ThreadCard } from "./thread-card";
+import { type Thread, Threads } from "./threads";
+
+/** The pane lists this many threads at a time, and the text highlights at most so many. */
+const PAGE = 50;
+const MAX_HIGHLIGHTED = 300;
+const REFRESH_MILLIS = 250;
+/** Annotations are read for 4 ms and then not for 8 ms, so that they barely delay a key. */
+const WORK_MILLIS = 4;
+const DELAY_MILLIS = 8;
+
+/**
+ * The comments pane, and the highlights of its passages in the body. All its work is put off until
+ * after the story has opened or the key has been painted, and a story with no comments has none.
+ */
+export class CommentsPane implements Pane {
+  readonly title = "Comments";
+  readonly #badge = element("span", { class: "badge", hidden: "" });
+  readonly opener = element(
+    "button",
+    { type: "button", class: "tool review comments", title: "Comments" },
+    icon("comment"),
+    element("span", { class: "label" }, "Comments"),
+    this.#badge,
+  );
+  readonly element: HTMLElement;
+  readonly #story: Story;
+  readonly #panel: SidePanel;
+  readonly #readOnly: boolean;
+  readonly #threads: Threads;
+  readonly #composer = new Composer("Add a comment", "Comment", (text) => this.#start(text));
+  readonly #subject = element("p", { class: "remark subject", id: "comment-subject" });
+  readonly #tabs = {
+    open: button({ class: "tool" }, () => this.#list("open")),
+    resolved: button({ class: "tool" }, () => this.#list("resolved")),
+  };
+  readonly #cardList = element("div");
+  readonly #more = button({ class: "button" }, () => this.#list(this.#which, this.#limit + PAGE));
+  readonly #cards = new Map<Thread, ThreadCard>();
+  readonly #refreshSoon = throttle(REFRESH_MILLIS, () => this.refresh());
+  readonly #readSoon = throttle(DELAY_MILLIS, () => this.#read());
+  #view: EditorView | undefined;
+  /** Undefined while they have to be worked out again. */
+  #lists: Record<"open" | "resolved", Thread[]> | undefined;
+  #which: "open" | "resolved" = "open";
+  #limit = PAGE;
+  #current: Thread | undefined;
+  /** What a new comment would be about. */
+  #passage: Passage | undefined;
+
+  constructor(laptop: Laptop, story: Story, panel: SidePanel) {
+    this.#story = story;
+    this.#panel = panel;
+    this.#readOnly = laptop.role === "reader";
+    this.#threads = new Threads(story);
+    const { box } = this.#composer;
+    box.setAttribute("aria-describedby", this.#subject.id);
+    box.addEventListener("focus", () => this.#setCurrent(undefined));
+    this.#more.textContent = "Show more";
+    this.element = element(
+      "div",
+      { class: "comments-pane" },
+      element("p", { class: "remark" }, "For staff only. Comments never go to clients."),
+      !this.#readOnly && element("div", { class: "card" }, this.#subject, this.#composer.element),
+      element("div", { role: "group", "aria-label": "Show" }, this.#tabs.open, this.#tabs.resolved),
+      this.#cardList,
+      this.#more,
+    );
+    this.opener.ariaKeyShortcuts = "Control+Alt+M Meta+Alt+M";
+    panel.add(this);
+    addEventListener("beforeunload", (event) => {
+      if ([this.#composer, ...this.#cards.values()].some(({ hasDraft }) => hasDraft))
+        event.preventDefault();
+    });
+  }
+
+  /** For the body's editor. */
+  get extension(): Extension {
+    const plugin = ViewPlugin.define((view) => {
+      this.#view = view;
+      const onArrival = () => this.#threads.isRead || this.#readSoon();
+      this.#story.onArrival(onArrival);
+      setTimeout(onArrival, REFRESH_MILLIS);
+      return {
+        update: ({ docChanged, selectionSet }) => {
+          const isShown = this.element.isConnected;
+          if (isShown && selectionSet && view.hasFocus) this.#followCaretSoon();
+          if (docChanged && (isShown || this.#lists?.open.length)) this.#refreshSoon();
+        },
+      };
+    });
+    return [commentHighlights, plugin, keymap.of([{ key: "Mod-Alt-m", run: () => this.#visit() }])];
+  }
+
+  refresh(): void {
+    const view = this.#view;
+    if (!view) return;
+    this.#lists ??= {
+      open: this.#threads.inTurn("open"),
+      resolved: this.#threads.inTurn("resolved"),
+    };
+    const { open, resolved } = this.#lists;
+    say(this.#badge, figure(open.length));
+    this.#badge.hidden = open.length === 0;
+    const isShown = this.element.isConnected;
+    if (isShown) {
+      this.#showSubject(view);
+      say(this.#tabs.open, `Open (${figure(open.length)})`);
+      say(this.#tabs.resolved, `Resolved (${figure(resolved.length)})`);
+      this.#showCards(view, this.#lists[this.#which]);
+    }
+    const current = isShown ? (this.#current?.passage ?? this.#passageBeingWritten) : undefined;
+    const ranges = open
+      .slice(0, MAX_HIGHLIGHTED)
+      .flatMap(({ passage }) => this.#find(passage) ?? []);
+    highlightComments(view, ranges, this.#find(current));
+  }
+
+  onHidden(): void {
+    this.refresh();
+  }
+
+  get #passageBeingWritten(): Passage | undefined {
+    const { box, hasDraft } = this.#composer;
+    return hasDraft || box === document.activeElement ? this.#passage : undefined;
+  }
+
+  #find(passage: Passage | undefined): Range | undefined {
+    return passage && this.#view && findPassage(this.#story, this.#view.state.doc, passage);
+  }
+
+  #read(): void {
+    if (this.#threads.read(performance.now() + WORK_MILLIS)) this.#lists = undefined;
+    if (!this.#threads.isRead) this.#readSoon();
+    if (!this.#lists) this.#refreshSoon();
+  }
+
+  /** Shows at once what the user has just written. */
+  #onWritten(): void {
+    this.#read();
+    this.refresh();
+  }
+
+  /** A new comment is about the selection. Once it is begun, only another selection moves it. */
+  #showSubject({ state }: EditorView): void {
+    const { box, hasDraft } = this.#composer;
+    const { main } = state.selection;
+    const isBegun = hasDraft || (box === document.activeElement && this.#passage !== undefined);
+    if (!isBegun || (!main.empty && this.#view?.hasFocus))
+      this.#passage = passageAt(this.#story, state.doc, main);
+    const quote = this.#passage?.quote;
+    say(this.#subject, quote ? `On “${quote}”` : "On the whole story, or select some words.");
+  }
+
+  #showCards({ state }: EditorView, listed: Thread[]): void {
+    const shown = new Set(listed.slice(0, this.#limit));
+    if (this.#current && listed.includes(this.#current)) shown.add(this.#current);
+    const focused = document.activeElement;
+    for (const [thread, card] of this.#cards) {
+      // A colleague's resolve must not take away a reply that is being written.
+      if (card.hasDraft) shown.add(thread);
+      if (shown.has(thread)) continue;
+      if (card.element.contains(focused)) this.#panel.element.focus();
+      card.element.remove();
+      this.#cards.delete(thread);
+    }
+    const placed = [...shown].map((thread) => ({ thread, range: this.#find(thread.passage) }));
+    placed.sort(
+      (a, b) =>
+        (a.range?.from ?? -1) - (b.range?.from ?? -1) ||
+        a.thread.comment.atMillis - b.thread.comment.atMillis,
+    );
+    placed.forEach(({ thread, range }, index) => {
+      const card = this.#cardOf(thread);
+      const there = this.#cardList.children[index] ?? null;
+      if (there !== card.element) this.#cardList.insertBefore(card.element, there);
+      card.refresh(range && quoteOf(state.doc, range), thread === this.#current);
+    });
+    // Moving a card takes the focus out of it.
+    if (focused instanceof HTMLElement && this.#cardList.contains(focused))
+      focused.focus({ preventScroll: true });
+    for (const [which, tab] of Object.entries(this.#tabs))
+      tab.ariaPressed = String(which === this.#which);
+    this.#more.hidden = listed.length <= this.#limit;
+  }
+
+  #cardOf(thread: Thread): ThreadCard {
+    const known = this.#cards.get(thread);
+    if (known) return known;
+    const card = new ThreadCard(thread, {
+      readOnly: this.#readOnly,
+      onVisit: () => this.#showInText(thread),
+      onReply: (seen, text) => {
+        this.#threads.reply(thread, seen, text);
+        this.#which = "open";
+        this.#onWritten();
+      },
+      onResolve: (seen) => {
+        this.#threads.resolve(thread, seen);
+        this.#current = undefined;
+        this.#onWritten();
+      },
+    });
+    card.element.addEventListener("focusin", () => this.#setCurrent(thread));
+    this.#cards.set(thread, card);
+    return card;
+  }
+
+  #setCurrent(thread: Thread | undefined): void {
+    this.#current = thread;
+    this.#refreshSoon();
+  }
+
+  #list(which: "open" | "resolved", limit = PAGE): void {
+    this.#which = which;
+    this.#limit = limit;
+    this.refresh();
+  }
+
+  /** Posts a new comment, and goes back to the text, where the next key must not replace it. */
+  #start(text: string): void {
+    this.#threads.start(text, this.#passage);
+    this.#which = "open";
+    this.#view?.dispatch({ selection: { anchor: this.#view.state.selection.main.to } });
+    this.#view?.focus();
+    this.#onWritten();
+  }
+
+  #showInText(thread: Thread): void {
+    const range = this.#find(thread.passage);
+    if (!range) return;
+    this.#view?.dispatch({
+      selection: { anchor: range.to },
+      effects: EditorView.scrollIntoView(range.from, { y: "center" }),
+    });
+    this.#current = thread;
+    this.refresh();
+  }
+
+  readonly #followCaretSoon = throttle(REFRESH_MILLIS, () => {
+    if (this.#view?.hasFocus) this.#followCaret();
+  });
+
+  /** Makes the thread at the caret the current one, and returns its card. */
+  #followCaret(): HTMLElement | undefined {
+    const caret = this.#view?.state.selection.main;
+    const isAtCaret = ({ passage }: Thread) => {
+      const range = this.#find(passage);
+      return caret?.empty && range && range.from <= caret.head && caret.head <= range.to;
+    };
+    const was = this.#current;
+    this.#current = this.#lists?.open.slice(0, MAX_HIGHLIGHTED).find(isAtCaret);
+    this.refresh();
+    const card = this.#current && this.#cards.get(this.#current)?.element;
+    if (this.#current !== was) card?.scrollIntoView({ block: "nearest" });
+    return card;
+  }
+
+  /** Leads from the text to the thread at the caret, or else to a new comment. */
+  #visit(): boolean {
+    this.#which = "open";
+    this.#panel.enter(this, this.#view?.contentDOM);
+    const card = this.#followCaret();
+    (card ?? this.#composer.box).focus();
+    return true;
+  }
+}

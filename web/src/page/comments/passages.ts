@@ -1,0 +1,48 @@
+import type { Text } from "@codemirror/state";
+import { MAX_QUOTE_LENGTH, type Passage, type Story } from "../../laptop";
+import { placeOf } from "../character-place";
+
+export interface Range {
+  from: number;
+  to: number;
+}
+
+/** How far from their old place deleted words are looked for. */
+const SEARCH_REACH = 5_000;
+/** Shorter words could well be there by chance, so they count only at their old place. */
+const DISTINCTIVE_LENGTH = 16;
+
+/** The passage that a range of the body is, unless it is empty. `doc` is the story's text. */
+export function passageAt(story: Story, doc: Text, range: Range): Passage | undefined {
+  if (range.from === range.to) return undefined;
+  const first = story.caretAt(range.from + 1).left;
+  const last = story.caretAt(range.to).left;
+  return first && last && { first, last, quote: quoteOf(doc, range) };
+}
+
+export function quoteOf(doc: Text, { from, to }: Range): string {
+  if (to - from <= MAX_QUOTE_LENGTH) return doc.sliceString(from, to);
+  return `${doc.sliceString(from, from + MAX_QUOTE_LENGTH - 1).replace(/[\ud800-\udbff]$/, "")}…`;
+}
+
+/**
+ * Where a passage is now: from its first character to its last, with all that has been typed
+ * between them. It is empty if the words are gone, and undefined if they have yet to arrive.
+ *
+ * An undo, a restore and a cut and paste all make new characters. So if the old ones are gone, the
+ * same words are taken in their place, provided that they are nearby and cannot be mistaken.
+ */
+export function findPassage(story: Story, doc: Text, passage: Passage): Range | undefined {
+  const [first, last] = [placeOf(story, passage.first), placeOf(story, passage.last)];
+  if (!first || !last) return undefined;
+  if (first.from < last.to) return { from: first.from, to: last.to };
+
+  const { quote } = passage;
+  const gone = { from: first.from, to: first.from };
+  const reach = quote.length < DISTINCTIVE_LENGTH ? quote.length : SEARCH_REACH;
+  const start = Math.max(0, gone.from - reach);
+  const nearby = doc.sliceString(start, gone.from + reach);
+  const at = nearby.indexOf(quote);
+  const isUnique = at >= 0 && !nearby.includes(quote, at + 1);
+  return isUnique ? { from: start + at, to: start + at + quote.length } : gone;
+}

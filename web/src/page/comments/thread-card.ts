@@ -1,0 +1,110 @@
+import { avatar } from "../avatar";
+import { button, type Child, element, fill } from "../element";
+import { count, moment } from "../format";
+import { Composer } from "./composer";
+import type { Message, Thread } from "./threads";
+
+const FIRST_REPLIES = 20;
+const MORE_REPLIES = 100;
+
+export interface ThreadActions {
+  readOnly: boolean;
+  onVisit(): void;
+  /** `seen` is how many replies the card has shown, which may be fewer than have arrived. */
+  onReply(seen: number, text: string): void;
+  onResolve(seen: number): void;
+}
+
+/** One thread in the pane. A half-written reply and the focus survive all that colleagues do. */
+export class ThreadCard {
+  readonly element: HTMLElement;
+  readonly #thread: Thread;
+  readonly #actions: ThreadActions;
+  readonly #fate = element("p", { class: "remark fate", dir: "auto" });
+  readonly #messages = element("div");
+  readonly #outcome = element("div", { class: "outcome" });
+  readonly #composer: Composer;
+  #limit = FIRST_REPLIES;
+  #seen = 0;
+  #shown = "";
+
+  constructor(thread: Thread, actions: ThreadActions) {
+    this.#thread = thread;
+    this.#actions = actions;
+    this.#composer = new Composer("Reply", "Reply", (text) => actions.onReply(this.#seen, text));
+    const { passage, comment } = thread;
+    const quote = { class: "quote", dir: "auto", title: "Show it in the text" };
+    this.element = element(
+      "article",
+      { class: "card thread", tabindex: "-1", "aria-label": `Comment by ${comment.user}` },
+      passage
+        ? button(quote, actions.onVisit, element("span", {}, passage.quote.trim() || "(a space)"))
+        : element("p", { class: "eyebrow" }, "The whole story"),
+      this.#fate,
+      this.#messages,
+      element("div", { class: "foot" }, !actions.readOnly && this.#composer.element, this.#outcome),
+    );
+  }
+
+  get hasDraft(): boolean {
+    return this.#composer.hasDraft;
+  }
+
+  /** @param wordsNow how the passage reads now, if this replica has it */
+  refresh(wordsNow: string | undefined, isCurrent: boolean): void {
+    const { passage, comment, replies, resolved } = this.#thread;
+    this.element.ariaCurrent = isCurrent ? "true" : null;
+    this.element.classList.toggle("gone", wordsNow === "");
+    const fate = passage ? fateOf(passage.quote, wordsNow) : "";
+    if (this.#fate.textContent !== fate) fill(this.#fate, fate !== "" && fate);
+
+    const shows = `${replies.length} ${resolved?.key} ${this.#limit}`;
+    if (shows === this.#shown) return;
+    this.#shown = shows;
+    this.#seen = replies.length;
+    const hadFocus = this.element.contains(document.activeElement);
+    const hidden = replies.length - this.#limit;
+    const showEarlier = () => {
+      this.#limit += MORE_REPLIES;
+      this.refresh(wordsNow, isCurrent);
+    };
+    fill(
+      this.#messages,
+      row(comment),
+      hidden > 0 && button({ class: "tool" }, showEarlier, count(hidden, "earlier message")),
+      ...replies.slice(-this.#limit).map(row),
+    );
+    fill(this.#outcome, ...this.#outcomeOf(resolved));
+    this.element.classList.toggle("resolved", resolved !== undefined);
+    if (hadFocus && !this.element.contains(document.activeElement)) this.element.focus();
+  }
+
+  #outcomeOf(resolved: Message | undefined): Child[] {
+    const { readOnly, onReply, onResolve } = this.#actions;
+    if (!resolved)
+      return [!readOnly && button({ class: "button" }, () => onResolve(this.#seen), "Resolve")];
+    return [
+      element("span", { class: "remark" }, `Resolved by ${resolved.user}`),
+      !readOnly && button({ class: "button" }, () => onReply(this.#seen, ""), "Reopen"),
+    ];
+  }
+}
+
+function fateOf(quote: string, wordsNow: string | undefined): string {
+  if (wordsNow === undefined) return "These words have not arrived yet.";
+  if (wordsNow === "") return "These words are no longer in the story.";
+  return wordsNow === quote ? "" : `Now reads: ${wordsNow}`;
+}
+
+function row({ user, atMillis, text }: Message): HTMLElement {
+  return element(
+    "div",
+    { class: "said" },
+    avatar(user),
+    element("strong", {}, user),
+    element("span", { class: "when" }, moment(atMillis)),
+    text === ""
+      ? element("p", { class: "remark" }, "Reopened this.")
+      : element("p", { dir: "auto" }, text.replace(/\n{3,}/g, "\n\n")),
+  );
+}

@@ -1,0 +1,157 @@
+import {
+  type Annotation,
+  type CommentEvent,
+  decodeComment,
+  encodeComment,
+  type Id,
+  type Passage,
+  type Story,
+  spellId,
+} from "../../laptop";
+
+export interface Message {
+  readonly key: string;
+  readonly user: string;
+  /** By its writer's clock. */
+  readonly atMillis: number;
+  /** Empty for a reply that only reopens the thread. */
+  readonly text: string;
+  /** How many replies its writer had seen. */
+  readonly seen: number;
+}
+
+/** What is said in a thread. It may arrive before the comment that starts the thread. */
+class Discussion {
+  readonly replies: Message[] = [];
+  /** By how many replies each had seen. */
+  readonly resolves = new Map<number, Message>();
+}
+
+/**
+ * A comment and its replies. It is resolved if somebody who had seen every reply resolved it, so a
+ * reply that was written meanwhile keeps it open, and a later one reopens it.
+ */
+export class Thread {
+  readonly #discussion: Discussion;
+  #sorted = 0;
+
+  constructor(
+    readonly id: Id,
+    readonly comment: Message,
+    /** Undefined for a comment on the whole story. */
+    readonly passage: Passage | undefined,
+    discussion: Discussion,
+  ) {
+    this.#discussion = discussion;
+  }
+
+  get replyCount(): number {
+    return this.#discussion.replies.length;
+  }
+
+  /** In the same order on every laptop, each after all that its writer had seen. */
+  get replies(): readonly Message[] {
+    const { replies } = this.#discussion;
+    if (this.#sorted < replies.length) this.#sorted = replies.sort(inOrder).length;
+    return replies;
+  }
+
+  get resolved(): Message | undefined {
+    return this.#discussion.resolves.get(this.replyCount);
+  }
+}
+
+/**
+ * A story's comments, read from its annotations. The result does not depend on the order in which
+ * those arrived, and each is read once.
+ */
+export class Threads {
+  readonly #story: Pick<Story, "annotations" | "annotate">;
+  readonly #byUser = new Map<string, Thread[]>();
+  readonly #discussions = new Map<string, Discussion>();
+  #annotations: readonly Annotation[] = [];
+  #read = 0;
+
+  constructor(story: Pick<Story, "annotations" | "annotate">) {
+    this.#story = story;
+  }
+
+  get isRead(): boolean {
+    const { annotations } = this.#story;
+    return annotations === this.#annotations && this.#read === annotations.length;
+  }
+
+  /** Reads new annotations until `deadline`, by `performance.now`. Says whether a thread changed. */
+  read(deadline: number): boolean {
+    // A rebase replaces the history, and gives this laptop's unsaved comments new ids.
+    let changed = this.#annotations !== this.#story.annotations;
+    if (changed) {
+      this.#annotations = this.#story.annotations;
+      this.#read = 0;
+      this.#byUser.clear();
+      this.#discussions.clear();
+    }
+    while (this.#read < this.#annotations.length && performance.now() < deadline) {
+      const annotation = this.#annotations[this.#read++] as Annotation;
+      const event = decodeComment(annotation.body);
+      if (event) this.#add(annotation, event);
+      changed ||= event !== undefined;
+    }
+    return changed;
+  }
+
+  /**
+   * Every user's latest thread, then every user's next, and so on. The page shows only the first
+   * so many, and in this order one user's flood pushes nobody else's out. O(threads).
+   */
+  inTurn(which: "open" | "resolved"): Thread[] {
+    const isWanted = ({ resolved }: Thread) => (resolved === undefined) === (which === "open");
+    let queues = [...this.#byUser.values()].map((own) => own.filter(isWanted));
+    const all: Thread[] = [];
+    while (queues.length > 0) {
+      queues = queues.filter((own) => own.length > 0);
+      for (const own of queues) all.push(own.pop() as Thread);
+    }
+    return all;
+  }
+
+  start(text: string, passage: Passage | undefined): void {
+    this.#write({ kind: "start", atMillis: Date.now(), text, passage });
+  }
+
+  /** @param seen how many replies the user has been shown */
+  reply({ id }: Thread, seen: number, text: string): void {
+    this.#write({ kind: "reply", atMillis: Date.now(), text, thread: id, seen });
+  }
+
+  resolve({ id }: Thread, seen: number): void {
+    this.#write({ kind: "resolve", atMillis: Date.now(), thread: id, seen });
+  }
+
+  #write(event: CommentEvent): void {
+    this.#story.annotate(encodeComment(event), false);
+  }
+
+  #add({ author, number }: Annotation, event: CommentEvent): void {
+    const id = { author, number };
+    const { user } = author;
+    const message = { text: "", seen: 0, ...event, key: spellId(id), user };
+    const threadKey = event.kind === "start" ? message.key : spellId(event.thread);
+    const discussion = this.#discussions.get(threadKey) ?? new Discussion();
+    this.#discussions.set(threadKey, discussion);
+    if (event.kind === "start") {
+      const own = this.#byUser.get(user) ?? [];
+      own.push(new Thread(id, message, event.passage, discussion));
+      this.#byUser.set(user, own);
+    } else if (event.kind === "reply") {
+      discussion.replies.push(message);
+    } else {
+      const rival = discussion.resolves.get(event.seen);
+      if (!rival || inOrder(message, rival) < 0) discussion.resolves.set(event.seen, message);
+    }
+  }
+}
+
+function inOrder(a: Message, b: Message): number {
+  return a.seen - b.seen || a.atMillis - b.atMillis || (a.key < b.key ? -1 : 1);
+}

@@ -1,0 +1,213 @@
+import { execFileSync } from "node:child_process";
+import { expect, test } from "vitest";
+import { Machine as ScriptedMachine } from "../laptop/support/machine";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { LAUNCHER } from "./support/cluster";
+import { onTheWire } from "./support/feed-client";
+import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
+import type { Tab } from "./support/tab";
+
+const DRAFT = "At least 12 people died. The minister said he would resign.";
+
+const cardsOf = ({ page }: Tab) => page.getByRole("article", { name: /^Comment by/ });
+const openPane = (tab: Tab) => tab.button(/^Comments/).click();
+const highlighted = ({ editor }: Tab, ...passages: string[]) =>
+  expect.poll(() => editor.locator(".commented").allTextContents()).toEqual(passages);
+
+/** Waits until the pane lists these messages, each as "user: text". */
+async function lists(tab: Tab, ...messages: string[]): Promise<void> {
+  const read = () =>
+    cardsOf(tab)
+      .locator(".said")
+      .evaluateAll((rows) =>
+        rows.map((row) =>
+          ["strong", "p"].map((it) => row.querySelector(it)?.textContent).join(": "),
+        ),
+      );
+  await expect.poll(read).toEqual(messages);
+}
+
+async function comment(tab: Tab, words: string, text: string): Promise<void> {
+  await tab.select(words);
+  await tab.press("ControlOrMeta+Alt+m");
+  await tab.type(text);
+  await tab.press("Enter");
+}
+
+async function reply(tab: Tab, text: string): Promise<void> {
+  await cardsOf(tab).getByRole("textbox", { name: "Reply" }).fill(text);
+  await tab.press("Enter");
+}
+
+async function twoWithTheDraft() {
+  const [ana, dev] = await Promise.all([arrive("ana"), arrive("dev", 1)]);
+  await ana.paste(DRAFT);
+  await dev.shows(DRAFT);
+  return [ana, dev] as const;
+}
+
+test("a comment made offline follows its words through a merge, and outlives them", async () => {
+  const [ana, dev] = await twoWithTheDraft();
+  await ana.readyForOffline();
+  ana.proxy.cut();
+  await comment(ana, "said he would resign", "Is this on the record?");
+  await ana.says("Offline, 1 edit on this laptop");
+  await dev.press("ControlOrMeta+Home");
+  await dev.type("LISBON 🚆 ");
+  await dev.caretAfter("would");
+  await dev.type(" not");
+  await ana.page.reload();
+  await highlighted(ana, "said he would resign");
+
+  ana.proxy.mend();
+
+  for (const tab of [ana, dev]) await highlighted(tab, "said he would not resign");
+  await dev.press("ControlOrMeta+Alt+m");
+  await lists(dev, "ana: Is this on the record?");
+  await cardsOf(dev).getByText("Now reads: said he would not resign").waitFor();
+  await Promise.all([ana.marks([]), dev.marks([])]);
+  await expectNothingFromAxe(dev);
+  await dev.press("Escape");
+  await dev.type(" now");
+  await highlighted(ana, "said he would not now resign");
+
+  await dev.select("said he would not now resign");
+  await dev.press("Delete");
+  await openPane(ana);
+  await cardsOf(ana).getByText("These words are no longer in the story.").waitFor();
+  await cardsOf(ana).getByRole("button", { name: "said he would resign" }).waitFor();
+  await highlighted(ana);
+});
+
+test("a comment stays with words that are deleted and brought back, or moved", async () => {
+  const [ana, dev] = await twoWithTheDraft();
+  await comment(ana, "12", "Source?");
+  await comment(ana, "he would resign.", "Quote?");
+  await highlighted(dev, "12", "he would resign.");
+
+  await dev.select("12");
+  await dev.press("Delete");
+  await highlighted(ana, "he would resign.");
+  await dev.press("ControlOrMeta+z");
+  await dev.select(" The minister said he would resign.");
+  await dev.press("Delete");
+  await dev.press("ControlOrMeta+Home");
+  await dev.paste("The minister said he would resign. ");
+
+  await highlighted(ana, "he would resign.", "12");
+  await lists(ana, "ana: Quote?", "ana: Source?");
+});
+
+test("a reply that the resolver had not seen keeps the thread open, and no reply is lost", async () => {
+  const [ana, dev] = await twoWithTheDraft();
+  const rui = await arrive("rui", 2, { viewport: { width: 360, height: 740 }, hasTouch: true });
+  await comment(ana, "12", "Source?");
+  await Promise.all([openPane(dev), openPane(rui)]);
+  await lists(dev, "ana: Source?");
+  dev.proxy.cut();
+  await reply(dev, "Police say 14.");
+  await reply(ana, "Never mind.");
+  await ana.button("Resolve").click();
+  await rui.button("Resolved (1)").waitFor();
+  await highlighted(rui);
+
+  dev.proxy.mend();
+
+  for (const tab of [ana, dev, rui])
+    await lists(tab, "ana: Source?", "dev: Police say 14.", "ana: Never mind.");
+  expect(await rui.page.locator("aside").getByRole("textbox").count()).toBe(0);
+  expect(await rui.page.evaluate(() => document.documentElement.scrollWidth)).toBe(360);
+
+  await cardsOf(dev).getByRole("textbox").fill("One more th");
+  await ana.button("Resolve").click();
+  await cardsOf(dev).getByText("Resolved by ana").waitFor();
+  await dev.type("ing.");
+  await dev.press("Enter");
+  await cardsOf(ana).getByText("One more thing.").waitFor();
+
+  await dev.button("Resolve").click();
+  await ana.button("Resolved (1)").click();
+  await ana.button("Reopen").click();
+  await highlighted(rui, "12");
+});
+
+test("a comment goes nowhere that the words go", async () => {
+  const ana = await arrive("ana");
+  await ana.paste(DRAFT);
+  await comment(ana, "minister", "SECRET source");
+  await ana.button("Wire").click();
+  await ana.button("Sign off…").click();
+  const dialog = (await ana.page.getByRole("dialog").locator("*").allTextContents()).join();
+  await ana.button("Send to the wire").click();
+  await ana.button("Kill").waitFor();
+
+  const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+  const get = async (path: string) =>
+    (await fetch(`${cluster.node(1).url}/api/${path}`, { headers })).text();
+  const run = (command: string) =>
+    execFileSync(LAUNCHER, [command, story, "--dir", cluster.dir], { stdio: "pipe" }).toString();
+  const printed = await ana.page.evaluate(() => {
+    dispatchEvent(new Event("beforeprint"));
+    return document.querySelector(".print-copy")?.textContent;
+  });
+  const copies = [
+    dialog,
+    printed,
+    await ana.download(),
+    JSON.stringify(await onTheWire()),
+    await savedText(),
+    await get(`stories/${story}/proof`),
+    run("cat"),
+  ];
+  for (const copy of copies) expect(copy).toContain(DRAFT);
+  expect(copies.join() + (await get(`stories/${story}/sign-offs`))).not.toContain("SECRET");
+  expect(await get("stories?q=SECRET+source")).not.toContain(story);
+
+  run("archive");
+  await ana.page.getByText("The story carries on here.").waitFor();
+  await openPane(ana);
+  await ana.button("Open (0)").waitFor();
+});
+
+test("a flood of hostile comments names its sender, and hides nobody else's", async () => {
+  const ana = await arrive("ana");
+  await ana.paste(DRAFT);
+  await comment(ana, "12", "Source?");
+  const dev = await (await new ScriptedMachine(tokenOf("dev"), cluster.node(1).url).tab()).open(
+    story,
+  );
+  await expect.poll(() => dev.story.annotations.length).toBe(1);
+  const { author } = dev.story.caretAt(1).left ?? {};
+  const id = (step: unknown) => `${author?.nonce}:${step}:ana`;
+  const start = { comment: "start", at: 0, text: "<b>junk</b>", user: "ben", quote: "" };
+  const junk = [
+    ...[null, -1, 1e300, "x", {}, id(-1), id(2 ** 28), id(9e8), id(DRAFT.length)].flatMap((bad) =>
+      ["at", "text", "first", "last", "quote"].map((name) => ({
+        ...start,
+        first: id(40),
+        last: id(30),
+        [name]: bad,
+      })),
+    ),
+    { ...start, at: Number.MAX_SAFE_INTEGER, text: "\ud800\u202e\n".repeat(600) },
+    { comment: "reply", at: 0, text: "to nothing", thread: id(3), seen: 0 },
+    ...Array.from({ length: 3_000 }, (_, i) => ({
+      ...start,
+      first: id(25),
+      last: id(26 + (i % 30)),
+    })),
+  ];
+  for (const each of junk) dev.story.annotate(JSON.stringify(each), false);
+  dev.story.annotate(`{"comment":${"[".repeat(16_000)}`, false);
+  await expect.poll(() => dev.story.unsaved).toBe(0);
+
+  const ben = await arrive("ben", 2);
+  await ben.type("NEW: ");
+  await openPane(ben);
+
+  await ben.button(/^Open \(3,0\d\d\)/).waitFor();
+  await cardsOf(ben).getByText("Source?").waitFor();
+  const writers = await cardsOf(ben).locator("strong").allTextContents();
+  expect(writers.toSorted()).toEqual(["ana", ...Array(49).fill("dev")]);
+  await ana.shows(`NEW: ${DRAFT}`);
+});

@@ -1,0 +1,88 @@
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import {
+  type Annotation,
+  Author,
+  decodeComment,
+  encodeComment,
+  MAX_COMMENT_LENGTH,
+  MAX_QUOTE_LENGTH,
+} from "../../src/laptop";
+import { Threads } from "../../src/page/comments/threads";
+import { Replica } from "../../src/text";
+
+const USERS = ["ana", "ben", "cleo"];
+
+/** A laptop that has only annotations. */
+class Commenter {
+  readonly annotations: Annotation[] = [];
+  readonly threads = new Threads(this);
+  readonly #own = new Replica();
+
+  constructor(readonly author: Author) {}
+
+  annotate(body: string): void {
+    this.annotations.push(this.#own.annotate(this.author, false, body));
+  }
+
+  receive(annotations: readonly Annotation[]): void {
+    this.annotations.push(...annotations.filter((each) => !this.annotations.includes(each)));
+  }
+
+  all() {
+    this.threads.read(Infinity);
+    return [...this.threads.inTurn("open"), ...this.threads.inTurn("resolved")].sort((a, b) =>
+      a.comment.key.localeCompare(b.comment.key),
+    );
+  }
+}
+
+test("whatever the order, all agree on threads, and one is resolved only by who saw all of it", () => {
+  const act = fc.constantFrom("start", "reply", "reply", "resolve", "hear", "hear");
+  const steps = fc.array(fc.tuple(act, fc.nat(2), fc.nat(2)), { maxLength: 40, size: "max" });
+  fc.assert(
+    fc.property(steps, (script) => {
+      const laptops = USERS.map((user) => new Commenter(Author.of(user, "0".repeat(16))));
+      const seenByResolvers = new Set<string>();
+      const summary = ({ comment, replies }: ReturnType<Commenter["all"]>[number]) =>
+        [comment, ...replies].map(({ key }) => key).join();
+      for (const [act, who, which] of script) {
+        const laptop = laptops[who] as Commenter;
+        const thread = laptop.all()[which];
+        if (act === "start") laptop.threads.start("Source?", undefined);
+        if (act === "hear") laptop.receive((laptops[which] as Commenter).annotations);
+        if (act === "reply" && thread) laptop.threads.reply(thread, thread.replyCount, "Police.");
+        if (act === "resolve" && thread) {
+          laptop.threads.resolve(thread, thread.replyCount);
+          seenByResolvers.add(summary(thread));
+        }
+      }
+
+      const everything = laptops.flatMap(({ annotations }) => annotations);
+      const [first, ...others] = laptops.map((laptop) => {
+        laptop.receive([...new Set(everything)].reverse());
+        return laptop.all().map((thread) => [summary(thread), thread.resolved?.key] as const);
+      });
+      for (const other of others) expect(other).toEqual(first);
+      for (const [messages, resolve] of first ?? [])
+        expect(resolve !== undefined).toBe(seenByResolvers.has(messages));
+    }),
+  );
+});
+
+test("the longest comment fits an annotation, whatever its characters", () => {
+  const worst = (length: number) => "\u0001".repeat(length);
+  const author = Author.of(worst(128), "f".repeat(16));
+  const id = { author, number: 2 ** 28 - 1 };
+  const passage = { first: id, last: id, quote: worst(MAX_QUOTE_LENGTH) };
+  const event = {
+    kind: "start",
+    atMillis: 2 ** 50,
+    text: worst(MAX_COMMENT_LENGTH),
+    passage,
+  } as const;
+
+  const { body } = new Replica().annotate(author, false, encodeComment(event));
+
+  expect(decodeComment(body)).toEqual(event);
+});
