@@ -99,3 +99,5 @@ Reading the standby's code for this found three more faults, each now with a tes
   `Welcome`, which now carry [versions](formats.md). No assertion was weakened.
 - `access.test.ts`: 30 presses of Shift+Tab no longer went once round the page, which has gained four
   buttons. It now presses 40 times, and must still reach every control.
+- `SearchTest` writes one request between nodes by hand. That request has gained a state and an
+  urgency, so the test's has too. No assertion changed.

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.search.SearchResult;
+import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopListener;
@@ -168,8 +169,10 @@ public final class SearchBench extends ClusterBenchmark {
   private int coveredCopies(Testbed testbed) {
     Map<String, Object> everything =
         Map.of(
-            "question", Map.of("words", "", "writer", "", "limit", 1),
-            "shards", IntStream.range(0, Shards.DEFAULT.count()).toArray());
+            "question",
+            new SearchQuery("", "", null, 0, 1),
+            "shards",
+            IntStream.range(0, Shards.DEFAULT.count()).toArray());
     String admin = testbed.cluster().adminToken();
     return testbed.cluster().nodes().stream()
         .map(node ->

@@ -201,7 +201,8 @@ class SearchTest {
   private static JsonNode partOf(String node) {
     String body =
         """
-        {"question": {"words": "in brief", "writer": "", "limit": 200}, "shards": %s}\
+        {"question": {"words": "in brief", "writer": "", "state": null, "urgency": 0, "limit": 200},
+         "shards": %s}\
         """
             .formatted(IntStream.range(0, 1024).boxed().toList());
     var request =
