@@ -48,6 +48,8 @@ import picocli.CommandLine.Spec;
 public final class FaultsCommand implements Callable<Integer> {
   private static final String ISOLATED = "--isolated";
 
+  private record Round(String name, boolean touchesOldStories, Runnable action) {}
+
   @Spec private CommandSpec spec;
   @Mixin private WorkloadShape shape;
 
@@ -158,24 +160,34 @@ public final class FaultsCommand implements Callable<Integer> {
     new ConvergenceProbe(machines.cluster(), workload, recorder, 0).run();
     for (int round = 0; round < rounds.size(); round++) {
       Fault fault = rounds.get(round);
-      long startMicros = recorder.nowMicros();
-      if (startMicros > minutes * 60e6) {
+      if (recorder.nowMicros() > minutes * 60e6) {
         skip(rounds.subList(round, rounds.size()), _ -> true, "time");
         return;
       }
-      recorder.add(new HistoryEntry.Round(startMicros, fault.toString()));
-      recorder.note("== " + fault);
-      workload.resume();
-      nemesis.inflict(fault);
-      workload.pause();
-      if (workload.stories().hot().isUsedUp()) {
-        System.out.println("NOT TESTED, for want of code points: the hot story in " + fault);
+      if (!workload.hotStoryLasts()) {
+        var renewal = new Round("new-hot-story", false, workload::replaceHotStory);
+        play(renewal, machines, workload, recorder);
       }
-      machines.checkRunning(machines.all());
-      long sinceMicros = fault.touchesOldStories() ? 0 : startMicros;
-      if (!new ConvergenceProbe(machines.cluster(), workload, recorder, sinceMicros).run()) {
-        throw new IllegalStateException("the desk did not settle after " + fault);
-      }
+      var harm =
+          new Round(fault.toString(), fault.touchesOldStories(), () -> nemesis.inflict(fault));
+      play(harm, machines, workload, recorder);
+    }
+  }
+
+  private static void play(Round round, Machines machines, Workload workload, Recorder recorder) {
+    long startMicros = recorder.nowMicros();
+    recorder.add(new HistoryEntry.Round(startMicros, round.name()));
+    recorder.note("== " + round.name());
+    workload.resume();
+    round.action().run();
+    workload.pause();
+    if (workload.stories().hot().codePointsLeft() == 0) {
+      System.out.println("NOT TESTED, for want of code points: the hot story in " + round.name());
+    }
+    machines.checkRunning(machines.all());
+    long sinceMicros = round.touchesOldStories() ? 0 : startMicros;
+    if (!new ConvergenceProbe(machines.cluster(), workload, recorder, sinceMicros).run()) {
+      throw new IllegalStateException("the desk did not settle after " + round.name());
     }
   }
 

@@ -18,15 +18,21 @@ public final class StoryPool {
   private final int count;
   private final Map<String, TrackedStory> known = new ConcurrentHashMap<>();
   private final AtomicLong lastId;
+  private volatile TrackedStory hot;
 
   public StoryPool(Recorder recorder, int count) {
     prefix = recorder.runName();
     lastId = new AtomicLong(recorder.nowMicros());
     this.count = count;
+    hot = known.computeIfAbsent(prefix + "-hot", TrackedStory::new);
   }
 
   public TrackedStory hot() {
-    return named(prefix + "-hot");
+    return hot;
+  }
+
+  public void replaceHot() {
+    hot = named(newId("hot"));
   }
 
   public TrackedStory drawOrdinary(RandomGenerator random) {

@@ -40,8 +40,8 @@ public final class TrackedStory {
     return text.toString();
   }
 
-  public boolean isUsedUp() {
-    return usedCount.get() == ALPHABET;
+  public int codePointsLeft() {
+    return ALPHABET - usedCount.get();
   }
 
   /// Never hands out these characters again, nor any before them.
