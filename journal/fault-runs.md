@@ -232,6 +232,24 @@ collapse past capacity, since all 4,200 laptops return at once, but did not conf
 rounds copies matched within 3.4 s. The checks that need the final texts could not run: NOTHING_LOST,
 EXACT_DELETES, WHOLE_RUNS and most of EXACTLY_ONCE. The rest of the checks that had cases held.
 
+## The second full-size run
+
+At 7c464969 all 40 rounds ran, in 63 minutes, with 9.7 million saved edits. Nothing saved was lost,
+and no read, sign-off or feed page was wrong. **It failed all the same**, for three reasons.
+
+- **The machine was full, with no fault.** Its load average was 200 to 370 on 32 cores. A save took
+  0.5 to 1.7 s at the median, and the nodes said "the desk is busy" 9,859 times in the calm round.
+  That alone broke OWN_SHARE, which allows no refusal during the attack.
+- **FIVE_SECONDS was broken in `rack-loss` (14.7 s), `long-merge` (5.1 s) and `flood`.** In the first,
+  the late keys were those of laptops that may use only one node, which had just restarted and took
+  9 s to load the hot story. In 36 rounds all copies matched within 4.8 s.
+- **The hot story outgrew the test.** Its code points ran out in round 31, so nobody typed in it
+  after that. With 1.1 million pieces, 112 replicas filled the heap of each process that hosts
+  laptops. 18 laptops took over three minutes to open it, where one alone takes under a second. In
+  the last round those processes did nothing but collect garbage, and we killed them to get a
+  verdict. The findings under SAME_TEXT, EXACT_DELETES and NO_SILENT_LOSS that it printed are of those
+  laptops. The run now replaces the hot story in time.
+
 ## On separate machines, with real power cuts
 
 30 servers with TLS, and 4,200 laptops on 15 more machines. Each of those had its own stories, a hot
