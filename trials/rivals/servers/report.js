@@ -1,10 +1,11 @@
-// node report.js hot|capacity MACHINES [FROM]   Measures Hocuspocus once, and prints a report for trials/results/hocuspocus.
+// node report.js hot|capacity MACHINES [FROM] [--tls]   Measures Hocuspocus once, and prints a report for trials/results/hocuspocus.
 // capacity starts at FROM connections (1250) and steps by 250, up or down, to the most that are held at a p99 of 100 ms.
 import { execFileSync } from 'node:child_process'
 import { ROOT } from './lib.js'
-const [benchmark, machines, from = '1250'] = process.argv.slice(2)
+const tls = process.argv.includes('--tls')
+const [benchmark, machines, from = '1250'] = process.argv.slice(2).filter(arg => arg !== '--tls')
 const STEP = 250; const SEEN_P99_MS = 100
-const run = (...args) => JSON.parse(execFileSync(process.execPath, ['run.js', ...args], { cwd: ROOT, stdio: ['ignore', 'pipe', 'inherit'] }))
+const run = (...args) => JSON.parse(execFileSync(process.execPath, ['run.js', ...args, ...(tls ? ['--tls'] : [])], { cwd: ROOT, stdio: ['ignore', 'pipe', 'inherit'] }))
 const figure = (name, unit, value, moreIsBetter = false) =>
   ({ name, unit, moreIsBetter, median: value, worst: value, target: null, verdict: '', runs: [value], targets: [] })
 
@@ -30,4 +31,4 @@ function capacity () {
   return { figures, details: [{ runs }] }
 }
 
-console.log(JSON.stringify({ benchmark, setup: { commit: 'version 4.8', machines, tls: false }, ...{ hot, capacity }[benchmark]() }))
+console.log(JSON.stringify({ benchmark, setup: { commit: 'version 4.8', machines, tls }, ...{ hot, capacity }[benchmark]() }))

@@ -85,6 +85,16 @@ public final class LocalCluster extends ClusterDirectory {
       return this;
     }
 
+    /// Pins the nodes to these cores or ranges of cores, one each in turn. With none, none is pinned.
+    public Options cores(List<String> cores) {
+      return cores.isEmpty()
+          ? this
+          : wrapper(node -> {
+            int index = Integer.parseInt(node.name().substring(1)) - 1;
+            return List.of("taskset", "-c", cores.get(index % cores.size()));
+          });
+    }
+
     /// Runs `init`, and starts no node.
     public LocalCluster init() {
       Path folder = dir == null ? temporaryFolder() : dir;

@@ -1,6 +1,7 @@
 package org.quillhouse.trials.bench.harness;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -37,6 +38,13 @@ public final class BenchOptions {
       paramLabel = "OPTIONS",
       description = "JVM options for that cluster's nodes, such as a flight recording.")
   String nodeOptions = "";
+
+  @Option(
+      names = "--node-cores",
+      paramLabel = "CORES",
+      split = ",",
+      description = "Pins that cluster's nodes to these cores, or ranges of cores, one each in turn.")
+  List<String> nodeCores = List.of();
 
   @Option(
       names = "--dir",
