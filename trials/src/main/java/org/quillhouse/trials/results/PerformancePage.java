@@ -52,8 +52,12 @@ final class PerformancePage {
   private String expand(String directive, String name, String rest) {
     List<Series> chosen = current.stream().filter(series -> series.isOf(name)).toList();
     return switch (directive) {
-      case "summary" -> Tables.summary(current);
+      case "summary" -> Tables.summary(current, chosen);
       case "growth" -> Tables.growth(chosen);
+      case "sizes" -> {
+        unquoted.removeAll(chosen);
+        yield Tables.sizes(chosen);
+      }
       case "table" -> tables(chosen, rest);
       case "timeline" -> plot(name, rest, chosen, Plots.timeline(chosen));
       case "capacity" -> plot(name, rest, chosen, Plots.capacity(chosen));

@@ -24,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 ///
 /// @param setup the commit, the machines and TLS, in words
 /// @param details what each run attached, such as its timeline
-record Series(String name, String setup, List<Row> rows, List<JsonNode> details) {
+record Series(String name, int nodes, String setup, List<Row> rows, List<JsonNode> details) {
   /// Every series in the folder, with fewer nodes first. A missing folder has none.
   static List<Series> readAll(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
@@ -39,8 +39,8 @@ record Series(String name, String setup, List<Row> rows, List<JsonNode> details)
             .add(JsonMapper.shared().readTree(file));
       }
       return reports.entrySet().stream()
-          .sorted(Comparator.comparingInt(one -> one.getValue().getFirst().path("nodes").asInt(0)))
           .map(one -> of(one.getKey(), one.getValue()))
+          .sorted(Comparator.comparingInt(Series::nodes))
           .toList();
     }
   }
@@ -72,6 +72,7 @@ record Series(String name, String setup, List<Row> rows, List<JsonNode> details)
             .collect(groupingBy(Figure::name, LinkedHashMap::new, toList()));
     return new Series(
         name,
+        reports.getFirst().path("nodes").asInt(0),
         setups.getFirst(),
         byName.values().stream().map(Row::of).toList(),
         reports.stream().flatMap(report -> report.path("details").valueStream()).toList());

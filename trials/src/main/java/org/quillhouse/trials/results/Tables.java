@@ -3,6 +3,7 @@ package org.quillhouse.trials.results;
 import static org.quillhouse.trials.bench.harness.BenchReport.number;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,23 +16,26 @@ import org.quillhouse.trials.bench.harness.BenchReport.Row;
 final class Tables {
   static final String NOT_MEASURED = "Not measured on the current code.";
 
+  private record Ratio(double median, double worst, String verdict) {}
+
   private Tables() {}
 
-  /// How many targets each series met and missed.
-  static String summary(List<Series> all) {
+  /// How many targets each series met and missed. One that has none is left out.
+  static String summary(List<Series> all, List<Series> sizes) {
     var lines = new ArrayList<String>();
     lines.add("| Benchmark | Runs | Targets met | Missed in the worst run only | Missed |");
     lines.add("| --- | --: | --: | --: | --: |");
     for (Series series : all) {
-      var cells =
-          new ArrayList<>(List.of("`" + series.name() + "`", number((double) series.runs())));
-      for (String verdict : List.of(Row.MET, Row.MISSED_IN_WORST, Row.MISSED)) {
-        cells.add(
-            Long.toString(
-                series.rows().stream().filter(row -> row.verdict().equals(verdict)).count()));
-      }
-      lines.add(line(cells));
+      List<String> verdicts = series.rows().stream().map(Row::verdict).toList();
+      summarise("`" + series.name() + "`", series.runs(), verdicts).ifPresent(lines::add);
     }
+    List<String> ofGrowth =
+        CapacityBench.GROWTH.stream()
+            .flatMap(growth -> ratio(growth, sizes).stream())
+            .map(Ratio::verdict)
+            .toList();
+    summarise("Growth", sizes.stream().mapToInt(Series::runs).sum(), ofGrowth)
+        .ifPresent(lines::add);
     return all.isEmpty() ? NOT_MEASURED : String.join("\n", lines);
   }
 
@@ -64,30 +68,55 @@ final class Tables {
     lines.add("| --- | --: | --: | --: | --- |");
     for (CapacityBench.Growth growth : CapacityBench.GROWTH) {
       String what = "%d nodes against %d".formatted(growth.to(), growth.from());
-      Optional<Row> small = heldBy(growth.from(), sizes);
-      Optional<Row> large = heldBy(growth.to(), sizes);
-      if (small.isEmpty() || large.isEmpty()) {
-        lines.add(line(List.of(what, number(growth.times()), "", "", "not measured")));
-        continue;
-      }
-      // Of two middle runs, the small cluster's better one is the worse for the ratio.
-      List<Double> smallRuns = small.get().runs().stream().sorted().toList();
-      double median = large.get().median() / smallRuns.get(smallRuns.size() / 2);
-      double worst = large.get().worst() / smallRuns.getLast();
-      String verdict =
-          median < growth.times()
-              ? Row.MISSED
-              : worst < growth.times() ? Row.MISSED_IN_WORST : Row.MET;
-      lines.add(
-          line(
-              List.of(
-                  what,
-                  number(growth.times()),
-                  number(median),
-                  number(worst),
-                  emphasised(verdict))));
+      var cells = new ArrayList<>(List.of(what, number(growth.times())));
+      cells.addAll(
+          ratio(growth, sizes)
+              .map(it -> List.of(number(it.median()), number(it.worst()), emphasised(it.verdict())))
+              .orElse(List.of("", "", "not measured")));
+      lines.add(line(cells));
     }
     return String.join("\n", lines);
+  }
+
+  /// The median run of `capacity` at each size of cluster, one size to a row.
+  static String sizes(List<Series> sizes) {
+    var lines = new ArrayList<String>();
+    lines.add("| Nodes | Laptops held | Seen p99 there, ms | Laptops for each busy core | Runs |");
+    lines.add("| --: | --: | --: | --: | --- |");
+    for (Series series : sizes) {
+      var cells = new ArrayList<>(List.of(number((double) series.nodes())));
+      for (String figure : List.of("held", "seen p99 there", "laptops for each busy server core")) {
+        Optional<Row> row = series.rowFor(series.nodes() + " nodes: " + figure);
+        cells.add(row.map(it -> number(it.median())).orElse(""));
+      }
+      cells.add(caption(series));
+      lines.add(line(cells));
+    }
+    return sizes.isEmpty() ? NOT_MEASURED : String.join("\n", lines);
+  }
+
+  private static Optional<String> summarise(String name, int runs, List<String> verdicts) {
+    List<String> kinds = List.of(Row.MET, Row.MISSED_IN_WORST, Row.MISSED);
+    var cells = new ArrayList<>(List.of(name, number((double) runs)));
+    kinds.forEach(kind -> cells.add(Integer.toString(Collections.frequency(verdicts, kind))));
+    return Collections.disjoint(verdicts, kinds) ? Optional.empty() : Optional.of(line(cells));
+  }
+
+  private static Optional<Ratio> ratio(CapacityBench.Growth growth, List<Series> sizes) {
+    Optional<Row> small = heldBy(growth.from(), sizes);
+    Optional<Row> large = heldBy(growth.to(), sizes);
+    if (small.isEmpty() || large.isEmpty()) {
+      return Optional.empty();
+    }
+    // Of two middle runs, the small cluster's better one is the worse for the ratio.
+    List<Double> smallRuns = small.get().runs().stream().sorted().toList();
+    double median = large.get().median() / smallRuns.get(smallRuns.size() / 2);
+    double worst = large.get().worst() / smallRuns.getLast();
+    String verdict =
+        median < growth.times()
+            ? Row.MISSED
+            : worst < growth.times() ? Row.MISSED_IN_WORST : Row.MET;
+    return Optional.of(new Ratio(median, worst, verdict));
   }
 
   private static Optional<Row> heldBy(int nodes, List<Series> sizes) {
