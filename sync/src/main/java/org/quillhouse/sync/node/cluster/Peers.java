@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -121,6 +122,8 @@ public final class Peers {
         get(member.name()).setRack(member.rack());
       }
     }
+    Set<String> witnessed = Witnesses.witnessedBy(self, members);
+    peers.forEach((name, peer) -> peer.setWitnessed(witnessed.contains(name)));
     List.copyOf(peers.values()).forEach(peer -> peer.setUrl(urls.get(peer.name())));
   }
 

@@ -26,6 +26,7 @@ public final class SimNetwork {
   private final Map<String, SimHost> hosts = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private int stallOneIn;
+  long messagesSent;
 
   public SimNetwork(EventQueue time, SeededRandom random) {
     this.time = time;
@@ -40,6 +41,10 @@ public final class SimNetwork {
   public Network networkOf(SimProcess process) {
     return (url, receiver) ->
         SimSocket.dial(this, process, Objects.requireNonNull(hosts.get(url), url), receiver);
+  }
+
+  public long messagesSent() {
+    return messagesSent;
   }
 
   public void cut(Cut cut) {

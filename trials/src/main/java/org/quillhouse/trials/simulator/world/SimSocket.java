@@ -155,6 +155,7 @@ public final class SimSocket implements Connection {
   }
 
   private void transmit(byte[] message) {
+    network.messagesSent++;
     if (closed) {
       return;
     }
