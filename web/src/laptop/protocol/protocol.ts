@@ -25,6 +25,8 @@ export const Protocol = {
   MAX_SUBSCRIPTIONS_PER_LAPTOP: 1024,
   /** A node is never silent to a laptop for much longer than this. */
   HEARTBEAT_MILLIS: 400,
+  /** The same from a Watch until the next Open, while the connection is only a standby. */
+  STANDBY_HEARTBEAT_MILLIS: 1_200,
   /** The slowest network that a transfer is given time for: 1 Mbit/s. */
   SLOWEST_BYTES_PER_MILLI: 125,
 } as const;

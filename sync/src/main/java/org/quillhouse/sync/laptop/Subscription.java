@@ -50,8 +50,11 @@ final class Subscription implements NodeConnection.Stream {
   /// With one, a key would wait whenever the key before it is unsaved, which a p99 would show.
   private static final int MAX_SMALL_OFFERS = 2;
 
-  /// Keys that are held back for a shorter gap are not worth reporting as refused.
+  /// Keys that a busy node keeps waiting for less than this are not worth reporting as refused.
   private static final int NOTICEABLE_GAP_MILLIS = 500;
+
+  /// Keys that a busy node keeps waiting are reported this often.
+  private static final int REMINDER_MILLIS = 1_000;
 
   private static final String BUSY = "the desk is busy";
 
@@ -68,6 +71,7 @@ final class Subscription implements NodeConnection.Stream {
   private final int number;
   private final Download download;
   private final CoalescingTimer afterGap;
+  private final CoalescingTimer reminding;
   private final AuthorTable offerTable = new AuthorTable();
   private final ArrayDeque<Offer> inFlight = new ArrayDeque<>();
 
@@ -97,8 +101,8 @@ final class Subscription implements NodeConnection.Stream {
   private long catchUpAtMillis;
   private long elsewhereUntilMillis = Long.MIN_VALUE;
   private long offeredAtMillis = Long.MIN_VALUE / 2;
+  private long toldBusyAtMillis = Long.MIN_VALUE / 2;
   private int refusals;
-  private boolean toldBusy;
   private boolean refused;
   private boolean offerScheduled;
   private boolean ended;
@@ -112,6 +116,7 @@ final class Subscription implements NodeConnection.Stream {
     number = connection.add(this);
     download = new Download(clock, connection, number, localStory);
     afterGap = new CoalescingTimer(clock, this::offer);
+    reminding = new CoalescingTimer(clock, this::remindIfBusy);
     progressAtMillis = clock.nowMillis();
     catchUpAtMillis = progressAtMillis;
     history
@@ -319,17 +324,36 @@ final class Subscription implements NodeConnection.Stream {
 
   /// If so, an acknowledgement or a timer will call [#offer] again.
   private boolean mustHoldSmallOffer() {
+    if (connection.offerGapMillis() > 0) {
+      reminding.runWithin(REMINDER_MILLIS);
+    }
     long waitMillis = offeredAtMillis + connection.offerGapMillis() - clock.nowMillis();
     if (waitMillis > 0) {
       afterGap.runWithin(waitMillis);
-      if (!toldBusy && connection.offerGapMillis() >= NOTICEABLE_GAP_MILLIS) {
-        toldBusy = true;
-        context.listener().onRefused(localStory.story(), true, BUSY);
-      }
+      tellIfBusy();
       return true;
     }
     return inFlight.stream().filter(offer -> offer.weight() < BULK_WEIGHT).count()
         >= MAX_SMALL_OFFERS;
+  }
+
+  private void remindIfBusy() {
+    if (!ended && !refused && connection.offerGapMillis() > 0 && localStory.hasEditsToSend()) {
+      tellIfBusy();
+      long sinceToldMillis = clock.nowMillis() - toldBusyAtMillis;
+      reminding.runWithin(
+          REMINDER_MILLIS - (sinceToldMillis < REMINDER_MILLIS ? sinceToldMillis : 0));
+    }
+  }
+
+  private void tellIfBusy() {
+    long lateMillis =
+        inFlight.isEmpty() ? 0 : clock.nowMillis() - inFlight.getFirst().dueAtMillis();
+    if (Math.max(connection.offerGapMillis(), lateMillis) >= NOTICEABLE_GAP_MILLIS
+        && clock.nowMillis() - toldBusyAtMillis >= REMINDER_MILLIS) {
+      toldBusyAtMillis = clock.nowMillis();
+      context.listener().onRefused(localStory.story(), true, BUSY);
+    }
   }
 
   @Override
@@ -365,7 +389,6 @@ final class Subscription implements NodeConnection.Stream {
     long now = clock.nowMillis();
     long dueAtMillis = now + connection.uploadMillis();
     offeredAtMillis = now;
-    toldBusy = false;
     inFlight.add(new Offer(Version.EMPTY.with(edits), weight, bytes, now, dueAtMillis, isPart));
     if (opens) {
       opening = inFlight.getLast();

@@ -133,6 +133,19 @@ class LaptopComparesNodesTest {
   }
 
   @Test
+  void aStandbyWithSlowHeartbeatsIsKeptAndTakesOver() {
+    for (int beats = 0; beats < 4; beats++) {
+      fixture.pass(400);
+      current.answerPing();
+    }
+    current.laptop.onClosed();
+    fixture.pass(1);
+
+    assertThat(fixture.links()).containsExactly("a1", "b2");
+    assertThat(standby.closed).isFalse();
+  }
+
+  @Test
   void aSilentStandbyIsReplaced() {
     for (int beats = 0; beats < 8; beats++) {
       fixture.pass(400);

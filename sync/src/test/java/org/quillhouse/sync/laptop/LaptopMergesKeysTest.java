@@ -41,6 +41,16 @@ class LaptopMergesKeysTest {
   }
 
   @Test
+  void aKeyThatABusyNodeKeepsWaitingIsReportedThoughItWasNeverHeldBack() {
+    node.say(new Reply.Busy(20));
+    type("M");
+
+    fixture.pass(1_000);
+
+    assertThat(fixture.events).containsExactly("link a1", "refused: the desk is busy");
+  }
+
+  @Test
   void aPasteIsNotHeldBackSinceWaitingCouldNotMakeItCheaper() {
     node.say(new Reply.Busy(1_000));
     type("M");
@@ -60,6 +70,18 @@ class LaptopMergesKeysTest {
       fixture.pass(100);
       node.say(new Reply.Pong(0));
     }
+    assertThat(fixture.calls).hasSize(1);
+
+    fixture.pass(200);
+    assertThat(fixture.calls).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aBusyNodeMayBeSilentForOneGapLonger() {
+    node.answerPing();
+    node.say(new Reply.Busy(1_000));
+
+    fixture.pass(2_100);
     assertThat(fixture.calls).hasSize(1);
 
     fixture.pass(200);

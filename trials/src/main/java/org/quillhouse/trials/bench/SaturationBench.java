@@ -98,6 +98,11 @@ public final class SaturationBench extends ClusterBenchmark {
         "",
         100.0 * latencies.movesWhileTyping() / shape.laptops(),
         10.0);
+    int onset = -options.warmUpSeconds();
+    measurements.add(
+        label + "of those, in the first two seconds",
+        "",
+        100.0 * latencies.moves(_ -> true, onset, onset + 2) / shape.laptops());
     measurements.add(label + "retryable refusals", "", latencies.retryableRefusals());
     measurements.atMost(label + "other refusals", "", latencies.otherRefusals(), 0.0);
     latencies.addCosts(measurements, label, null);

@@ -85,7 +85,8 @@ public final class LocalCluster extends ClusterDirectory {
       return this;
     }
 
-    /// Pins the nodes to these cores or ranges of cores, one each in turn. With none, none is pinned.
+    /// Pins the nodes to these cores or ranges of cores, one each in turn. With none, none is
+    /// pinned.
     public Options cores(List<String> cores) {
       return cores.isEmpty()
           ? this

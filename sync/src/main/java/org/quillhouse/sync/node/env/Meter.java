@@ -19,6 +19,7 @@ public enum Meter {
   READS_WAITING("Opens and reads waiting to hear from two homes"),
   REPAIRS_WAITING("Stories known to differ from a peer's replica"),
   QUEUEING_DELAY_MILLIS("How long a laptop's message waits for its turn"),
+  BATCH_DELAY_MILLIS("How long the node batches what it sends to readers: 0 unless busy"),
   OFFER_GAP_MILLIS("How long laptops are told to wait between offers: 0 unless overloaded"),
   OFFERS_TOTAL("Offers from laptops, each of one key or more"),
   EDITS_SAVED_TOTAL("Edits that became saved in this node's replicas"),

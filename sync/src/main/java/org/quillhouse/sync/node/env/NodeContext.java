@@ -88,7 +88,7 @@ public final class NodeContext {
   /// How much later than usual a peer's answer may be, because this node is overloaded. Asking
   /// again for what is only queued would add to the load.
   public long slackMillis() {
-    return meters.get(Meter.OFFER_GAP_MILLIS);
+    return Math.max(meters.get(Meter.OFFER_GAP_MILLIS), meters.get(Meter.BATCH_DELAY_MILLIS));
   }
 
   public boolean isReady() {

@@ -49,7 +49,7 @@ public final class FanOutTimer {
 
   /// There is something new to send. After a lull it goes at once.
   public void onUnsent() {
-    runAt(dueMillis());
+    runAt(Math.max(dueMillis(), sentAtMillis + fanOutDelay.busyMillis()));
   }
 
   /// The leading home has sent, and will again in about `periodMillis`.
@@ -59,7 +59,7 @@ public final class FanOutTimer {
       followUntilMillis = clock.nowMillis() + followMillis;
       if (readers.hasUnsent()) {
         // This node may have far more readers than the leader, or be slower.
-        runAt(sentAtMillis + delayMillis / 2);
+        runAt(sentAtMillis + Math.max(delayMillis / 2, fanOutDelay.busyMillis()));
       }
     }
   }

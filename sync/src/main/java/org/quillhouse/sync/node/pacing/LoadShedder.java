@@ -10,6 +10,7 @@ package org.quillhouse.sync.node.pacing;
 public final class LoadShedder {
   private static final int TARGET_DELAY_MILLIS = 25;
   private static final int MAX_GAP_MILLIS = 1_500;
+  private static final int MAX_BATCH_MILLIS = 500;
 
   /// How fast the gap shrinks on an idle node, and grows at twice the target, in ms for each ms.
   private static final double GAIN = 0.5;
@@ -35,6 +36,11 @@ public final class LoadShedder {
   public int gapMillis() {
     int rounded = GRAIN_MILLIS * (int) (pressureMillis / GRAIN_MILLIS);
     return rounded == 0 ? 0 : Math.max(1, rounded - BURST_MILLIS);
+  }
+
+  /// How long to batch for readers meanwhile. Deliveries cost more than offers, so they merge too.
+  public int batchMillis() {
+    return Math.min(gapMillis() / 2, MAX_BATCH_MILLIS);
   }
 
   /// The latest sample.

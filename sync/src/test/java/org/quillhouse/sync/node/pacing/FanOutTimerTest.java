@@ -72,6 +72,17 @@ class FanOutTimerTest implements Clock {
     assertThat(crowded.sends).isLessThan(guests.getLast().sends / 2);
   }
 
+  @Test
+  void aBusyNodeBatchesForOneReaderToo() {
+    Server busy = guests.getFirst();
+    busy.readers = 1;
+    busy.delay.setBusyMillis(25);
+
+    type(100);
+
+    assertThat(busy.sends).as("13 without the delay").isLessThanOrEqualTo(6);
+  }
+
   @Override
   public long nowMillis() {
     return nowMillis;
@@ -115,8 +126,8 @@ class FanOutTimerTest implements Clock {
   }
 
   private final class Server implements FanOutTimer.Readers {
-    final FanOutTimer timer =
-        new FanOutTimer(FanOutTimerTest.this, new FanOutDelay(10, new SaveLatency()), this);
+    final FanOutDelay delay = new FanOutDelay(10, new SaveLatency());
+    final FanOutTimer timer = new FanOutTimer(FanOutTimerTest.this, delay, this);
     final List<Long> sentAtMillis = new ArrayList<>();
     int readers = CROWD;
     int known;

@@ -43,7 +43,8 @@ public final class BenchOptions {
       names = "--node-cores",
       paramLabel = "CORES",
       split = ",",
-      description = "Pins that cluster's nodes to these cores, or ranges of cores, one each in turn.")
+      description =
+          "Pins that cluster's nodes to these cores, or ranges of cores, one each in turn.")
   List<String> nodeCores = List.of();
 
   @Option(
