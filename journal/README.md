@@ -63,11 +63,12 @@ The [words](#words) that the entries share are at the end.
 | --- | --- |
 | [The baseline](baseline.md) | Commit 9b1b1ad, untuned, is what later versions are measured against. |
 | [Correcting the benchmarks](benchmark-corrections.md) | Equal work for every system and size. Scattered offline edits turned two met targets into misses. |
-| [Against Hocuspocus](hocuspocus.md) | Our own CRDT and server. Faster in a crowded story, on more cores; fewer laptops for each core. |
+| [Against Hocuspocus](hocuspocus.md) | Our own CRDT and server. Faster in a crowded story, on more cores; fewer laptops for each core that it is given. |
 | [Fan-out](fan-out.md) | Broadcasts are batched for 0.4 ms × √readers: 2 ms slower when idle, 25 ms faster when full. |
 | [Sending together](sending-together.md) | One home has all nodes send a batch at once. About 1 ms faster, and level with the baseline; the time of each step. |
 | [Steering](steering.md) | A story's few readers are redirected to one home: 0.8 ms faster, and 12% less CPU. |
 | [Passive homes](passive-homes.md) | A home where nobody has the story open is sent no votes and no stream. The core thread saves 12%; twice Hocuspocus is missed. |
+| [Busy batching](busy-batching.md) | A node that is short of CPU batches turns and deliveries. A busy core holds 1.2 times Hocuspocus's laptops, from 0.5; twice is missed. |
 | [Threads](threads.md) | One thread decides everything. |
 | [The collector](collector.md) | G1, with a heap of at least 256 MB. Nodes are paused a third as much. |
 | [Many cores](many-cores.md) | A large machine runs several nodes, all in one rack. |

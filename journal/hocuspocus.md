@@ -8,8 +8,8 @@ each core that it is given**.
 The harness is in [trials/rivals](../trials/rivals), so every figure for a rival's speed can be
 measured again. Ours are from the commits named, which are older than [the second voting
 round](forged-ids.md). They are also older than [the corrections](benchmark-corrections.md) that
-gave both systems the same load. [docs/performance.md](../docs/performance.md) has the later runs at
-equal load, in which we hold 613 laptops for each busy core and Hocuspocus 1,053.
+gave both systems the same load. [Later runs](busy-batching.md), on equal terms, have 1,047 laptops
+for each of our busy cores and 843 for Hocuspocus.
 
 ## What a newsroom could use instead
 

@@ -128,7 +128,7 @@ the cluster:
   second, which made that 13% at 90, and the p99 at 7,500 laptops 100 ms against 125. It passed
   1,000 seeds, but **gave a wrong answer** in `RolledBackDiskTest`: those peers are also the
   witnesses that a disk was rolled back (R11), and their memory was now a second older. It was
-  removed in 5b895ee7. A sparse mesh needs a fixed set of witnesses for each node first.
+  removed in 5b895ee7. The next section has the design that was kept.
 - **A story with more than 64 laptops is followed by most nodes.** In this load that is one story
   for each 1,250 laptops. Commit 80ff4219 redirected the rest of them to its other two homes.
   At 90 nodes and 7,500 laptops the p99 was 155 ms against 125 before, with no fewer
@@ -137,6 +137,28 @@ the cluster:
 The runs are in `trials/results/placement` and `trials/results/current`. Some name a commit as it
 was before a rebase: 8782c81 is de5d6059, 9e1f41cd is 7210bd4b, and 51ef3224 is 80ff4219. The swapped
 search in triples was stopped before it wrote its file, so its 85 ms is from its log.
+
+## Fewer pings
+
+The runs above show a cost for each node that does not depend on the load. Going by the slope of the
+tries, 30 nodes would use 6.5 cores with no laptops and 90 nodes 12, while 1,000 laptops add only 0.6
+and 1.4. At 90 nodes each sent 890 pings and heartbeats a second, and took 60 keys. Part of the rest
+is probably the compiler, since a node with so few keys is never warm.
+
+Now each node has fixed **witnesses**, two in every rack (`Witnesses`). They, its fellow homes and the
+guests of its stories ping it five times a second, and all others every 1.8 s. So a rollback is still
+noticed, which `LargeClusterTest` checks with 30 nodes. If all of a node's witnesses and fellow homes
+are down, the remaining memory of its disk is up to 2 s old, where it was 0.2 s.
+
+| Nodes | Messages a second from an idle node, before (calculated) | After (counted in the simulator) |
+| --: | --: | --: |
+| 3 | 24 | 24 |
+| 9 | 84 | 57 |
+| 30 | 294 | 81 |
+| 90 | 894 | 147 |
+
+That still grows, by one message a second for each node. **The targets have not been measured again.**
+The other cause is untouched: the p99 of a story that is spread over many machines is the slowest's.
 
 ## Limits
 
