@@ -94,3 +94,15 @@ test("a key after a paste needs no stamp", () => {
 
   expect(replica.insert(ANA, 9, "g", 0).stamp).toBeUndefined();
 });
+
+test("a row of pastes names a crowd only once", () => {
+  const replica = new Replica();
+  const hearFrom = (user: string) =>
+    replica.apply(new Replica().insert(Author.of(user, "0000000000000001"), 0, "x", 0));
+  const namedBy = (at: number, text: string) => replica.insert(ANA, at, text, 0).stamp?.saw.length;
+  for (let other = 0; other < 32; other++) hearFrom(`reporter-${other}`);
+
+  expect([namedBy(0, "first"), namedBy(9, "second")]).toEqual([4, 0]);
+  hearFrom("ben");
+  expect(namedBy(0, "third")).toBe(4);
+});

@@ -11,7 +11,8 @@ interface Entry {
  * only the newest few, and there may be thousands.
  */
 export class CausalFrontier {
-  readonly #entries = new Map<AuthorLog, Entry>();
+  /** By author's index. One that has left the list has no neighbours. */
+  readonly #entries: (Entry | undefined)[] = [];
   #newest: Entry | undefined;
 
   /** At most `count` authors, newest first. */
@@ -24,18 +25,20 @@ export class CausalFrontier {
   moveToFront(log: AuthorLog): void {
     if (this.#newest?.log === log) return;
     this.remove(log);
-    const entry = { log, older: this.#newest, newer: undefined };
+    const entry = this.#entries[log.index] ?? { log, older: undefined, newer: undefined };
+    this.#entries[log.index] = entry;
+    entry.older = this.#newest;
     if (this.#newest) this.#newest.newer = entry;
     this.#newest = entry;
-    this.#entries.set(log, entry);
   }
 
   remove(log: AuthorLog): void {
-    const entry = this.#entries.get(log);
+    const entry = this.#entries[log.index];
     if (!entry) return;
-    this.#entries.delete(log);
+    if (entry === this.#newest) this.#newest = entry.older;
     if (entry.older) entry.older.newer = entry.newer;
     if (entry.newer) entry.newer.older = entry.older;
-    else this.#newest = entry.older;
+    entry.older = undefined;
+    entry.newer = undefined;
   }
 }

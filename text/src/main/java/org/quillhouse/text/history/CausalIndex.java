@@ -163,7 +163,9 @@ public final class CausalIndex {
       }
     }
     if (saw.size() > CausalStamp.MAX_SAW) {
-      saw.subList(SAW_IN_A_CROWD, saw.size()).clear();
+      // A row of transactions would otherwise name four more bursts each, and never become exact.
+      boolean nothingSince = rival == null && logs.get(newest).author.equals(author);
+      saw.subList(nothingSince ? 0 : SAW_IN_A_CROWD, saw.size()).clear();
     }
     addUnnamedSteps(saw, author, epochSeconds);
     return new CausalStamp(epochSeconds, saw);

@@ -95,6 +95,18 @@ class CausalIndexTest {
   }
 
   @Test
+  void aRowOfPastesNamesACrowdOnlyOnce() {
+    for (int other = 0; other < 2 * CausalStamp.MAX_SAW; other++) {
+      ana.replica.apply(group.person("reporter-" + other).type(0, "x"));
+    }
+
+    assertThat(requireNonNull(ana.type(0, "first").stamp()).saw()).hasSize(4);
+    assertThat(requireNonNull(ana.type(9, "second").stamp()).saw()).isEmpty();
+    ana.replica.apply(ben.type(0, "b"));
+    assertThat(requireNonNull(ana.type(0, "third").stamp()).saw()).hasSize(4);
+  }
+
+  @Test
   void steadyTypingIsStampedEveryTenSeconds() {
     var stamped = new ArrayList<Integer>();
     for (int second = 0; second < 25; second++, ana.clock++) {
