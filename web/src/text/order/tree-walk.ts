@@ -170,8 +170,27 @@ export class TreeWalk {
     );
   }
 
-  #push(...item: number[]): void {
-    for (let i = 0; i < ITEM; i++) this.#stack[this.#top++] = item[i] as number;
+  #push(
+    author: number,
+    burst: number,
+    start: number,
+    end: number,
+    firstChild: number,
+    childLimit: number,
+    rightDepth: number,
+    leftDepth: number,
+  ): void {
+    const stack = this.#stack;
+    const top = this.#top;
+    stack[top] = author;
+    stack[top + 1] = burst;
+    stack[top + 2] = start;
+    stack[top + 3] = end;
+    stack[top + 4] = firstChild;
+    stack[top + 5] = childLimit;
+    stack[top + 6] = rightDepth;
+    stack[top + 7] = leftDepth;
+    this.#top += ITEM;
   }
 
   #parentOf(child: number): number {
