@@ -28,9 +28,6 @@ public final class OpenBench extends ClusterBenchmark {
   private static final int ALONE = 10;
   private static final int CROWD = 600;
 
-  /// A copy of the big story, and the garbage that opening it leaves.
-  private static final int MEGABYTES_AN_OPEN = 45;
-
   record Latencies(List<Double> millis) {}
 
   private record Opened(Laptop laptop, Story story, double millis) {}
@@ -47,8 +44,6 @@ public final class OpenBench extends ClusterBenchmark {
     }
     add(measurements, "an ordinary story", open(testbed, ordinary, ALONE, 1), 100);
     add(measurements, "the big story", open(testbed, big, ALONE, 1), 500);
-    testbed.touchHeap((long) MEGABYTES_AN_OPEN * options.scaled(CROWD) / testbed.barrier().parts());
-    System.gc();
     LatencyHistogram crowd = open(testbed, big, options.scaled(CROWD), CROWD);
     measurements.add("600 at once, the median", "ms", crowd.median());
     measurements.atMost("600 at once, the last", "ms", crowd.worst(), 3_000.0);
