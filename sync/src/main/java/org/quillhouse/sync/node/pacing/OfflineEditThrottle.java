@@ -4,22 +4,20 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.text.ByteBudget;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
-/// Admits one laptop's backlog of offline edits in slices, each once the last is saved. As with
-/// TCP's window, the backlogs then go as fast as the homes can take them and build no queue there.
+/// Admits one laptop's backlog of offline edits in slices of 128, while many others are typing in
+/// the story.
 ///
 /// Every reader applies a story's edits in the order in which they were saved, so a keystroke that
-/// is saved after a backlog is seen only after all of it. So while many are typing, slices are
-/// small and several backlogs share a rate that an editor can follow. A reader's cost depends on
-/// the number of edits and hardly on their length, so a paste is not throttled.
+/// is saved after a backlog is seen only after all of it. Slicing lets keystrokes in between. A
+/// reader's cost depends on the number of edits and hardly on their length, so a paste is not
+/// throttled. Nor is anything once the typing stops, so replicas still match within five seconds.
 ///
 /// Edits that wait here have not been admitted, and are discarded with the subscription. Their
 /// sender still has them (R7).
@@ -27,19 +25,20 @@ public final class OfflineEditThrottle {
   /// An offer of fewer edits is not the start of a backlog.
   public static final int LEAST_EDITS = 200;
 
-  /// A story's backlogs share this many unsaved edits, which is about 20 ms of a node's work.
-  private static final int WINDOW_EDITS = 4096;
+  private static final int SLICE_EDITS = 128;
 
-  private static final int LEAST_SLICE_EDITS = 128;
-  private static final int MOST_SLICE_EDITS_IN_A_CROWD = 256;
-
-  /// In a crowd a backlog is spread over at least this time, and several share this rate.
+  /// A backlog is spread over this time, or longer if there are several at once.
   private static final int SPREAD_MILLIS = 300;
 
-  private static final int SHARED_EDITS_PER_MILLI = 32;
+  /// All the story's backlogs together get one slice in this time.
+  private static final int SHARED_SLICE_MILLIS = 4;
 
   /// A laptop takes a longer silence for a failure: see `Protocol.SLICE_MILLIS`.
   private static final int LONGEST_WAIT_MILLIS = 200;
+
+  /// The first slice is just large enough for [TypingActivity] to count it as a backlog. This is
+  /// how long every node needs to see it.
+  private static final int NOTICE_MILLIS = 30;
 
   private static final int OBJECTS_BYTES = 100;
 
@@ -47,7 +46,6 @@ public final class OfflineEditThrottle {
   private final RandomGenerator random;
   private final TypingActivity typingActivity;
   private final ByteBudget budget;
-  private final Predicate<Author> hasUnsaved;
   private final Consumer<List<Edit>> admission;
   private final CoalescingTimer timer;
   private final ArrayDeque<Edit> waiting = new ArrayDeque<>();
@@ -58,19 +56,16 @@ public final class OfflineEditThrottle {
   /// Jitter, drawn for each wait, so that laptops that reconnect together do not stay in step.
   private double jitter;
 
-  /// @param hasUnsaved whether this node has admitted steps of an author that are not saved yet
   public OfflineEditThrottle(
       Clock clock,
       RandomGenerator random,
       TypingActivity typingActivity,
       ByteBudget budget,
-      Predicate<Author> hasUnsaved,
       Consumer<List<Edit>> admission) {
     this.clock = clock;
     this.random = random;
     this.typingActivity = typingActivity;
     this.budget = budget;
-    this.hasUnsaved = hasUnsaved;
     this.admission = admission;
     this.timer = new CoalescingTimer(clock, this::review);
   }
@@ -78,7 +73,9 @@ public final class OfflineEditThrottle {
   /// Passes `edits` on to be admitted, now or later, and always in the order of the calls.
   public void offer(List<Edit> edits) {
     boolean begins = waiting.isEmpty();
-    if ((begins && edits.size() < LEAST_EDITS) || !budget.tryTake(bytes(edits))) {
+    if ((begins && edits.size() < LEAST_EDITS)
+        || !typingActivity.isCrowdTyping(clock.nowMillis())
+        || !budget.tryTake(bytes(edits))) {
       release(waiting.size());
       admission.accept(edits);
       return;
@@ -86,8 +83,8 @@ public final class OfflineEditThrottle {
     waiting.addAll(edits);
     mostWaiting = Math.max(begins ? 0 : mostWaiting, waiting.size());
     if (begins) {
-      timer.runWithin(1);
-      // Just enough for every node to count it as a backlog, and to share the window accordingly.
+      jitter = random.nextDouble();
+      timer.runWithin(NOTICE_MILLIS);
       release(TypingActivity.STREAK_EDITS);
     }
   }
@@ -97,29 +94,28 @@ public final class OfflineEditThrottle {
   }
 
   private void review() {
-    if (waiting.isEmpty()) {
-      return;
-    }
     long now = clock.nowMillis();
-    int backlogs = Math.max(1, typingActivity.backlogs(now));
-    int slice = Math.max(LEAST_SLICE_EDITS, WINDOW_EDITS / backlogs);
-    int gapMillis = hasUnsaved.test(waiting.element().author()) ? LONGEST_WAIT_MILLIS : 0;
-    if (typingActivity.isCrowdTyping(now)) {
-      slice = Math.min(slice, MOST_SLICE_EDITS_IN_A_CROWD);
-      int alone = SPREAD_MILLIS * slice / mostWaiting;
-      int shared = slice * (backlogs - 1) / SHARED_EDITS_PER_MILLI;
-      gapMillis = Math.clamp(Math.max(alone, shared), gapMillis, LONGEST_WAIT_MILLIS);
+    if (!typingActivity.isCrowdTyping(now)) {
+      release(waiting.size());
+    } else if (now >= dueMillis(now)) {
+      jitter = random.nextDouble(0.5, 1.5);
+      release(SLICE_EDITS);
     }
-    if (now >= lastSliceMillis + jitter * gapMillis) {
-      release(slice);
+    if (!waiting.isEmpty()) {
+      timer.runWithin(Math.max(1, dueMillis(now) - now));
     }
-    timer.runWithin(1);
+  }
+
+  private long dueMillis(long now) {
+    int alone = SPREAD_MILLIS * SLICE_EDITS / mostWaiting;
+    int shared = SHARED_SLICE_MILLIS * (typingActivity.backlogs(now) - 1);
+    long usual = Math.min(Math.max(alone, shared), LONGEST_WAIT_MILLIS);
+    return lastSliceMillis + (long) (jitter * usual);
   }
 
   private void release(int count) {
     if (!waiting.isEmpty()) {
       lastSliceMillis = clock.nowMillis();
-      jitter = random.nextDouble(0.5, 1.5);
       admission.accept(take(count));
     }
   }

@@ -11,13 +11,12 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.ByteBudget;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Side;
 
-/// Reporters come back to a story in which whatever is taken in is saved at once, unless `isSlow`.
+/// Reporters come back to a story in which whatever is taken in is saved at once.
 class OfflineEditThrottleTest implements Clock {
   private record Task(long atMillis, Runnable work) {}
 
@@ -27,33 +26,15 @@ class OfflineEditThrottleTest implements Clock {
   private final TypingActivity typingActivity = new TypingActivity();
   private final List<Edit> saved = new ArrayList<>();
   private ByteBudget budget = new ByteBudget(1L << 30, null);
-  private boolean isSlow;
   private long nowMillis;
   private int mostIn10Millis;
 
   @Test
-  void aReporterWhoDisturbsNobodyWaitsOnlyToBeCounted() {
+  void aReporterWhoDisturbsNobodyDoesNotWait() {
     comeBack("ana", 2_000);
     comeBack("ben", 2_000);
 
-    pass(1);
-
     assertThat(saved).hasSize(4_000);
-  }
-
-  @Test
-  void aSliceWaitsForTheLastToBeSavedButNotSoLongThatTheLaptopLeaves() {
-    isSlow = true;
-    comeBack("ana", 20_000);
-
-    pass(50);
-    assertThat(saved).hasSize(TypingActivity.STREAK_EDITS);
-    pass(Protocol.SLICE_MILLIS - 50);
-    assertThat(saved).hasSizeBetween(4_000, 13_000);
-
-    isSlow = false;
-    pass(10);
-    assertThat(saved).hasSize(20_000);
   }
 
   @Test
@@ -103,7 +84,7 @@ class OfflineEditThrottleTest implements Clock {
 
   private List<Edit> comeBack(String user, int count) {
     var offlineEditThrottle =
-        new OfflineEditThrottle(this, random, typingActivity, budget, _ -> isSlow, this::save);
+        new OfflineEditThrottle(this, random, typingActivity, budget, this::save);
     var author = new Author(user, 1);
     List<Edit> edits =
         IntStream.range(0, count)
