@@ -36,8 +36,6 @@ import { toolbar } from "./toolbar";
  */
 const FIRST_REPLY_MILLIS = 1_000;
 const FIRST_LOAD_MILLIS = 4_000;
-/** The same for a copy that is here already: enough to apply an answer, but not to wait for one. */
-const CATCH_UP_MILLIS = 30;
 
 const TITLE_LENGTH = 300;
 
@@ -69,9 +67,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   followIfArchived(story, notices);
 
   await waitForFirstLoad(story);
-  // This puts the text in order, which in a long story gives a node the time to answer.
   keepNamed(story, title);
-  await waitForCatchUp(story);
   warnUntilFetched(story, notices);
   warnIfNew(story, readOnly, notices);
   printWhole(story);
@@ -134,16 +130,6 @@ function waitForFirstLoad(story: Story): Promise<void> {
     story.onStatus(check);
     setTimeout(() => story.progress === undefined && resolve(), FIRST_REPLY_MILLIS);
     setTimeout(resolve, FIRST_LOAD_MILLIS);
-    check();
-  });
-}
-
-/** What has come already is applied far faster before there is an editor to show each change. */
-function waitForCatchUp(story: Story): Promise<void> {
-  return new Promise((resolve) => {
-    const check = () => story.live && resolve();
-    story.onStatus(check);
-    setTimeout(resolve, CATCH_UP_MILLIS);
     check();
   });
 }
