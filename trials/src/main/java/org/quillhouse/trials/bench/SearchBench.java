@@ -3,17 +3,23 @@ package org.quillhouse.trials.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.analysis.core.WhitespaceTokenizer;
+import org.apache.lucene.analysis.en.PorterStemFilter;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.search.SearchResult;
@@ -85,7 +91,7 @@ public final class SearchBench extends ClusterBenchmark {
     }
     oldStories = new OldStories(options.scaled(stories), options.seed());
     for (int story = Math.max(0, oldStories.size() - SCANNED); story < oldStories.size(); story++) {
-      latest.put(story, wordsOf(story));
+      latest.put(story, stemsOf(oldStories.text(story)));
     }
     return onCluster(
         barrier,
@@ -217,7 +223,7 @@ public final class SearchBench extends ClusterBenchmark {
 
   /// Words are drawn from a story, so the common ones come up as often as they occur.
   private Query draw(Kind kind, int story, RandomGenerator random) {
-    List<String> words = List.of(wordsOf(story).strip().split(" ", -1));
+    List<String> words = List.of(oldStories.text(story).strip().split("\\s+", -1));
     int at = random.nextInt(words.size() - 10);
     String one = words.get(at);
     String other = words.get(at + 7);
@@ -226,8 +232,8 @@ public final class SearchBench extends ClusterBenchmark {
       case LIST -> new Query("mine=false", _ -> true);
       case MINE -> new Query("mine=true", n -> oldStories.writer(n).equals(oldStories.writer(0)));
       case RARE -> new Query(search(oldStories.ownWord(story)), n -> n == story);
-      case WORDS -> new Query(search(one + " " + other), n -> has(n, one) && has(n, other));
-      case PHRASE -> new Query(search('"' + three + '"'), n -> has(n, three));
+      case WORDS -> new Query(search(one + " " + other), having(one).and(having(other)));
+      case PHRASE -> new Query(search('"' + three + '"'), having(three));
     };
   }
 
@@ -276,14 +282,28 @@ public final class SearchBench extends ClusterBenchmark {
     return worstNanos / 1e6;
   }
 
-  private boolean has(int story, String words) {
-    return wordsOf(story).contains(" " + words + " ");
+  private IntPredicate having(String words) {
+    String wanted = stemsOf(words);
+    return story ->
+        Objects.requireNonNullElseGet(latest.get(story), () -> stemsOf(oldStories.text(story)))
+            .contains(wanted);
   }
 
-  /// With a space on each side of every word.
-  private String wordsOf(int story) {
-    String kept = latest.get(story);
-    return kept != null ? kept : " " + oldStories.text(story).replaceAll("\\s+", " ") + " ";
+  /// With a space on each side of every one. A search ignores English endings, which some of the
+  /// made-up words have.
+  private static String stemsOf(String text) {
+    var words = new WhitespaceTokenizer();
+    words.setReader(new StringReader(text));
+    var stems = new StringBuilder(" ");
+    try (var stemmer = new PorterStemFilter(words)) {
+      CharTermAttribute stem = stemmer.getAttribute(CharTermAttribute.class);
+      for (stemmer.reset(); stemmer.incrementToken(); ) {
+        stems.append(stem).append(' ');
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return stems.toString();
   }
 
   private static String search(String words) {
