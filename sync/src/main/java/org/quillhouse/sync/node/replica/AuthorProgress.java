@@ -2,10 +2,10 @@ package org.quillhouse.sync.node.replica;
 
 import static org.quillhouse.text.edit.Preconditions.checkState;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.quillhouse.sync.protocol.Reply.Vote;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Author;
@@ -21,15 +21,13 @@ public final class AuthorProgress {
   /// @param fromLaptop whether it entered the cluster at this node
   /// @param sumAfter the author's checksum, up to the end of this edit
   /// @param graceMillis how much longer than usual its transaction may take, because of its size
-  /// @param insertsFrom the step after the last edit up to this one that is no insert
   public record Unsaved(
       Edit edit,
       long order,
       long arrivedMillis,
       boolean fromLaptop,
       long sumAfter,
-      int graceMillis,
-      int insertsFrom) {
+      int graceMillis) {
     /// Whether the time that it takes says how long saving takes at this node.
     public boolean isTimed() {
       return fromLaptop && graceMillis == 0;
@@ -41,15 +39,8 @@ public final class AuthorProgress {
     }
 
     Unsaved from(int number) {
-      Edit rest = edit.slice(number, edit.end());
       return new Unsaved(
-          rest, order, arrivedMillis, fromLaptop, sumAfter, graceMillis, insertsFrom);
-    }
-
-    Unsaved upTo(int count, long sumAt) {
-      Edit kept = edit.slice(edit.number(), count);
-      return new Unsaved(
-          kept, order, arrivedMillis, fromLaptop, sumAt, graceMillis, Math.min(insertsFrom, count));
+          edit.slice(number, edit.end()), order, arrivedMillis, fromLaptop, sumAfter, graceMillis);
     }
   }
 
@@ -60,14 +51,13 @@ public final class AuthorProgress {
   final StoryUsageByUser.Account userUsage;
 
   private final Checksum checksum;
-
-  /// The unsaved edits, in order, from the index `head` on. Those before it are saved.
-  private ArrayList<Unsaved> entries = new ArrayList<>(0);
-
-  private int head;
+  private final TreeMap<Integer, Unsaved> unsaved = new TreeMap<>();
 
   /// Where each unsaved transaction starts, and where it ends.
   private final TreeMap<Integer, Integer> transactions = new TreeMap<>();
+
+  /// Where each unsaved edit starts that is not an insert.
+  private final TreeSet<Integer> nonInserts = new TreeSet<>();
 
   private int saved;
   private long savedSum;
@@ -147,17 +137,17 @@ public final class AuthorProgress {
   }
 
   public Collection<Unsaved> unsaved() {
-    return entries.subList(head, entries.size());
+    return unsaved.values();
   }
 
   /// The first unsaved edit, of which there must be one.
   public Unsaved next() {
-    return entries.get(head);
+    return unsaved.firstEntry().getValue();
   }
 
   /// The edit with the step `number`, which must be applied and unsaved.
   public Unsaved at(int number) {
-    return entries.get(indexOf(number));
+    return unsaved.floorEntry(number).getValue();
   }
 
   /// The unsaved steps below `count`, of which there must be some.
@@ -171,12 +161,16 @@ public final class AuthorProgress {
   /// The unsaved edits that have any step from `from` up to `to`, which must be applied and
   /// unsaved.
   Collection<Unsaved> between(int from, int to) {
-    return entries.subList(indexOf(from), indexOf(to - 1) + 1);
+    return unsaved.subMap(unsaved.floorKey(from), to).values();
   }
 
   /// Whether the steps from `from` up to `to`, which must be applied and unsaved, all insert.
   boolean areInserts(int from, int to) {
-    return at(to - 1).insertsFrom() <= from;
+    if (nonInserts.isEmpty()) {
+      return true;
+    }
+    Integer next = nonInserts.ceiling(from);
+    return at(from).edit() instanceof Edit.Insert && (next == null || next >= to);
   }
 
   /// `count`, or the start of the unsaved transaction that it would cut.
@@ -204,7 +198,7 @@ public final class AuthorProgress {
     if (count == applied) {
       return appliedSum;
     }
-    Unsaved last = at(count - 1);
+    Unsaved last = unsaved.lowerEntry(count).getValue();
     Edit edit = last.edit();
     return last.sumAfter() - (count == edit.end() ? 0 : checksum.of(edit.slice(count, edit.end())));
   }
@@ -216,11 +210,11 @@ public final class AuthorProgress {
     }
     applied = edit.end();
     appliedSum += checksum.of(edit);
-    int before = entries.isEmpty() ? 0 : entries.getLast().insertsFrom();
-    int insertsFrom = edit instanceof Edit.Insert ? before : edit.end();
-    var entry =
-        new Unsaved(edit, order, nowMillis, fromLaptop, appliedSum, graceMillis, insertsFrom);
-    entries.add(entry);
+    var entry = new Unsaved(edit, order, nowMillis, fromLaptop, appliedSum, graceMillis);
+    unsaved.put(edit.number(), entry);
+    if (!(edit instanceof Edit.Insert)) {
+      nonInserts.add(edit.number());
+    }
     return entry;
   }
 
@@ -237,16 +231,18 @@ public final class AuthorProgress {
   void saveNext(int count) {
     Unsaved first = next();
     int end = Math.min(count, first.edit().end());
-    savedSum = end == first.edit().end() ? first.sumAfter() : sumAt(end);
+    savedSum = sumAt(end);
     saved = end;
+    unsaved.pollFirstEntry();
+    boolean isInsert = !nonInserts.remove(first.edit().number());
     if (first.edit().transactionSteps() > 0) {
       transactions.remove(first.edit().number());
     }
     if (end < first.edit().end()) {
-      entries.set(head, first.from(end));
-    } else {
-      head++;
-      dropSavedEntries();
+      unsaved.put(end, first.from(end));
+      if (!isInsert) {
+        nonInserts.add(end);
+      }
     }
   }
 
@@ -257,14 +253,12 @@ public final class AuthorProgress {
   /// Recomputes all that is kept up to date, in O(unsaved edits). For tests.
   void checkInvariants() {
     int end = saved;
-    int insertsFrom = saved;
     long sum = savedSum;
-    for (Unsaved entry : unsaved()) {
+    for (Unsaved entry : unsaved.values()) {
       Edit edit = entry.edit();
       checkState(edit.number() == end, "the unsaved edits have a gap");
+      checkState(nonInserts.contains(end) != edit instanceof Edit.Insert, "a kind is misfiled");
       end = edit.end();
-      insertsFrom = edit instanceof Edit.Insert ? insertsFrom : end;
-      checkState(Math.max(entry.insertsFrom(), saved) == insertsFrom, "a kind is misfiled");
       sum += checksum.of(edit);
       checkState(entry.sumAfter() == sum, "an edit's running checksum is wrong");
     }
@@ -281,37 +275,25 @@ public final class AuthorProgress {
     appliedSum = sumAt(number);
     applied = number;
     transactions.tailMap(number).clear();
+    nonInserts.tailSet(number).clear();
     durable = Math.min(durable, number);
     pledged = Math.min(pledged, number);
     pledgedOnDisk = Math.min(pledgedOnDisk, number);
     awaited = Math.min(awaited, number);
-    entries.subList(entries.size() - removed.size(), entries.size()).clear();
+    removed.forEach(entry -> unsaved.remove(entry.edit().number()));
     Unsaved first = removed.getFirst();
     if (first.edit().number() < number) {
-      entries.add(first.upTo(number, appliedSum));
+      Edit kept = first.edit().slice(first.edit().number(), number);
+      unsaved.put(
+          kept.number(),
+          new Unsaved(
+              kept,
+              first.order(),
+              first.arrivedMillis(),
+              first.fromLaptop(),
+              appliedSum,
+              first.graceMillis()));
     }
-    dropSavedEntries();
     return removed.stream().map(Unsaved::edit).toList();
-  }
-
-  /// Only once they are half of the list, so that saving an edit costs O(1) on average.
-  private void dropSavedEntries() {
-    if (2 * head >= entries.size()) {
-      entries = new ArrayList<>(unsaved());
-      head = 0;
-    }
-  }
-
-  private int indexOf(int step) {
-    int low = head;
-    for (int high = entries.size(); high - low > 1; ) {
-      int middle = (low + high) >>> 1;
-      if (entries.get(middle).edit().number() <= step) {
-        low = middle;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 }
