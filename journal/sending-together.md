@@ -90,6 +90,10 @@ The floor was a little lower in the runs after, so some of that gain may be the 
 met its target in two of them, and missed it by 0.02 ms in the other. Seen p50 met its target in one,
 and **missed** it by 0.04 and 1.9 ms. Seen p99 **missed** its target in all three, by 8 to 10 ms.
 
+The second trial also ran `hot` six times, with three nodes on 8 cores of one idle machine. Sending
+together, with a period of at least one save, lowered seen p50 in every run, by 0.4 to 1.0 ms. Seen
+p99 was 9.1 to 11.4 ms, against 8.7 to 12.5. Hocuspocus and `election` were not run again.
+
 ## What else lost
 
 - **Pledging unasked.** A home that had its own vote and one other pledged at once, with no timer. A
@@ -99,3 +103,5 @@ and **missed** it by 0.04 and 1.9 ms. Seen p99 **missed** its target in all thre
   ms to 11, and left the hot story's alone. But a quarter of the keys then had a second round, where a
   tenth do now, and each round makes a [passive home](passive-homes.md) with standbys active.
 - **Sending hot typists to a home.** Not built: a save took 6.6 ms on a home and on a guest alike.
+- **Writing from more threads.** In `hot` the writes to laptops take over a third of the core thread.
+  With 16 connections on it and not 128, seen p50 was 4.9, 5.0 and 4.9 ms against 5.1, 5.5 and 4.4.
