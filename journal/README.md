@@ -40,6 +40,7 @@ The [words](#words) that the entries share are at the end.
 | Entry | Decision and outcome |
 | --- | --- |
 | [Holes in the rules](holes-in-the-rules.md) | Gaps in the first rules for saving, catching up and moving, and how each was closed. Some rare cases still need an operator. |
+| [Two homes settle a dispute](disputes.md) | One objection drops a forger's unpledged steps. Making that safe closed a stale read that no seed had found. |
 | [Stale votes](stale-words.md) | What a peer said ends with its connection. This closed two wrong answers that 102,000 seeds had missed. |
 | [Copied folders](copied-folders.md) | A restored folder is recognised by its inodes, and waits for both other homes. |
 | [Cloned laptops](cloned-laptops.md) | A laptop whose ids went to a clone makes its edits again under new ones. |

@@ -98,9 +98,9 @@ only a late copy, and fails in the same way when two homes lose their disks, one
 
 Only the last was built. A report now lists those authors, and a home that is copying has them on
 its disk before it is in sync. `InheritedQuarantineTest` stages both cases, and each ends with
-"xzxy" without this. The model does not check it.
+"xzxy" without this. [Later](disputes.md) every quarantine came to be inherited.
 
 ## What is left
 
 A clone whose ids are in dispute, with no content saved for them, waits while its story has a dead
-home. The simulator [counts that as an excuse](simulator.md).
+home. The simulator [gives it five seconds from then](simulator.md).

@@ -166,8 +166,10 @@ that it replaced has connected too. This costs no time, since A and a partial D 
 A complete newcomer can also have missed the other disk. We reasoned through two ways to close that.
 Passing on second-hand news of incarnations fails, because a later one overwrites the one that
 matters. Trusting a newcomer only after A has met it complete can stop a shard for good when one
-node dies. It takes a disk that is restored with its seal, so `restoresSnapshots` covers it, and
-[design.md](../docs/design.md#outside-the-promises) lists it.
+node dies. It takes a disk that returns with its seal, whose bytes are those of a snapshot taken when
+it was removed. So it is the case that [design.md](../docs/design.md#outside-the-promises) leaves to
+`restoresSnapshots`. The model finds it with `deaf_newcomer`, and `StaleReportsTest` shows that the
+setting closes it.
 
 ## A late memory voided a finished copy
 
@@ -175,6 +177,11 @@ In seeds 2130954 and 2045188 (at e950528) an empty or restored disk copied a sha
 node that had been cut off came back and remembered the earlier disk, so the home threw its marks
 away. Another home lost its disk at about that time, and the shard needed an operator. Marks that
 such a disk has earned by copying now stay.
+
+That began as three special cases, for an empty disk, a restored folder without marks, and one whose
+first shard had caught up. The last was known only in memory. Now each mark, and each request to
+join, names the incarnation that made it, and a memory voids only those that are no later than it.
+A disk that voted in between had to meet a source first, and so has a later number.
 
 ## A request to join outlived its disk
 
@@ -198,5 +205,5 @@ differed after five seconds.
 
 A node now dials again at once if a peer that calls it has started since the dial was picked up. The
 incarnation number gives that time. It compares two machines' clocks, but a wrong guess costs only
-one more dial or the old wait. `PeerTest` has both sides. Such a dispute still lasts until the dead
-home is replaced.
+one more dial or the old wait. `PeerTest` has both sides. Two homes have since learned to [settle such a
+dispute](disputes.md).

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.protocol;
 
 import java.util.List;
+import java.util.Optional;
 import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
@@ -132,9 +133,8 @@ public sealed interface Reply {
   ///   when the node comes into sync or falls out of it.
   /// @param laptops how many have the story open on this node
   /// @param unsaved the authors that it has further on its disk than it knows to be saved
-  /// @param disputed the same, for authors whose edits may never be saved
   /// @param pledged how far it has pledged any of those
-  /// @param quarantined the authors that it has quarantined, and has no unsaved steps of
+  /// @param quarantined the authors of which it will vote for no more steps than these
   record Report(
       int subscriptionId,
       long probe,
@@ -144,15 +144,21 @@ public sealed interface Reply {
       int laptops,
       Version saved,
       List<Vote> unsaved,
-      List<Vote> disputed,
       List<Vote> pledged,
       List<Author> quarantined)
-      implements OnSubscription, ToNode {}
+      implements OnSubscription, ToNode {
+    public Optional<Vote> unsavedOf(Author author) {
+      return unsaved.stream().filter(vote -> vote.author().equals(author)).findFirst();
+    }
+  }
 
   /// The votes or pledges of a home that is in sync: its disk has these authors' edits (R5).
   ///
   /// @param pledged true for pledges, which it gives up only for saved steps; false for votes
-  record Votes(int subscriptionId, long placement, boolean pledged, List<Vote> votes)
+  /// @param provisional whether the home is a newcomer that is still copying the shard. Its vote
+  ///   may then be one of the two that lead to pledges, but not one of three that save.
+  record Votes(
+      int subscriptionId, long placement, boolean pledged, boolean provisional, List<Vote> votes)
       implements OnSubscription, ToNode {}
 
   /// This home has just sent a batch to a large audience, and the other node should send its own
@@ -168,7 +174,7 @@ public sealed interface Reply {
   record Vote(Author author, int count, long checksum) {}
 
   /// This node has other content than was offered for the step `number` of `author`, or has
-  /// quarantined the author.
+  /// quarantined the author. Either way, three votes will never save what was offered.
   record Differs(int subscriptionId, Author author, int number) implements OnSubscription, ToNode {}
 
   /// The steps of `author` from `number` on do not fit in their user's share of the story.

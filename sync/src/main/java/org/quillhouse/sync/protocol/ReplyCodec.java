@@ -189,15 +189,15 @@ public final class ReplyCodec {
         out.writeVarint(report.laptops());
         report.saved().write(out);
         writeList(out, report.unsaved(), ReplyCodec::writeVote);
-        writeList(out, report.disputed(), ReplyCodec::writeVote);
         writeList(out, report.pledged(), ReplyCodec::writeVote);
         writeList(out, report.quarantined(), ByteWriter::writeAuthor);
       }
-      case Votes(int subscriptionId, long placement, boolean pledged, var votes) -> {
-        begin(out, 36, subscriptionId);
-        out.writeLong(placement);
-        out.writeBoolean(pledged);
-        writeList(out, votes, ReplyCodec::writeVote);
+      case Votes votes -> {
+        begin(out, 36, votes.subscriptionId());
+        out.writeLong(votes.placement());
+        out.writeBoolean(votes.pledged());
+        out.writeBoolean(votes.provisional());
+        writeList(out, votes.votes(), ReplyCodec::writeVote);
       }
       case Flush(int subscriptionId, int periodMillis) -> {
         begin(out, 84, subscriptionId);
@@ -288,12 +288,12 @@ public final class ReplyCodec {
                   Version.read(in),
                   readList(in, ReplyCodec::readVote),
                   readList(in, ReplyCodec::readVote),
-                  readList(in, ReplyCodec::readVote),
                   readList(in, ByteReader::readAuthor));
           case 36 ->
               new Votes(
                   in.readInt(),
                   in.readLong(),
+                  in.readBoolean(),
                   in.readBoolean(),
                   readList(in, ReplyCodec::readVote));
           case 37 -> new Differs(in.readInt(), in.readAuthor(), in.readInt());

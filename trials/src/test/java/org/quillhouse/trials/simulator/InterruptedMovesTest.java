@@ -162,6 +162,63 @@ class InterruptedMovesTest {
     });
   }
 
+  @ParameterizedTest(name = "it restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLiveRivalGivesWayToANewcomerThatHasBeenInSyncForJustOneStory(boolean restarts) {
+    inEachSceneThatCanBeStaged(scene -> {
+      SimServer newcomer = scene.spareBeside(scene.a);
+      joinWhileBTakesARival(scene, newcomer);
+      scene.partition(List.of(scene.a, newcomer, scene.c));
+      if (!saveAheadOfTheShard(scene, newcomer, scene.c)) {
+        return false;
+      }
+      scene.c.crash(false);
+      scene.pass(100);
+      if (restarts) {
+        scene.restartWith(newcomer, newcomer.durableState().copy());
+      }
+
+      scene.partition();
+      scene.pass(5_000);
+
+      assertThat(nodeOf(scene.b).placementOf(STORY).hasHome(newcomer.name())).isTrue();
+      assertThat(scene.read(scene.b)).isEqualTo("not guilty");
+      return true;
+    });
+  }
+
+  /// Only the newcomer that was given up has the words. Its successor cannot know that.
+  @Test
+  void aShardThatGaveUpANewcomerAndLostADiskNeedsTheOperatorButLosesNothing() {
+    inEachSceneThatCanBeStaged(
+        9,
+        scene -> {
+          SimServer newcomer = scene.spareBeside(scene.b);
+          SimServer successor = scene.spareBeside(scene.b, newcomer);
+          scene.join(newcomer, scene.b);
+          Placement second =
+              requireNonNull(scene.world.cluster.placementStore.entries().get(SHARD));
+          List.of(scene.a, scene.b, scene.c, newcomer).forEach(it -> nodeOf(it).learn(second));
+          if (!saveAheadOfTheShard(scene, newcomer, scene.a)) {
+            return false;
+          }
+          scene.partition(List.of(newcomer));
+          scene.cut(scene.a, scene.c);
+          scene.pass(3_000);
+          scene.join(successor, newcomer);
+          scene.restartWith(scene.a, new DurableState());
+
+          scene.partition();
+          scene.pass(5_000);
+          assertThat(scene.read(scene.c)).isEqualTo(ScriptedCluster.NOT_NOW);
+
+          List.of(scene.a, successor).forEach(home -> nodeOf(home).recover(SHARD));
+          assertThat(scene.awaitInSync(successor, 5_000)).isTrue();
+          assertThat(scene.read(scene.c)).isEqualTo("not guilty");
+          return true;
+        });
+  }
+
   @Test
   void aNewcomerMayCrashBetweenGivingWayAndItsFsync() {
     var cameBackAsAHome = new HashSet<Boolean>();
@@ -347,11 +404,15 @@ class InterruptedMovesTest {
     return scene.isSaved(author) && !nodeOf(newcomer).shards().get(SHARD).fit();
   }
 
-  /// @param test returns false if chance kept it from staging its faults
   private static void inEachSceneThatCanBeStaged(Predicate<ScriptedCluster> test) {
+    inEachSceneThatCanBeStaged(6, test);
+  }
+
+  /// @param test returns false if chance kept it from staging its faults
+  private static void inEachSceneThatCanBeStaged(int nodes, Predicate<ScriptedCluster> test) {
     long staged =
         IntStream.rangeClosed(1, SCENES)
-            .filter(seed -> test.test(new ScriptedCluster(6, seed)))
+            .filter(seed -> test.test(new ScriptedCluster(nodes, seed)))
             .count();
     assertThat(staged).as("scenes staged").isPositive();
   }

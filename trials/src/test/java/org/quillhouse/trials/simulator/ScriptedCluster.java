@@ -34,7 +34,7 @@ final class ScriptedCluster {
   private final List<SimNetwork.Cut> cuts = new ArrayList<>();
   private int authors;
 
-  /// @param nodes 3, or 6 for a spare node in each rack
+  /// @param nodes 3, or 6 or 9 for spare nodes in each rack
   ScriptedCluster(int nodes, int seed) {
     Simulation.silenceLogs();
     var shape =
@@ -62,9 +62,10 @@ final class ScriptedCluster {
     pass(2_000);
   }
 
-  SimServer spareBeside(SimServer home) {
+  SimServer spareBeside(SimServer home, SimServer... taken) {
     return world.cluster.servers().stream()
         .filter(it -> it != home && it.member.rack().equals(home.member.rack()))
+        .filter(it -> !List.of(taken).contains(it))
         .findFirst()
         .orElseThrow();
   }

@@ -179,6 +179,34 @@ class StaleReportsTest {
     assertThat(scene.read(d)).isEqualTo(NOT_NOW);
   }
 
+  /// The newcomer is complete, but has never heard of the disk that ran in `a`'s place. To it, the
+  /// original is a snapshot of the device, and `restoresSnapshots` makes that a copy.
+  @Test
+  void aDiskThatIsPutBackAsACopyDoesNotRelyOnANewcomerThatNeverMetItsReplacement() {
+    DurableState original = a.durableState().copy();
+    scene.join(d, c);
+    scene.partition(List.of(d));
+    scene.world.cluster.placementStore.setDown(true);
+    scene.restartWith(a, new DurableState());
+    assertThat(scene.awaitInSync(a, 5_000)).isTrue();
+    scene.partition();
+    scene.cut(a, d);
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
+    scene.partition(List.of(a, b));
+    Author author = scene.offer(a, "not guilty");
+    scene.pass(2_000);
+    assertThat(scene.isSaved(author)).isTrue();
+
+    scene.partition(List.of(a, d));
+    scene.restartWith(a, original.markedAsCopied());
+    scene.pass(5_000);
+
+    assertThat(scene.read(d)).isEqualTo(NOT_NOW);
+    scene.partition();
+    scene.pass(5_000);
+    assertThat(scene.read(d)).isEqualTo("not guilty");
+  }
+
   /// The guest `d` gets `c`'s vote, while its offers to the others are held up. Then `c` loses its
   /// disk, and is refilled without those words.
   private Author getAVoteFromALostDisk(boolean powerCut) {

@@ -45,9 +45,7 @@ public final class DiskHistory {
   /// Call it right after the new incarnation is begun, so that one write records both.
   void restore(NodeMetadata metadata) {
     history.addAll(metadata.earlierIncarnations());
-    // An empty disk has nothing that an earlier incarnation could have been ahead of.
-    boolean isEmpty = metadata.progress().equals(DiskProgress.NONE) && !metadata.hasMarks();
-    history.add(isEmpty ? new DiskProgress(commit.incarnation(), 0) : metadata.progress());
+    history.add(metadata.progress());
     if (history.size() > MAX_INCARNATIONS) {
       history.removeFirst();
     }
@@ -63,21 +61,11 @@ public final class DiskHistory {
                     && past.writes() >= remembered.writes());
   }
 
-  /// Whether a peer remembers the node from before the first incarnation that this disk knows of.
-  boolean beginsAfter(DiskProgress remembered) {
-    return !remembered.equals(DiskProgress.NONE)
-        && remembered.incarnation() < history.getFirst().incarnation();
-  }
-
-  /// Forgets the earlier incarnations. The disk is being refilled, which restores all that they
-  /// lost.
-  void beginAgain() {
-    List<DiskProgress> onlyThis = List.of(new DiskProgress(commit.incarnation(), 0));
-    if (!history.equals(onlyThis)) {
-      history.clear();
-      history.addAll(onlyThis);
-      write();
-    }
+  /// From now on, includes whatever is remembered of the incarnation `lost` or an earlier one.
+  void accountFor(long lost) {
+    history.removeIf(past -> past.incarnation() <= lost);
+    history.addFirst(new DiskProgress(lost, Long.MAX_VALUE));
+    write();
   }
 
   private void write() {

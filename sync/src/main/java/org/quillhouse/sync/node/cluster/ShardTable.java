@@ -18,23 +18,9 @@ import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.text.codec.MalformedException;
 
 /// Every [Shard] as this node knows it. It also detects, from what peers remember, that the node's
-/// own disk was rolled back (R11), which affects all shards at once.
+/// own disk was replaced or rolled back (R11).
 public final class ShardTable {
   private static final System.Logger LOG = System.getLogger(ShardTable.class.getName());
-
-  /// What this node knows of its own disk. It only ever moves down this list.
-  private enum DiskState {
-    /// As far as anybody knows, the node has never run on another, so it may be a fresh founder.
-    ORIGINAL,
-    /// It began empty, a peer has just shown that there was one before it, and that is not durable.
-    RECORDING_REPLACEMENT,
-    /// The node has lost a disk at some time.
-    REPLACED,
-    /// A peer has just shown the disk to be rolled back, and a restart would not know that yet.
-    RECORDING_ROLLBACK,
-    /// That is now on the disk, and the shards are being copied again.
-    ROLLED_BACK
-  }
 
   private final NodeContext context;
   private final GroupCommit commit;
@@ -45,8 +31,10 @@ public final class ShardTable {
   private final List<Shard> catchingUp = new ArrayList<>();
   private final DiskHistory diskHistory;
 
-  private DiskState disk = DiskState.ORIGINAL;
-  private boolean startedInRestoredFolder;
+  /// Whether the node is known to have run on another disk, so that it is no fresh founder.
+  private boolean hasLostDisk;
+
+  private int rollbacksBeingRecorded;
 
   ShardTable(
       NodeContext context, GroupCommit commit, PlacementStore placementStore, Cluster cluster) {
@@ -60,7 +48,7 @@ public final class ShardTable {
   /// Call it right after the new incarnation is begun, so that one write records both.
   public void restore(List<Placement> first, NodeMetadata metadata, List<ShardDigests> digests) {
     diskHistory.restore(metadata);
-    disk = metadata.lostDisk() ? DiskState.REPLACED : DiskState.ORIGINAL;
+    hasLostDisk = metadata.lostDisk();
     for (Placement placement : first) {
       int index = placement.shard();
       Placement latest = metadata.placement(index).orElse(placement);
@@ -68,14 +56,10 @@ public final class ShardTable {
           new Shard(
               latest, metadata, digests.get(index), context, commit, placementStore, cluster));
     }
-    startedInRestoredFolder = metadata.copiedFolder();
-    if (startedInRestoredFolder) {
+    if (metadata.copiedFolder()) {
       shards.forEach(Shard::onFolderCopied);
       if (!metadata.progress().equals(DiskProgress.NONE)) {
-        noteLostDisk(DiskState.REPLACED);
-        if (!metadata.hasMarks()) {
-          onRestoredFolderAccepted();
-        }
+        noteLostDisk();
       }
       commit.add(new Disk.Delete(DiskLayout.fact(Fact.COPIED_FOLDER)));
     }
@@ -124,12 +108,12 @@ public final class ShardTable {
   }
 
   boolean hasLostDisk() {
-    return disk != DiskState.ORIGINAL;
+    return hasLostDisk;
   }
 
   /// Whether the disk has been found to be replaced or rolled back, and that is not yet durable.
   public boolean isRecordingRollback() {
-    return disk == DiskState.RECORDING_REPLACEMENT || disk == DiskState.RECORDING_ROLLBACK;
+    return rollbacksBeingRecorded > 0;
   }
 
   void learn(Placement placement) {
@@ -145,63 +129,36 @@ public final class ShardTable {
   }
 
   /// Checks for a rollback, given that `peer` last knew this node's disk to be at `remembered`.
+  ///
+  /// If this disk has not been through that, another has run in its place, and may have voted. That
+  /// voids whatever this disk claims from then or earlier. A shard that it has copied since keeps
+  /// its mark, which rests on two sources. Otherwise a peer that connects late could void it just
+  /// when another home has lost its disk.
   public void checkDisk(String peer, DiskProgress remembered) {
-    if (disk == DiskState.ORIGINAL && diskHistory.beginsAfter(remembered)) {
-      onEarlierDiskRemembered(peer);
-    }
     if (diskHistory.includes(remembered)) {
       return;
     }
-    if (disk != DiskState.RECORDING_ROLLBACK && disk != DiskState.ROLLED_BACK) {
+    long lost = remembered.incarnation();
+    List<Shard> voided = shards.stream().filter(shard -> shard.predates(lost)).toList();
+    if (!hasLostDisk || !voided.isEmpty()) {
       LOG.log(Level.WARNING, "The disk is older than {0} remembers it, and will be refilled", peer);
       context.meters().count(Meter.OLD_DISKS_TOTAL);
-      commit.after(() -> disk = DiskState.ROLLED_BACK);
-      noteLostDisk(DiskState.RECORDING_ROLLBACK);
+      rollbacksBeingRecorded++;
+      commit.after(() -> rollbacksBeingRecorded--);
+      noteLostDisk();
       // Peers forget what they believed of this node when their connection ends.
       cluster.owner().closeNodes();
-      shards.forEach(Shard::onDiskFoundRolledBack);
+      voided.forEach(shard -> shard.onDiskFoundRolledBack(lost));
     }
-    if (remembered.incarnation() > commit.incarnation()) {
+    if (lost > commit.incarnation()) {
       // The clock has gone back as well, and the next start must not look like a rollback again.
-      commit.beginIncarnation(DiskHistory.nextAfter(remembered.incarnation(), context), () -> {});
+      commit.beginIncarnation(DiskHistory.nextAfter(lost, context), () -> {});
     }
-    diskHistory.beginAgain();
+    diskHistory.accountFor(lost);
   }
 
-  /// The restored folder has no marks, or one of its shards has caught up with both other homes.
-  /// The rest will too, so a peer that connects later and remembers more of the disk must not void
-  /// them.
-  void onRestoredFolderAccepted() {
-    diskHistory.beginAgain();
-  }
-
-  /// A restored folder's first shard to catch up may be one that it had to copy whole. That counts
-  /// too.
-  void onShardCopied() {
-    if (startedInRestoredFolder) {
-      onRestoredFolderAccepted();
-    }
-  }
-
-  /// The node is no fresh founder. But whatever this disk has finished copying stays complete, or a
-  /// peer that connects late could void it just when another home has lost its disk.
-  private void onEarlierDiskRemembered(String peer) {
-    LOG.log(Level.WARNING, "{0} remembers an earlier disk, so this one will be refilled", peer);
-    context.meters().count(Meter.OLD_DISKS_TOTAL);
-    commit.after(() -> {
-      if (disk == DiskState.RECORDING_REPLACEMENT) {
-        disk = DiskState.REPLACED;
-      }
-    });
-    noteLostDisk(DiskState.RECORDING_REPLACEMENT);
-    cluster.owner().closeNodes();
-    shards.stream()
-        .filter(shard -> !shard.state().isComplete())
-        .forEach(Shard::onDiskFoundRolledBack);
-  }
-
-  private void noteLostDisk(DiskState next) {
-    disk = next;
+  private void noteLostDisk() {
+    hasLostDisk = true;
     commit.add(DiskLayout.lostDisk());
   }
 }

@@ -33,7 +33,7 @@ public final class WriteQuorum {
 
   /// How far each slot has voted for one author's steps, and how far it has pledged them.
   private static final class Ballot {
-    /// The greater of `voted` and `pledged`.
+    /// The greatest of `voted`, `pledged` and a provisional vote.
     final int[] confirmed = new int[Placement.HOMES];
 
     final int[] voted = new int[Placement.HOMES];
@@ -58,9 +58,18 @@ public final class WriteQuorum {
   /// edits refer to.
   private final Set<AuthorProgress> decided = new LinkedHashSet<>();
 
+  private final boolean[] provisional = new boolean[Placement.HOMES];
+
   public WriteQuorum(StoryReplica replica, Listener listener) {
     this.replica = replica;
     this.listener = listener;
+  }
+
+  /// Whether the slot's votes, from now on, are too weak to be one of three. That is so for a
+  /// newcomer until it is complete: after a restart it copies again, and may drop what it voted
+  /// for.
+  public void setProvisional(int slot, boolean isProvisional) {
+    provisional[slot] = isProvisional;
   }
 
   public void vote(int slot, Vote vote, boolean pledged) {
@@ -151,8 +160,10 @@ public final class WriteQuorum {
     if (vote.count() > progress.saved() && progress.sumAt(vote.count()) == vote.checksum()) {
       int withTwoVotesBefore = Math.max(secondHighest(ballot.confirmed), progress.saved());
       ballot.confirmed[slot] = Math.max(ballot.confirmed[slot], vote.count());
-      int[] kind = pledged ? ballot.pledged : ballot.voted;
-      kind[slot] = Math.max(kind[slot], vote.count());
+      if (pledged || !provisional[slot]) {
+        int[] kind = pledged ? ballot.pledged : ballot.voted;
+        kind[slot] = Math.max(kind[slot], vote.count());
+      }
       checkState(ballot.agreed() <= secondHighest(ballot.confirmed), "one home saves nothing");
       if (ballot.agreed() > progress.saved()) {
         decided.add(progress);

@@ -350,6 +350,16 @@ public final class StoryReplica implements KnownSteps {
     return -1;
   }
 
+  /// A checksum of the step `number` of `parts`, or of the whole transaction if it begins one.
+  public long checksumOfStep(List<Edit> parts, int number) {
+    int end = number + Math.max(1, from(parts.getFirst(), number).transactionSteps());
+    return parts.stream()
+        .filter(part -> part.number() < end)
+        .map(part -> part.slice(Math.max(number, part.number()), Math.min(end, part.end())))
+        .mapToLong(checksum::of)
+        .sum();
+  }
+
   /// Takes back the author's unsaved steps from `from` on, with any transaction that it cuts. The
   /// author is quarantined, or this node might go on to vote for other content in their place.
   public void setAside(Author author, int from) {

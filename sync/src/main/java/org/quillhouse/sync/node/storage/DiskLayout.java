@@ -66,9 +66,6 @@ public final class DiskLayout {
     void onShardDeleted(int shard);
   }
 
-  /// The value of a complete mark that came in a copied folder. An ordinary mark has no value.
-  static final byte RESTORED_MARK = 1;
-
   private static final byte[] NOTHING = {};
 
   /// The length of a [#bucketPrefix].
@@ -80,16 +77,27 @@ public final class DiskLayout {
   public static List<Disk.Change> firstMarks(String node, Shards shards, List<Member> founders) {
     return Placement.first(shards, founders).stream()
         .filter(placement -> placement.hasHome(node))
-        .<Disk.Change>map(placement -> markComplete(placement.shard()))
+        .<Disk.Change>map(placement -> markComplete(placement.shard(), 0))
         .toList();
   }
 
-  public static Disk.Put markComplete(int shard) {
-    return new Disk.Put(completeMark(shard), NOTHING);
+  /// @param incarnation the one that earned the mark by catching up with two sources, or 0
+  public static Disk.Put markComplete(int shard, long incarnation) {
+    return mark(shard, false, incarnation);
   }
 
   public static Disk.Put markRestored(int shard) {
-    return new Disk.Put(completeMark(shard), new byte[] {RESTORED_MARK});
+    return mark(shard, true, 0);
+  }
+
+  /// Records that this incarnation has asked to join the shard by the placement `number`.
+  public static Disk.Put joining(int shard, int number, long incarnation) {
+    return put(
+        fact(Fact.JOINING, shard),
+        out -> {
+          out.writeVarint(number);
+          out.writeVarint(incarnation);
+        });
   }
 
   /// Records that this node has lost a disk at some time, so that it never counts as fresh (R11).
@@ -251,6 +259,15 @@ public final class DiskLayout {
     var out = new ByteWriter();
     value.accept(out);
     return new Disk.Put(key, out.toBytes());
+  }
+
+  private static Disk.Put mark(int shard, boolean isRestored, long incarnation) {
+    return put(
+        completeMark(shard),
+        out -> {
+          out.writeBoolean(isRestored);
+          out.writeVarint(incarnation);
+        });
   }
 
   private static byte[] prefix(char space, int number) {

@@ -25,9 +25,10 @@ public final class NodeMetadata {
   private List<Member> members = List.of();
   private final Map<String, DiskProgress> peerProgress = new TreeMap<>();
   private final Map<Integer, Placement> placements = new HashMap<>();
-  private final Set<Integer> complete = new HashSet<>();
+  private final Map<Integer, Long> markedIn = new HashMap<>();
   private final Set<Integer> restored = new HashSet<>();
   private final Map<Integer, Integer> joining = new HashMap<>();
+  private final Map<Integer, Long> proposedIn = new HashMap<>();
   private final Set<Integer> neverVoted = new HashSet<>();
 
   private NodeMetadata() {}
@@ -68,12 +69,13 @@ public final class NodeMetadata {
     return Optional.ofNullable(placements.get(shard));
   }
 
-  public boolean hasMarks() {
-    return !complete.isEmpty();
+  public boolean isComplete(int shard) {
+    return markedIn.containsKey(shard);
   }
 
-  public boolean isComplete(int shard) {
-    return complete.contains(shard);
+  /// The incarnation that earned the shard's mark, or 0.
+  public long markedIn(int shard) {
+    return markedIn.getOrDefault(shard, 0L);
   }
 
   public boolean isRestored(int shard) {
@@ -83,6 +85,11 @@ public final class NodeMetadata {
   /// The number of the placement by which this node asked to join the shard, or 0.
   public int proposed(int shard) {
     return joining.getOrDefault(shard, 0);
+  }
+
+  /// The incarnation that asked.
+  public long proposedIn(int shard) {
+    return proposedIn.getOrDefault(shard, 0L);
   }
 
   /// Whether this node joined the shard on this disk, and has cast no vote in it since (R13).
@@ -99,16 +106,19 @@ public final class NodeMetadata {
           earlierIncarnations = ValueCodecs.readList(in, ValueCodecs::readProgress);
       case LOST_DISK -> lostDisk = true;
       case COPIED_FOLDER -> copiedFolder = true;
-      case JOINING -> joining.put(Integer.valueOf(name), in.readInt());
+      case JOINING -> {
+        joining.put(Integer.valueOf(name), in.readInt());
+        proposedIn.put(Integer.valueOf(name), in.readVarint());
+      }
       case NEVER_VOTED -> neverVoted.add(Integer.valueOf(name));
       case MEMBERS -> members = ValueCodecs.readList(in, ValueCodecs::readMember);
       case PEER_PROGRESS -> peerProgress.put(name, ValueCodecs.readProgress(in));
       case PLACEMENT -> placements.put(Integer.valueOf(name), ValueCodecs.readPlacement(in));
       case COMPLETE -> {
-        complete.add(Integer.valueOf(name));
-        if (entry.value().length > 0 && in.readByte() == DiskLayout.RESTORED_MARK) {
+        if (in.readBoolean()) {
           restored.add(Integer.valueOf(name));
         }
+        markedIn.put(Integer.valueOf(name), in.readVarint());
       }
     }
     in.expectEnd();

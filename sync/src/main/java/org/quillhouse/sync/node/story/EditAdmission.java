@@ -107,7 +107,7 @@ final class EditAdmission {
 
   /// The replica has applied or saved more of `author`.
   void wake(Author author) {
-    if (!story.equivocations.forkPoints(author).isEmpty()) {
+    if (story.equivocations.isContradictedBefore(author, Integer.MAX_VALUE)) {
       story.equivocations.offerAgain(author);
     }
     if (holding.isEmpty()) {
@@ -359,7 +359,7 @@ final class EditAdmission {
     int disputed = firstUnacceptable(parts);
     if (disputed >= 0) {
       story.use();
-      story.equivocations.object(subscriber, parts.getFirst(), disputed);
+      story.equivocations.object(subscriber, parts, disputed);
     }
     return disputed >= 0;
   }

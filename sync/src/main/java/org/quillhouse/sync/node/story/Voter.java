@@ -84,27 +84,7 @@ final class Voter {
     tell(subscriber, pledges, true);
   }
 
-  /// The steps before a disputed one may still be agreed, and the rest must not hold up reads.
-  void onDispute() {
-    vote(story.replica.openVotes());
-    reportToAll();
-  }
-
   Report report(int subscriptionId, long probe) {
-    var unsaved = new ArrayList<Vote>();
-    var disputed = new ArrayList<Vote>();
-    for (Vote vote : story.replica.openVotes()) {
-      AuthorProgress progress = story.replica.get(vote.author());
-      int undisputed =
-          story.equivocations.forkPoints(vote.author()).stream().reduce(vote.count(), Math::min);
-      if (undisputed > progress.saved()) {
-        unsaved.add(progress.voteAt(undisputed));
-      }
-      if (undisputed < vote.count()) {
-        disputed.add(vote);
-      }
-    }
-
     return new Report(
         subscriptionId,
         probe,
@@ -113,8 +93,7 @@ final class Voter {
         inSync,
         story.audience.laptops().size(),
         story.replica.saved().version(),
-        unsaved,
-        disputed,
+        story.replica.openVotes(),
         story.replica.openPledges(),
         story.equivocations.quarantinesToPassOn());
   }
@@ -141,18 +120,8 @@ final class Voter {
     }
   }
 
-  /// A vote is no use to a home with other content, so this also votes for the steps before the
-  /// fork.
   private List<Vote> plainVotes(List<Vote> reached) {
     var votes = new ArrayList<>(reached);
-    for (Vote vote : reached) {
-      for (int fork : story.equivocations.forkPoints(vote.author())) {
-        AuthorProgress progress = story.replica.find(vote.author());
-        if (progress != null && progress.saved() < fork && fork < vote.count()) {
-          votes.add(new Vote(vote.author(), fork, progress.sumAt(fork)));
-        }
-      }
-    }
     // A pledge may have taken the place of other content, and so must not pass for a first vote.
     votes.removeIf(vote -> vote.count() <= story.replica.get(vote.author()).pledged());
     return votes;
@@ -162,6 +131,7 @@ final class Voter {
     checkState(inSync && story.isHome(), "only a home that is in sync votes");
     if (!votes.isEmpty()) {
       story.audience.nodes().forEach(subscriber -> tell(subscriber, votes, pledged));
+      story.writeQuorum.setProvisional(shard.slot(), shard.votesProvisionally());
       votes.forEach(vote -> story.writeQuorum.vote(shard.slot(), vote, pledged));
     }
   }
@@ -169,7 +139,7 @@ final class Voter {
   private void tell(Subscriber subscriber, List<Vote> votes, boolean pledged) {
     List<Vote> wanted = subscriber.isFromHome() ? votes : subscriber.takeAwaited(votes, pledged);
     if (!wanted.isEmpty()) {
-      subscriber.tellVotes(shard.fingerprint(), wanted, pledged);
+      subscriber.tellVotes(shard.fingerprint(), wanted, pledged, shard.votesProvisionally());
     }
   }
 }

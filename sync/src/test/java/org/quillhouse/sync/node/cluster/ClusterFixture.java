@@ -136,12 +136,20 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   /// Starts on a disk that an earlier incarnation left with a whole copy of [#SHARD].
   void restart() {
+    restartWithMarkFrom(0);
+  }
+
+  void restartWithMarkFrom(long incarnation) {
+    facts.add(DiskLayout.markComplete(SHARD, incarnation));
+    restartWithoutMark();
+  }
+
+  void restartWithoutMark() {
     var progress = new DiskProgress(INCARNATION - 1, 5);
     facts.add(
         DiskLayout.put(
             DiskLayout.fact(DiskLayout.Fact.PROGRESS),
             out -> ValueCodecs.writeProgress(out, progress)));
-    facts.add(DiskLayout.markComplete(SHARD));
     start();
   }
 

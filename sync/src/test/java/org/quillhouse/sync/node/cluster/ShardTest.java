@@ -121,6 +121,31 @@ class ShardTest {
   }
 
   @Test
+  void aLateMemoryOfMoreWritesDoesNotVoidWhatAnOldDiskHasCopiedSince() {
+    node.restartWithoutMark();
+    node.b.connect();
+    node.c.connect();
+    node.b.matches(Completeness.COMPLETE);
+    node.c.matches(Completeness.COMPLETE);
+
+    node.cluster().shards().checkDisk("d", new DiskProgress(ClusterFixture.INCARNATION - 1, 6));
+
+    assertThat(node.shard().isInSync()).isTrue();
+  }
+
+  @Test
+  void aMarkOutlivesTheMemoryOfAnEarlierIncarnationButNotOfALaterOne() {
+    long marked = ClusterFixture.INCARNATION - 5;
+    node.restartWithMarkFrom(marked);
+
+    node.cluster().shards().checkDisk("d", new DiskProgress(marked - 1, 9));
+    assertThat(node.shard().isComplete()).isTrue();
+
+    node.cluster().shards().checkDisk("e", new DiskProgress(ClusterFixture.INCARNATION - 1, 9));
+    assertThat(node.shard().isComplete()).isFalse();
+  }
+
+  @Test
   void twoLostDisksWaitForAnOperator() {
     startEmptyAndConnect();
     node.b.matches(Completeness.COMPLETE);

@@ -60,7 +60,6 @@ class CatchUpTargetsTest {
             Version.EMPTY,
             List.of(),
             List.of(),
-            List.of(),
             List.of()));
   }
 }

@@ -67,7 +67,6 @@ class ReadQuorumTest {
             Version.EMPTY,
             List.of(),
             List.of(),
-            List.of(),
             List.of()));
 
     assertThat(answered).isEmpty();
@@ -145,16 +144,6 @@ class ReadQuorumTest {
 
   private static Report report(long probe, Version saved, List<Vote> unsaved) {
     return new Report(
-        1,
-        probe,
-        0,
-        Completeness.COMPLETE,
-        true,
-        0,
-        saved,
-        unsaved,
-        List.of(),
-        List.of(),
-        List.of());
+        1, probe, 0, Completeness.COMPLETE, true, 0, saved, unsaved, List.of(), List.of());
   }
 }

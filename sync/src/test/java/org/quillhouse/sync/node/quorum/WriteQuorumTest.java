@@ -53,6 +53,22 @@ class WriteQuorumTest {
   }
 
   @Test
+  void aProvisionalVoteLeadsToPledgesButIsNotOneOfThree() {
+    Edit verdict = offer(type(ANA, "guilty"));
+    writeQuorum.setProvisional(0, true);
+
+    vote(0, verdict);
+    vote(1, verdict);
+    assertThat(writeQuorum.withTwoVotes(ANA)).isEqualTo(verdict.end());
+    vote(2, verdict);
+    assertThat(savedText()).isEmpty();
+
+    pledge(0, verdict);
+    pledge(1, verdict);
+    assertThat(savedText()).isEqualTo("guilty");
+  }
+
+  @Test
   void twoVotesSaveNothingAndTheThirdDoes() {
     Edit verdict = offer(type(ANA, "guilty"));
 

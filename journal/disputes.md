@@ -1,0 +1,59 @@
+# Two homes settle a dispute
+
+A home drops unpledged steps as soon as one other home objects to them, so copies match within five
+seconds even when a forger strikes while a home is dead. That is safe only if no home ever objects
+to steps that three votes have saved, which we had assumed, and which now has four rules behind it.
+
+## The problem
+
+In seeds 3055631 and 3083476 (at 1d910147) home A had one content under a forger's id, B had
+another, and C was dead. A home dropped steps only when *both* others objected, so A and B differed
+until C was replaced. With 1,024 shards the story's turn to move had not come after five seconds.
+On a real cluster it would not come while a rack is down, and `?copy=local` would differ for as
+long.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Replace dead homes sooner | It would pass the two seeds, and change nothing while a rack is down. |
+| Leave disputed steps out of a node's own copy | The disks would still differ. |
+| Let two homes pledge one of the contents | Reasoned: C may have pledged the other. It needs ballots, as in Paxos. |
+| **One objection is enough** | Steps that one home refuses cannot get three votes. If two homes have pledged them, those two keep them. |
+
+Reports no longer list disputed steps, and homes no longer vote separately for the steps before a
+fork, since a dispute now ends within one round trip and one fsync.
+
+## A wrong answer that this uncovered
+
+Reads already skipped steps that one home objected to, "since those cannot have been saved". They
+can. `DisputeTest` stages it, with one lost disk, and at 7c464969 it ends in a stale read:
+
+1. A guest counts three votes for X and acknowledges it. The homes cannot hear each other.
+2. C loses its disk. Another guest, which was offered Y, asks it to quarantine the author.
+3. C catches up. It does not take X, which a quarantine used to excuse.
+4. C objects to A's X. A and C answer a read without it.
+
+No seed had found that, and the model could not: its reads never skipped a step. With one objection
+enough to drop steps, it would have lost them. So:
+
+| Rule | Without it | Shown by |
+| --- | --- | --- |
+| A home that is copying may go without a source's unsaved steps only if it sees that another source lacks them. Otherwise it waits until they are saved or dropped. | The case above. | `DisputeTest`; `model forger move wipe skip_quarantined` |
+| It inherits all of a source's quarantines, with the number of steps that the source has. | A drops X on C's word. C is wiped, takes X from B and votes, and a guest adds A's earlier vote. | `model forger guest wipe forget_quarantines` |
+| A newcomer's vote is not one of three until it is complete. | D votes for X ahead of its shard, restarts, drops X because the home that left has Y, and objects. | `WriteQuorumTest`; `model forger move count_newcomer` |
+| A home objects only once its quarantine is durable. | It crashes, forgets Y, and casts the third vote for what A has dropped. | `DisputeTest` |
+
+The third rule costs a round of pledges for each save while a shard is being copied to a newcomer.
+
+## What is left
+
+Two homes settle a dispute, but a home and the one that left do not talk to each other. If they are
+a newcomer's only sources, it goes ahead when it has been offered two different next steps. If they
+agree and the newcomer has a quarantine from earlier, it waits for the third home. It may not take
+their steps, because it may have voted for others. No seed has met that.
+
+A clone still waits for the third home before it makes its edits again, since that home may have
+pledged them. Two homes could promise never to follow that pledge. But if one of the two then lost
+its disk, nobody could tell whether it had promised or pledged, which is [the same
+bound](forged-ids.md#the-problem) again. It would take a second round, and was not built.
