@@ -45,17 +45,19 @@ failures had the equivocation theme.
 **The fault injector stays within what we promise, so that the oracle need not excuse anything,**
 where that can be done. A shard loses a disk in a second rack only when its three homes say that the
 first loss has been made good, and the oracle holds them to that claim
-([stale-words.md](stale-words.md) has why that is enough). What cannot be foreseen is detected and
-counted as `excused`. The summary prints each count, and a run fails if together they come to more
-than one seed in 500, plus five.
+([stale-words.md](stale-words.md) has why that is enough). Three cases cost time or an operator, and for
+them the five seconds count from a later event. No check is waived. The summary counts them as
+`waited`, and a run fails if together they come to more than one seed in 500, plus five.
 
-| Excuse | Exactly when | What is still checked |
+| Who waits | Exactly when | The five seconds count from |
 | --- | --- | --- |
-| A second lost disk | A home was silent when it was replaced, had never been complete, and another home's disk is lost before its successor is complete. | The run ends |
-| A laptop that knows no living node | No list of members that reached it, and that it had time to store, names one. No seed has needed this yet, so `ReplacedNodesTest` stages it. | It is given one, and held to every promise |
-| A clone that waits for a third home | Its story had a dead home at the healing. Three seconds later the story still lacks three in-sync homes, and a node has quarantined an author of which the clone has all that is saved, and more. | It goes offline until the shards have settled, and then has five seconds |
+| A shard, for an operator | A home was silent when it was replaced, had never been complete, and another home's disk was lost before its successor was complete. Five seconds after the healing the shard still lacks two homes. | `cluster recover`, after which nothing saved may be missing |
+| A laptop, for an address | No list of members that reached it, and that it had time to store, names a living node. No seed has needed this yet, so `ReplacedNodesTest` stages it. | Being given one |
+| A clone, for a third home | Its story had a dead home at the healing. Three seconds later the story still lacks three in-sync homes, and a node has quarantined an author of which the clone has all that is saved, and more. | The shards having settled. It is offline until then. |
 
-Nothing is allowed for a forger. There was once a second, wider cap for what a lost vote on a forged
+The first of these used to end the run unchecked.
+
+Nothing else is allowed for a forger. There was once a second, wider cap for what a lost vote on a forged
 id could do, and it hid that saved text was being lost: [forged-ids.md](forged-ids.md).
 
 Our first excuse was far wider. It allowed any read of any story to be stale, from a rollback and
@@ -73,8 +75,8 @@ scripted test ([holes in the rules](holes-in-the-rules.md), [cloned laptops](clo
 | e950528 | 72,000 | 1 | 5 | 9 | 8 |
 | 1d910147 | 72,000 | 1 | 3 | 0 | 5 |
 
-All are fixed but two stalls at 1d910147, seeds 3055631 and 3083476. In both, a forger's unsaved
-steps are still on two homes' disks after five seconds. We have not found why.
+All are fixed. The last two, seeds 3055631 and 3083476, were [a dispute that two homes could not
+settle](disputes.md).
 
 ### Before pledges
 

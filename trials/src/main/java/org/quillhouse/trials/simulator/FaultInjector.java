@@ -48,14 +48,14 @@ final class FaultInjector {
   private int addedNodes;
   private boolean over;
 
-  FaultInjector(World world, List<SimUser> users, HostileClient hostileClient) {
+  FaultInjector(World world, List<SimUser> users, HostileClient hostileClient, DiskLosses losses) {
     this.world = world;
     this.users = users;
     this.hostileClient = hostileClient;
+    this.losses = losses;
     time = world.time;
     cluster = world.cluster;
     random = world.random.fork();
-    losses = new DiskLosses(world);
     readsAfterRepairs = world.shape.pasteCharacters() < 1_000 && random.nextBoolean();
   }
 

@@ -53,8 +53,10 @@ final class FinalChecks {
   private final SimCluster cluster;
   private final SeededRandom random;
   private final List<SimUser> users;
+  private final DiskLosses losses;
 
-  FinalChecks(World world, List<SimUser> users) {
+  FinalChecks(World world, List<SimUser> users, DiskLosses losses) {
+    this.losses = losses;
     this.world = world;
     this.users = users;
     time = world.time;
@@ -65,8 +67,13 @@ final class FinalChecks {
   /// Five seconds from now, with nobody reading or typing, every copy is the same and complete.
   void allCopiesMatch() {
     var numbers = new HashMap<String, Integer>();
-    world.shape.stories().forEach(story -> numbers.put(story, cluster.placementOf(story).number()));
-    time.runFor(CONVERGE_MICROS);
+    do {
+      world
+          .shape
+          .stories()
+          .forEach(story -> numbers.put(story, cluster.placementOf(story).number()));
+      time.runFor(CONVERGE_MICROS);
+    } while (losses.callOperatorIfNeeded());
     time.note(() -> "FIVE SECONDS HAVE PASSED");
     for (SimUser person : present()) {
       Violation.unless(
@@ -90,7 +97,9 @@ final class FinalChecks {
 
   /// Each shard gets to where it is assigned, with three homes in sync, and is deleted elsewhere.
   void shardsSettle() {
-    time.runUntil(() -> cluster.unsettledReason().isEmpty(), MOVE_MICROS);
+    do {
+      time.runUntil(() -> cluster.unsettledReason().isEmpty(), MOVE_MICROS);
+    } while (losses.callOperatorIfNeeded());
     cluster
         .unsettledReason()
         .ifPresent(unsettledReason -> {

@@ -11,15 +11,15 @@ import java.util.stream.Stream;
 
 /// Runs a range of seeds on several threads, and adds up their failures and coverage.
 final class SeedRunner {
-  /// An excuse waives a check in a case that the design does not cover, so that run shows less. All
-  /// excuses together may be used once in this many seeds, plus [#SPARE_EXCUSES] times so that a
-  /// short range may be unlucky.
-  private static final int SEEDS_PER_EXCUSE = 500;
+  /// In three cases the five seconds count from a later event than the healing, such as an
+  /// operator's command. No check is waived in them. They must stay rare: once in this many seeds,
+  /// plus [#SPARE_WAITS] times so that a short range may be unlucky.
+  private static final int SEEDS_PER_WAIT = 500;
 
-  private static final int SPARE_EXCUSES = 5;
-  private static final String EXCUSED = "excused: ";
+  private static final int SPARE_WAITS = 5;
+  private static final String WAITED = "waited: ";
 
-  /// How often excuses were used, and how often they may be.
+  /// How often runs had to wait, and how often they may.
   record Cap(String what, long used, long most) {
     boolean isExceeded() {
       return used > most;
@@ -84,15 +84,15 @@ final class SeedRunner {
     return new TreeMap<>(seedsWith);
   }
 
-  /// For each excuse that was used, in how many seeds.
-  synchronized Map<String, Long> excuses() {
-    Map<String, Long> excuses = seedsWith();
-    excuses.keySet().removeIf(what -> !what.startsWith(EXCUSED));
-    return excuses;
+  /// For each reason to wait, in how many seeds.
+  synchronized Map<String, Long> waits() {
+    Map<String, Long> waits = seedsWith();
+    waits.keySet().removeIf(what -> !what.startsWith(WAITED));
+    return waits;
   }
 
   synchronized List<Cap> caps() {
-    return List.of(new Cap("excused", uses(EXCUSED), seeds / SEEDS_PER_EXCUSE + SPARE_EXCUSES));
+    return List.of(new Cap("waited", uses(WAITED), seeds / SEEDS_PER_WAIT + SPARE_WAITS));
   }
 
   synchronized String summary() {

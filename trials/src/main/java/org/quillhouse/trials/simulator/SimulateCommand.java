@@ -75,7 +75,7 @@ public final class SimulateCommand implements Callable<Integer> {
         endless ? Long.MAX_VALUE : seeds,
         threads,
         each -> wanted == null || Simulation.shapeOf(each).allows(wanted));
-    (sightings ? seedRunner.seedsWith() : seedRunner.excuses())
+    (sightings ? seedRunner.seedsWith() : seedRunner.waits())
         .forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
     for (SeedRunner.Cap cap : seedRunner.caps()) {
       System.out.printf(

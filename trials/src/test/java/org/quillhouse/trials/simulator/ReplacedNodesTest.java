@@ -15,10 +15,10 @@ import org.quillhouse.trials.simulator.world.RunShape;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 
 /// Every node that Ana's laptop was given is replaced, which chance hardly ever brings about. The
-/// simulator must excuse her laptop only if it cannot have heard of the new ones.
+/// simulator may give her laptop an address only if it cannot have heard of the new ones.
 class ReplacedNodesTest {
-  private static final String EXCUSE =
-      "excused: a laptop was away while all its nodes were replaced";
+  private static final String WAITED =
+      "waited: a laptop whose nodes were all replaced, for an address";
 
   private final EventQueue time = new EventQueue(null);
   private final World world =
@@ -59,7 +59,7 @@ class ReplacedNodesTest {
 
     ana.reconfigureIfStranded();
 
-    assertThat(world.coverage.counts()).doesNotContainKey(EXCUSE);
+    assertThat(world.coverage.counts()).doesNotContainKey(WAITED);
     assertThat(catchesUp()).isTrue();
   }
 
@@ -72,7 +72,7 @@ class ReplacedNodesTest {
 
     ana.reconfigureIfStranded();
 
-    assertThat(world.coverage.counts()).containsKey(EXCUSE);
+    assertThat(world.coverage.counts()).containsKey(WAITED);
     assertThat(catchesUp()).isTrue();
   }
 

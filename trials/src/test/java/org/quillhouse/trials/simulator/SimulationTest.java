@@ -31,7 +31,7 @@ class SimulationTest {
 
     assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
     assertThat(seedRunner.caps())
-        .as("%s", seedRunner.excuses())
+        .as("%s", seedRunner.waits())
         .noneMatch(SeedRunner.Cap::isExceeded);
     // A run that passes shows nothing about the paths that it never took.
     assertThat(seedRunner.seedsWith())

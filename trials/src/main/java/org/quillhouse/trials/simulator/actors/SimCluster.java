@@ -118,6 +118,14 @@ public final class SimCluster {
         .orElseGet(() -> firstPlacements.get(shards.of(story)));
   }
 
+  public Placement placementOf(int shard) {
+    return servers().stream()
+        .flatMap(server -> server.node().stream())
+        .map(node -> node.shards().get(shard).placement())
+        .max(Comparator.comparingInt(Placement::number))
+        .orElseThrow();
+  }
+
   void onGranted(Placement placement) {
     granted.computeIfAbsent(placement.shard(), _ -> new ArrayList<>()).add(placement);
     Consumer<Placement> task = onNextGrant.remove(placement.shard());

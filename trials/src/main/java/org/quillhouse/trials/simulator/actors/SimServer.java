@@ -157,6 +157,15 @@ public final class SimServer {
     gone = true;
   }
 
+  /// Starts a new machine, with an empty disk, under the name of one that had left for good.
+  public void reinstallIfGone() {
+    if (gone) {
+      gone = false;
+      replaceDisk(new DurableState());
+      start();
+    }
+  }
+
   public void afterNextWrite(Runnable task) {
     afterNextWrite = task;
   }

@@ -176,7 +176,7 @@ public final class SimUser {
     if (!gone
         && Collections.disjoint(living, settings.servers())
         && !membersOracle.hasAny(living)) {
-      world.coverage.count("excused: a laptop was away while all its nodes were replaced");
+      world.coverage.count("waited: a laptop whose nodes were all replaced, for an address");
       settings =
           new LaptopSettings(
               user, user, living, false, false, settings.looseBytes(), settings.offerWeight());
