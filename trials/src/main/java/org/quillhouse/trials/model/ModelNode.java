@@ -53,7 +53,17 @@ final class ModelNode {
 
   /// Whether it may be replacing a lost disk, and so must not choose between two contents.
   boolean isCopying() {
-    return !complete || copied;
+    return !isSource() && !inSync;
+  }
+
+  /// Whether it has all that its slot has voted for.
+  boolean isSource() {
+    return complete && !copied;
+  }
+
+  /// A newcomer may be in sync for one story before it has copied the rest of the shard.
+  boolean votesProvisionally() {
+    return !complete && askedToJoin;
   }
 
   void restart() {

@@ -44,6 +44,17 @@ final class ModelState {
 
   boolean staleAtD;
 
+  /// For `PUT_BACK`: the victim's first disk, and the nodes that have heard of its second.
+  ModelNode original;
+
+  int witnesses;
+
+  /// Whether the first disk is back and nobody has told it so, and whom it has met since it
+  /// started.
+  boolean isOriginalBack;
+
+  int metByOriginal;
+
   ModelState(long packedNodes, long packedRest) {
     var in = new BitPacker(packedNodes);
     for (int node = A; node <= D; node++) {
@@ -60,6 +71,10 @@ final class ModelState {
     readPlacement = in.take(1);
     reportedNothing = in.take(4);
     losses = in.take(2);
+    original = new ModelNode(in);
+    witnesses = in.take(4);
+    isOriginalBack = in.takeFlag();
+    metByOriginal = in.take(4);
     staleAtGuest = in.takeFlag();
     staleAtD = in.takeFlag();
     victim = in.take(2);
@@ -107,9 +122,11 @@ final class ModelState {
     out.put(shown, 2).put(placement, 1).put(pledgeRequests, 4);
     out.put(guestPlacement, 1).put(guestVotes, 4).put(guestPledges, 4);
     out.put(reading).put(readPlacement, 1).put(reportedNothing, 4).put(losses, 2);
+    original.packInto(out);
+    out.put(witnesses, 4).put(isOriginalBack).put(metByOriginal, 4);
     boolean atGuest = staleAtGuest && contains(guestVotes, victim);
     boolean atD = staleAtD && contains(nodes[D].caughtUpWith, victim);
-    if (atGuest || atD) {
+    if (atGuest || atD || original.complete || isOriginalBack) {
       out.put(atGuest).put(atD).put(victim, 2).put(knowOfRestart, 4);
     }
     return out.word();

@@ -10,10 +10,15 @@ import static org.quillhouse.trials.model.ModelState.D;
 import static org.quillhouse.trials.model.ModelState.contains;
 import static org.quillhouse.trials.model.ModelState.homesAt;
 import static org.quillhouse.trials.model.ModelState.setOf;
+import static org.quillhouse.trials.model.Scenario.Feature.ANY_WITNESS;
+import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
+import static org.quillhouse.trials.model.Scenario.Feature.COUNT_NEWCOMER;
+import static org.quillhouse.trials.model.Scenario.Feature.DEAF_NEWCOMER;
 import static org.quillhouse.trials.model.Scenario.Feature.DELETE_EARLY;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_PLEDGES;
+import static org.quillhouse.trials.model.Scenario.Feature.FORGET_QUARANTINES;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
@@ -21,10 +26,12 @@ import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
+import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.SKIP_QUARANTINED;
 import static org.quillhouse.trials.model.Scenario.Feature.TAKE_SIDES;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
 import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
@@ -110,7 +117,8 @@ final class ProtocolModel {
         takeOffer(state, node, steps);
         answerPledgeRequest(state, node, steps);
         countVotes(state, node, steps);
-        yieldToTwoHomes(state, node, steps);
+        yieldToObjection(state, node, steps);
+        quarantineOnRequest(state, node, steps);
         for (int peer = A; peer <= lastNode; peer++) {
           boolean samePlacement = state.nodes[peer].placement == state.nodes[node].placement;
           if (peer != node && samePlacement && (state.isHome(peer) || peer == C)) {
@@ -123,6 +131,9 @@ final class ProtocolModel {
     }
     if (scenario.has(MOVE)) {
       move(state, steps);
+    }
+    if (scenario.has(PUT_BACK)) {
+      putBack(state, steps);
     }
     if (scenario.has(GUEST)) {
       guest(state, steps);
@@ -154,7 +165,8 @@ final class ProtocolModel {
     }
     int pledges = count(state, self.placement, it -> it.content == content && it.pledged);
     int votes = count(state, self.placement, it -> it.content == content && !it.pledged);
-    if (isSaved(votes, pledges)) {
+    int provisional = count(state, self.placement, this::isProvisional);
+    if (isSaved(votes - provisional, pledges)) {
       steps.automatic(
           content == X ? "%s counts the votes, and SHOWS X" : "%s counts the votes, and SHOWS Y",
           home,
@@ -179,6 +191,10 @@ final class ProtocolModel {
     return votes == 3 || pledges >= 2;
   }
 
+  private boolean isProvisional(ModelNode node) {
+    return node.votesProvisionally() && !scenario.has(COUNT_NEWCOMER);
+  }
+
   private void answerPledgeRequest(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
     if (self.content != NOTHING
@@ -201,16 +217,27 @@ final class ProtocolModel {
     return content << (2 * placement);
   }
 
-  /// A home drops content that it has not pledged, if two homes that are in sync will not take it.
-  private void yieldToTwoHomes(ModelState state, int home, Steps steps) {
+  /// A home drops content that it has not pledged, if a home that is in sync will not take it.
+  private void yieldToObjection(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
     Predicate<ModelNode> objects =
         it -> it.content == NOTHING ? it.quarantined : it.content != self.content;
     if (self.content != NOTHING
         && !self.pledged
         && !self.knowsSaved
-        && count(state, self.placement, objects) == 2) {
-      steps.automatic("%s is contradicted twice", home, next -> next.nodes[home].setAside());
+        && count(state, self.placement, objects) > 0) {
+      steps.automatic(
+          "%s drops what another objects to", home, next -> next.nodes[home].setAside());
+    }
+  }
+
+  /// A guest that has met another content asks the homes to vote for no more of the author.
+  private void quarantineOnRequest(ModelState state, int home, Steps steps) {
+    ModelNode self = state.nodes[home];
+    if (scenario.has(CLONE) && !self.quarantined && !self.isCopying()) {
+      steps.external(
+          "%s is asked to quarantine the author",
+          home, next -> next.nodes[home].quarantined = true);
     }
   }
 
@@ -227,8 +254,21 @@ final class ProtocolModel {
           "%s is streamed what %s has saved",
           home, peer, next -> next.nodes[home].learnSaved(other.content));
     }
-    if (other.pledged && isSource(state, home, peer)) {
+    if (other.pledged && mayCopyFrom(state, home, peer)) {
       pledge(state, home, other.content, steps);
+    }
+    if (mustInherit(self, other) && (other.content == NOTHING || other.content == self.content)) {
+      steps.automatic(
+          "%s inherits the quarantine of %s",
+          home,
+          peer,
+          next -> {
+            ModelNode heir = next.nodes[home];
+            heir.quarantined = true;
+            if (other.content == NOTHING && !heir.pledged && !heir.knowsSaved) {
+              heir.setAside();
+            }
+          });
     }
     if ((self.content | other.content) == (X | Y) && !self.knowsSaved && !self.quarantined) {
       boolean takesNoSide = self.isCopying() && !self.pledged && !scenario.has(TAKE_SIDES);
@@ -245,12 +285,24 @@ final class ProtocolModel {
     }
   }
 
+  /// A home that is copying takes over its source's quarantine, and keeps no more than it has.
+  private boolean mustInherit(ModelNode self, ModelNode other) {
+    boolean hasMore = other.content == NOTHING && self.content != NOTHING && !self.pledged;
+    return self.isCopying()
+        && other.quarantined
+        && (other.complete || other.inSync)
+        && (!self.quarantined || hasMore)
+        && !scenario.has(FORGET_QUARANTINES);
+  }
+
   /// The guest has offered X. It keeps a vote until it is told that the voter has started again.
   private void guest(ModelState state, Steps steps) {
     for (int each = A; each <= lastNode; each++) {
       int home = each;
       ModelNode voter = state.nodes[home];
-      if (voter.inSync && voter.placement == state.guestPlacement && voter.content == X) {
+      if (counts(voter, state.guestPlacement)
+          && voter.content == X
+          && (voter.pledged || !isProvisional(voter))) {
         steps.external(
             voter.pledged ? "the guest gets %s's pledge" : "the guest gets %s's vote",
             home,
@@ -326,23 +378,26 @@ final class ProtocolModel {
 
   /// Whom a home may catch up from: another home, or the former home if this is a newcomer that
   /// still has the disk with which it asked to join.
-  private static boolean isSource(ModelState state, int home, int peer) {
+  private static boolean mayCopyFrom(ModelState state, int home, int peer) {
     return state.isHome(peer) || (!state.nodes[home].complete && state.nodes[home].askedToJoin);
   }
 
   private void catchUp(ModelState state, int home, int peer, Steps steps) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
-    boolean isGoodEnough = self.complete ? other.complete || !self.copied : !other.isCopying();
+    boolean isGoodEnough = self.complete ? other.complete || !self.copied : other.isSource();
     boolean hasPledge =
         !other.pledged
             || self.knowsSaved
             || (self.pledged && self.content == other.content)
             || scenario.has(FORGET_PLEDGES);
     if (!self.inSync
-        && isSource(state, home, peer)
+        && mayCopyFrom(state, home, peer)
         && isGoodEnough
+        && isPastWitnesses(state, home, peer)
         && holdsAll(self, other)
+        && (holdsContentOf(self, other) || mayGoWithout(state, home, peer))
+        && !mustInherit(self, other)
         && hasPledge) {
       steps.automatic(
           "%s has caught up with %s",
@@ -356,6 +411,9 @@ final class ProtocolModel {
             if (home == next.victim) {
               next.knowOfRestart |= setOf(peer);
             }
+            if (next.original.complete && (home == next.victim || peer == next.victim)) {
+              next.witnesses |= setOf(home == next.victim ? peer : home);
+            }
             next.nodes[home].caughtUpWith |= setOf(peer);
           });
     }
@@ -365,8 +423,27 @@ final class ProtocolModel {
   /// the author is quarantined.
   private static boolean holdsAll(ModelNode self, ModelNode other) {
     return self.knowsSaved
-        || (!other.knowsSaved
-            && (other.content == NOTHING || other.content == self.content || self.quarantined));
+        || (!other.knowsSaved && (holdsContentOf(self, other) || self.quarantined));
+  }
+
+  private static boolean holdsContentOf(ModelNode self, ModelNode other) {
+    return other.content == NOTHING || other.content == self.content || self.knowsSaved;
+  }
+
+  /// What three votes have saved is on every source. So a home that is copying may go without a
+  /// source's content only if another source lacks it.
+  private boolean mayGoWithout(ModelState state, int home, int peer) {
+    for (int each = A; each <= lastNode; each++) {
+      ModelNode source = state.nodes[each];
+      if (each != home
+          && source.complete
+          && source.placement == state.nodes[home].placement
+          && mayCopyFrom(state, home, each)
+          && source.content != state.nodes[peer].content) {
+        return true;
+      }
+    }
+    return !state.nodes[home].isCopying() || scenario.has(SKIP_QUARANTINED);
   }
 
   /// Whether a message from `node` follows the news that the node which lost its disk has
@@ -384,7 +461,13 @@ final class ProtocolModel {
         self.complete
             ? homes >= (self.copied ? 2 : 1)
             : sources >= (scenario.has(COPY_FROM_ONE) ? 1 : 2);
-    if (!self.inSync && isEnough) {
+    boolean awaitsWitness = state.isOriginalBack && home == state.victim && !hasMetAWitness(state);
+    boolean isDeaf =
+        home == D && state.witnesses != 0 && state.victim != D && !contains(state.witnesses, D);
+    if (!self.inSync
+        && isEnough
+        && (!awaitsWitness || homes == 2)
+        && (!isDeaf || scenario.has(DEAF_NEWCOMER))) {
       steps.automatic(
           self.complete && homes == 1 ? "%s is IN SYNC, without the silent home" : "%s is IN SYNC",
           home,
@@ -396,24 +479,110 @@ final class ProtocolModel {
             node.caughtUpWith = 0;
           });
     }
+    if (!self.inSync && isEnough && self.votesProvisionally() && scenario.has(FORGER)) {
+      steps.automatic(
+          "%s is IN SYNC for this story alone",
+          home,
+          next -> {
+            next.nodes[home].inSync = true;
+            next.nodes[home].caughtUpWith = 0;
+          });
+    }
+    if (self.inSync && !self.complete) {
+      steps.automatic("%s has copied the rest", home, next -> next.nodes[home].complete = true);
+    }
+  }
+
+  // A disk that is put back (R15).
+
+  /// The original looks as it would after a restart, until it meets a node that has heard of the
+  /// disk that ran in its place. Then it loses its mark.
+  private void putBack(ModelState state, Steps steps) {
+    int victim = state.victim;
+    if (state.original.complete && hasThreeHomesInSync(state)) {
+      steps.external(
+          "%s's ORIGINAL disk is put back",
+          victim,
+          next -> {
+            ModelNode original = next.original;
+            original.copied = scenario.has(RESTORES_SNAPSHOTS);
+            replaceDisk(next, victim, original);
+            next.original = new ModelNode();
+            next.isOriginalBack = true;
+          });
+    }
+    if (scenario.has(MOVE) && state.original.complete && state.witnesses != 0) {
+      steps.automatic("%s hears from %s's new disk", D, victim, next -> next.witnesses |= setOf(D));
+    }
+    for (int each = A; state.isOriginalBack && each <= lastNode; each++) {
+      int peer = each;
+      if (peer != victim && contains(state.witnesses, peer)) {
+        steps.automatic(
+            "%s is told by %s that its disk is old",
+            victim,
+            peer,
+            next -> {
+              ModelNode self = next.nodes[victim];
+              self.restart();
+              self.complete = false;
+              self.copied = false;
+              self.askedToJoin = false;
+              next.isOriginalBack = false;
+              next.witnesses = 0;
+              next.metByOriginal = 0;
+            });
+      } else if (peer != victim) {
+        steps.automatic("%s meets %s", victim, peer, next -> next.metByOriginal |= setOf(peer));
+      }
+    }
+  }
+
+  /// The original and another node catch up only once they have met, and it is a source only once
+  /// it has met a witness.
+  private boolean isPastWitnesses(ModelState state, int home, int peer) {
+    if (!state.isOriginalBack) {
+      return true;
+    } else if (peer == state.victim) {
+      return contains(state.metByOriginal, home)
+          && (state.nodes[home].complete || hasMetAWitness(state));
+    }
+    return home != state.victim || contains(state.metByOriginal, peer);
+  }
+
+  /// The newcomer counts only once it is complete, or together with the home that it replaced.
+  private boolean hasMetAWitness(ModelState state) {
+    int homes = homesAt(state.nodes[state.victim].placement);
+    boolean newcomerCounts =
+        state.isHome(state.victim) && (state.nodes[D].complete || contains(state.metByOriginal, C));
+    int trusted = newcomerCounts || scenario.has(ANY_WITNESS) ? homes : homes & ~setOf(D);
+    return (state.metByOriginal & trusted) != 0;
   }
 
   // Moving (R13 and R14).
 
   private void move(ModelState state, Steps steps) {
-    if (state.placement == 0 && !state.nodes[A].isCopying() && !state.nodes[B].isCopying()) {
+    // An original that is back claims nothing until it meets another home, which then finds it out.
+    boolean areComplete =
+        state.nodes[A].isSource()
+            && state.nodes[B].isSource()
+            && !(state.isOriginalBack && state.victim != C);
+    if (state.placement == 0 && areComplete) {
       steps.external(
           "%s asks for C's place, and ZooKeeper grants it",
           D,
           next -> {
             next.placement = 1;
             next.nodes[D].askedToJoin = true;
+            if (next.witnesses != 0 && next.victim != C) {
+              next.witnesses |= setOf(D);
+            }
           });
     }
     ModelNode former = state.nodes[C];
     if (former.placement == 1
         && former.complete
-        && (scenario.has(DELETE_EARLY) || count(state, 1, it -> holdsAll(it, former)) == 3)) {
+        && (scenario.has(DELETE_EARLY)
+            || count(state, 1, it -> it.complete && holdsAll(it, former)) == 3)) {
       steps.automatic(
           "%s deletes the shard",
           C,
@@ -443,7 +612,8 @@ final class ProtocolModel {
   private void restart(ModelState state, int node, Steps steps) {
     // To keep the state space of a move small, a home that was in sync is so again at once. That
     // only allows more answers.
-    boolean isInSyncAtOnce = scenario.has(MOVE) && state.nodes[node].inSync;
+    boolean isInSyncAtOnce =
+        scenario.has(MOVE) && state.nodes[node].inSync && state.nodes[node].complete;
     steps.external(
         "%s restarts",
         node,
@@ -457,7 +627,7 @@ final class ProtocolModel {
 
   /// A further disk is lost only once the cluster says that it is whole again.
   private void loseDisk(ModelState state, int node, Steps steps) {
-    if (state.losses == (scenario.has(TWICE) ? 2 : 1)
+    if (state.losses >= (scenario.has(TWICE) ? 2 : 1)
         || (state.losses > 0 && !hasThreeHomesInSync(state))) {
       return;
     }
@@ -469,17 +639,22 @@ final class ProtocolModel {
     ModelNode now = state.nodes[node];
     if (scenario.has(ROLLBACK) && now.complete) {
       for (int placement = 0; placement <= now.placement; placement++) {
-        rollBack(node, NOTHING, placement, steps);
-        rollBack(node, now.content, placement, steps);
+        rollBack(node, NOTHING, false, placement, steps);
+        rollBack(node, now.content, false, placement, steps);
+        if (scenario.has(FORGER) && state.losses > 0) {
+          // It is from before the disk that was lost first, and so may differ from this one.
+          rollBack(node, NOTHING, true, placement, steps);
+        }
       }
     }
   }
 
-  private void rollBack(int node, int content, int placement, Steps steps) {
+  private void rollBack(int node, int content, boolean quarantined, int placement, Steps steps) {
     Consumer<ModelState> withoutMark =
         next -> {
           var old = new ModelNode();
           old.content = content;
+          old.quarantined = quarantined;
           old.placement = placement;
           old.askedToJoin = next.nodes[node].askedToJoin && scenario.has(REFILL_FROM_PREDECESSOR);
           replaceDisk(next, node, old);
@@ -498,7 +673,11 @@ final class ProtocolModel {
     }
   }
 
-  private static void replaceDisk(ModelState state, int node, ModelNode disk) {
+  private void replaceDisk(ModelState state, int node, ModelNode disk) {
+    if (scenario.has(PUT_BACK) && state.losses == 0 && state.nodes[node].complete) {
+      state.original = state.nodes[node];
+      state.original.restart();
+    }
     state.nodes[node] = disk;
     for (ModelNode other : state.nodes) {
       // A copied folder starts its catch-up again when it reaches the new incarnation, so it cannot
@@ -515,7 +694,7 @@ final class ProtocolModel {
   // Whose votes and reports count.
 
   private boolean hasThreeHomesInSync(ModelState state) {
-    return count(state, state.placement, _ -> true) == 3;
+    return count(state, state.placement, it -> it.complete) == 3;
   }
 
   private int count(ModelState state, int placement, Predicate<ModelNode> test) {

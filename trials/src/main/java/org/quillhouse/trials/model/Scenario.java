@@ -19,12 +19,16 @@ record Scenario(Set<Feature> features) {
     MOVE,
     /// A laptop offers a second content for the same id.
     FORGER,
+    /// A guest that has met another content asks homes to quarantine the author, as for a clone.
+    CLONE,
     /// A disk comes back empty.
     WIPE,
     /// A disk comes back rolled back.
     ROLLBACK,
     /// A second disk is lost, once the shard is whole again.
     TWICE,
+    /// The disk that was lost is put back with its seal, once the shard is whole again.
+    PUT_BACK,
     /// The `restoresSnapshots` setting, by which every start counts as one in a copied folder.
     RESTORES_SNAPSHOTS,
 
@@ -36,12 +40,24 @@ record Scenario(Set<Feature> features) {
     NO_NEWS_OF_RESTART,
     /// A node cannot tell that its folder is a copy, as with a snapshot of the device (R16).
     NO_SEAL,
+    /// A newcomer can be complete without having heard of the disk that another home is using. With
+    /// `PUT_BACK`, that is outside the promises unless `restoresSnapshots` is on.
+    DEAF_NEWCOMER,
+    /// A home that has just started takes a newcomer that is still copying for a witness (R15).
+    ANY_WITNESS,
     /// One vote saves a step (R5).
     ONE_VOTE,
     /// A home that is being filled need not take over its sources' pledges (R5).
     FORGET_PLEDGES,
     /// A home that is being filled keeps the first of two contents (R5).
     TAKE_SIDES,
+    /// A home that is being filled need not take over its sources' quarantines (R5).
+    FORGET_QUARANTINES,
+    /// A home that is being filled goes without any steps of an author that it has quarantined
+    /// (R5).
+    SKIP_QUARANTINED,
+    /// A newcomer's vote is one of three before it is complete (R5).
+    COUNT_NEWCOMER,
     /// A home is complete once it has copied one other (R11).
     COPY_FROM_ONE,
     /// A newcomer whose folder is restored still copies from the home that it replaces (R11).
