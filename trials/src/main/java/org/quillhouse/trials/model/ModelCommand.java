@@ -1,6 +1,8 @@
 package org.quillhouse.trials.model;
 
 import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
+import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
+import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
@@ -23,7 +25,8 @@ public final class ModelCommand implements Callable<Integer> {
           Scenario.of(READ, WIPE, ROLLBACK, TWICE),
           Scenario.of(READ, MOVE, WIPE, ROLLBACK, TWICE),
           Scenario.of(READ, GUEST, WIPE, ROLLBACK),
-          Scenario.of(FORGER, WIPE, ROLLBACK, TWICE),
+          Scenario.of(READ, MOVE, WIPE, PUT_BACK),
+          Scenario.of(FORGER, CLONE, WIPE, ROLLBACK, TWICE),
           Scenario.of(FORGER, MOVE, WIPE, ROLLBACK),
           Scenario.of(FORGER, GUEST, WIPE, ROLLBACK));
 

@@ -8,6 +8,8 @@ import static org.quillhouse.trials.model.ProtocolModel.ONE_COPY;
 import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
 import static org.quillhouse.trials.model.Scenario.Feature.DELETE_EARLY;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
+import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
+import static org.quillhouse.trials.model.Scenario.Feature.COUNT_NEWCOMER;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
@@ -35,6 +37,7 @@ class ProtocolModelTest {
         Scenario.of(READ, GUEST),
         Scenario.of(READ, WIPE, ROLLBACK, TWICE),
         Scenario.of(READ, MOVE, WIPE, ROLLBACK),
+        Scenario.of(READ, WIPE, PUT_BACK),
         Scenario.of(FORGER, WIPE));
   }
 
@@ -43,9 +46,10 @@ class ProtocolModelTest {
         arguments(Scenario.of(FORGER, WIPE, NO_PLEDGES), LOST),
         arguments(Scenario.of(READ, MOVE, WIPE, NO_NEWS_OF_RESTART), OLD_READ),
         arguments(Scenario.of(GUEST, WIPE, NO_PLEDGES, NO_NEWS_OF_RESTART), ONE_COPY),
-        arguments(Scenario.of(READ, FORGER, ROLLBACK, NO_SEAL), OLD_READ),
+        arguments(Scenario.of(READ, FORGER, ROLLBACK, NO_SEAL), LOST),
         arguments(Scenario.of(READ, ONE_VOTE), ONE_COPY),
         arguments(Scenario.of(FORGER, WIPE, TWICE, FORGET_PLEDGES), LOST),
+        arguments(Scenario.of(FORGER, MOVE, COUNT_NEWCOMER), LOST),
         arguments(Scenario.of(READ, WIPE, COPY_FROM_ONE), ONE_COPY),
         arguments(Scenario.of(READ, MOVE, ROLLBACK, REFILL_FROM_PREDECESSOR), ONE_COPY),
         arguments(Scenario.of(READ, MOVE, MIX_PLACEMENTS), OLD_READ),
