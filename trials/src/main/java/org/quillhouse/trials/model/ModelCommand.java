@@ -1,10 +1,10 @@
 package org.quillhouse.trials.model;
 
-import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
-import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
+import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
+import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;

@@ -270,8 +270,10 @@ final class ProtocolModel {
             }
           });
     }
-    if ((self.content | other.content) == (X | Y) && !self.knowsSaved && !self.quarantined) {
-      boolean takesNoSide = self.isCopying() && !self.pledged && !scenario.has(TAKE_SIDES);
+    boolean takesNoSide = self.isCopying() && !self.pledged && !scenario.has(TAKE_SIDES);
+    if ((self.content | other.content) == (X | Y)
+        && !self.knowsSaved
+        && (!self.quarantined || takesNoSide)) {
       steps.automatic(
           "%s quarantines the author, since %s has other content",
           home,
@@ -431,8 +433,14 @@ final class ProtocolModel {
   }
 
   /// What three votes have saved is on every source. So a home that is copying may go without a
-  /// source's content only if another source lacks it.
+  /// source's content only if another source lacks it, and it keeps no rival content itself.
   private boolean mayGoWithout(ModelState state, int home, int peer) {
+    ModelNode self = state.nodes[home];
+    if (!self.isCopying()) {
+      return true;
+    } else if (self.content != NOTHING && !self.pledged && !scenario.has(TAKE_SIDES)) {
+      return false;
+    }
     for (int each = A; each <= lastNode; each++) {
       ModelNode source = state.nodes[each];
       if (each != home
@@ -443,7 +451,7 @@ final class ProtocolModel {
         return true;
       }
     }
-    return !state.nodes[home].isCopying() || scenario.has(SKIP_QUARANTINED);
+    return scenario.has(SKIP_QUARANTINED);
   }
 
   /// Whether a message from `node` follows the news that the node which lost its disk has
