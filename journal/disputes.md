@@ -46,6 +46,10 @@ enough to drop steps, it would have lost them. So:
 
 The third rule costs a round of pledges for each save while a shard is being copied to a newcomer.
 
+The model broke our first draft of these twice. A home that had inherited a quarantine kept one
+source's content against the other's, and so could give a second content two votes. And a home that
+had caught up could still drop its steps for a former home that was no source of its own.
+
 ## What is left
 
 Two homes settle a dispute, but a home and the one that left do not talk to each other. If they are

@@ -257,6 +257,9 @@ final class ProtocolModel {
     if (other.pledged && mayCopyFrom(state, home, peer)) {
       pledge(state, home, other.content, steps);
     }
+    if (self.isCopying() && !mayCopyFrom(state, home, peer)) {
+      return;
+    }
     if (mustInherit(self, other) && (other.content == NOTHING || other.content == self.content)) {
       steps.automatic(
           "%s inherits the quarantine of %s",
