@@ -85,19 +85,33 @@ Reading the standby's code for this found three more faults, each now with a tes
 - A user's wait behind their own other connection counted as the node's queueing delay, which sets
   everybody's [gap](saturation.md).
 
+## The review of three late changes
+
+| Change | Verdict |
+| --- | --- |
+| `StaleReportsTest` restarts the newcomer before the two rivals are given out (cedabc51) | As strict. The assertions are the same, and without the restart the newcomer gave way, so that the scene no longer caught its planted bug. |
+| `sign-off.test.ts` waits for the answers that it is reading (06c2edaf) | Stricter. It counts them again afterwards, so a late needless fetch now fails. |
+| `GreedyUserTest` gives the other user a client of its own (d33c0336) | As strict: ten answers of 200, with the same timeout. The cause is likely but **not shown**: see below. |
+
+In `GreedyUserTest` the request had failed within 4 s, so it was a closed connection and no timeout.
+The attacker has 300 connections and the node room for 256, so the node closed 36,338 in 45 s, the
+oldest of whoever has most. A request that borrows one of the attacker's can be closed before it is
+read, which is no fault of the node. But a *new* connection counts under its address until its first
+request is read, and here the attacker's new ones have the same address, as they would behind a
+balancer. So an honest connection can be closed too. That is within the limits of promise 17, and
+clients try again. In 99 requests each over shared, kept and new connections, none failed.
+
 ## Not yet read by a second person
 
-- `StaleReportsTest`: the newcomer of two rival placements began to give way, so the scene no longer
-  caught its planted bug. It now restarts first, and the bug is caught again.
-- `GreedyUserTest`: the other user's request once got no answer during the stream of proofs. It
-  shared a pool of connections with the attacker, which we think is why, and now has its own. We did
-  not reproduce the failure.
 - `FanOutDelayTest` expects a delay of 30 ms after saves of 20, and not 20, because [the rule
   changed](sending-together.md) to one and a half saves.
-- `sign-off.test.ts` now waits for the answers that it is reading before the page closes.
 - `GoldenMessagesTest`, `protocol.test.ts` and the laptops' fixtures have the new bytes of `Hello` and
   `Welcome`, which now carry [versions](formats.md). No assertion was weakened.
 - `access.test.ts`: 30 presses of Shift+Tab no longer went once round the page, which has gained four
   buttons. It now presses 40 times, and must still reach every control.
 - `SearchTest` writes one request between nodes by hand. That request has gained a state and an
   urgency, so the test's has too. No assertion changed.
+- `ProtocolModelTest`: with a forger and an undetected snapshot, which is outside the promises, the
+  shortest counterexample is now lost steps and not a stale read ([disputes](disputes.md)).
+- The simulator no longer ends a run when a shard needs the operator. It runs `cluster recover`, and
+  makes every check ([simulator.md](simulator.md)).

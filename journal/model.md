@@ -56,6 +56,7 @@ shown that.
   therefore also staged on the real code, in the simulator's world.
 - It has one step of one author, and no digests, ZooKeeper or rival placements. A guest and a move
   are never explored together.
-- It assumes that a disk which is put back with its seal intact is found out. Staged tests and the
-  simulator check that instead.
+- A disk that is put back with its seal is explored only as the second of two losses.
+- A home that is copying sees at once what its other source has. The code goes by that source's last
+  report, and by the steps that it has offered.
 - "Can heal" is not "will heal". The five seconds are for the simulator and the fault run.
