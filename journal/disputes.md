@@ -54,8 +54,11 @@ had caught up could still drop its steps for a former home that was no source of
 
 Two homes settle a dispute, but a home and the one that left do not talk to each other. If they are
 a newcomer's only sources, it goes ahead when it has been offered two different next steps. If they
-agree and the newcomer has a quarantine from earlier, it waits for the third home. It may not take
-their steps, because it may have voted for others. No seed has met that.
+agree and the newcomer has a quarantine, it waits for the third home, and needs an operator if that
+has lost its disk. It cannot go without their steps, which three votes may have saved, nor take
+them, since it may have voted for others. **That stall is new**, and is the price of closing the
+stale read. `model forger move wipe rollback` finds it in nine steps, and no seed has. A newcomer
+whose disk says that it has never voted could safely take the steps, which would remove most of it.
 
 A clone still waits for the third home before it makes its edits again, since that home may have
 pledged them. Two homes could promise never to follow that pledge. But if one of the two then lost

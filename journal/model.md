@@ -26,7 +26,7 @@ evidence that it changed nothing by accident.
 
 ## Results
 
-`./quillhouse model` takes about five minutes on one core. Restarts, pauses, cuts and delays are
+`./quillhouse model` takes about ten minutes on one core. Restarts, pauses, cuts and delays are
 unlimited in every scenario. "Holds" means that one content at most is shown, that a read has it,
 that it stays on a disk, and that the shard can heal from every state with no operator.
 
@@ -35,9 +35,10 @@ that it stays on a disk, and that the shard can heal from every state with no op
 | Read, two lost disks in turn | 225,264 | holds |
 | The same, with a move | 1,663,580 | holds |
 | Read, a guest, a lost disk | 7,451,370 | holds |
-| A forger, two lost disks in turn | 2,132,091 | holds |
-| A forger, a move, a lost disk | 9,128,754 | holds |
-| A forger, a guest, a lost disk | 12,148,511 | holds |
+| Read, a move, a disk that is put back | 5,216,881 | holds, if the newcomer has heard of its replacement |
+| A forger, two lost disks in turn | 3,140,904 | holds |
+| A forger, a move, a lost disk | 17,269,310 | no wrong answer, but [can need an operator](disputes.md#what-is-left) |
+| A forger, a guest, a lost disk | 13,569,404 | holds |
 
 | Taken out | What it finds |
 | --- | --- |
