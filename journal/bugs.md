@@ -97,4 +97,5 @@ what found it. They are in the order of finding, and a seed replays only on the 
 | A home that put off a guest's large offer sent a refusal for each edit in it. | It went on to judge the edits that followed from the refused one. | Counting messages; `HostileWriterTest` |
 | A reader who kept opening a story of 24,000 authors held every key on the node for half a second. | Its requests for the homes' reports followed each other at once, and each report lists every author. They are now spaced by the authors. | An attack on real nodes; `HostileWriterTest` |
 | A cloned laptop's words were saved twice. | It made them again because all three homes had quarantined its author. Two new homes did not inherit the quarantine, and saved a late copy ([more](cloned-laptops.md)). | The simulator, seed 3,081,638; `InheritedQuarantineTest` |
+| A read lacked a forger's saved words, after one lost disk. | The refilled home was asked to quarantine the author, went without the words, and objected to them ([more](disputes.md)). | Reasoning about two stalls, seeds 3,055,631 and 3,083,476; `DisputeTest` |
 | A laptop dialled nobody for five seconds after its node hung up. | A dial for a standby was hanging at a dead node, and the next dial kept the standbys' long back-off. | The simulator, seed 3,025,814; `LaptopFailsOverTest` |

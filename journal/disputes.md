@@ -2,7 +2,7 @@
 
 A home drops unpledged steps as soon as one other home objects to them, so copies match within five
 seconds even when a forger strikes while a home is dead. That is safe only if no home ever objects
-to steps that three votes have saved, which we had assumed, and which now has four rules behind it.
+to steps that three votes have saved, which we had assumed, and which now has rules behind it.
 
 ## The problem
 
@@ -50,15 +50,19 @@ The model broke our first draft of these twice. A home that had inherited a quar
 source's content against the other's, and so could give a second content two votes. And a home that
 had caught up could still drop its steps for a former home that was no source of its own.
 
+Two homes settle a dispute, but a home and the one that left do not talk to each other. If those two
+agreed, a newcomer with a quarantine waited for ever once the third home had lost its disk. The
+model found that in nine steps. We guessed that it was too rare to matter, and seed 5207175 met it
+within 10,000. Now a newcomer that joined with nothing takes unsaved steps and quarantines only from
+sources that have lost nothing. Its quarantine is then durable evidence that they differed, and it
+need not wait.
+
 ## What is left
 
-Two homes settle a dispute, but a home and the one that left do not talk to each other. If they are
-a newcomer's only sources, it goes ahead when it has been offered two different next steps. If they
-agree and the newcomer has a quarantine, it waits for the third home, and needs an operator if that
-has lost its disk. It cannot go without their steps, which three votes may have saved, nor take
-them, since it may have voted for others. **That stall is new**, and is the price of closing the
-stale read. `model forger move wipe rollback` finds it in nine steps, and no seed has. A newcomer
-whose disk says that it has never voted could safely take the steps, which would remove most of it.
+That stall remains for a node that rejoins a shard which it has not yet deleted, since its
+quarantine may be from before. It cannot go without the steps, which three votes may have saved, nor
+take them, since it may have voted for others. It is the price of closing the stale read. No seed
+has met it, and the model has only one move.
 
 A clone still waits for the third home before it makes its edits again, since that home may have
 pledged them. Two homes could promise never to follow that pledge. But if one of the two then lost

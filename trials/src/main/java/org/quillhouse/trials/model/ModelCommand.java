@@ -20,9 +20,6 @@ import picocli.CommandLine.Parameters;
     name = "model",
     description = "Explores every state of a small model of the replication rules.")
 public final class ModelCommand implements Callable<Integer> {
-  /// It gives no wrong answer, but has a dead end that `docs/design.md` leaves to an operator.
-  private static final Scenario MAY_NEED_OPERATOR = Scenario.of(FORGER, MOVE, WIPE, ROLLBACK);
-
   private static final List<Scenario> LARGE =
       List.of(
           Scenario.of(READ, WIPE, ROLLBACK, TWICE),
@@ -30,8 +27,7 @@ public final class ModelCommand implements Callable<Integer> {
           Scenario.of(READ, GUEST, WIPE, ROLLBACK),
           Scenario.of(READ, MOVE, WIPE, PUT_BACK),
           Scenario.of(FORGER, CLONE, WIPE, ROLLBACK, TWICE),
-          Scenario.of(FORGER, MOVE),
-          MAY_NEED_OPERATOR,
+          Scenario.of(FORGER, MOVE, WIPE, ROLLBACK),
           Scenario.of(FORGER, GUEST, WIPE, ROLLBACK));
 
   @Parameters(
@@ -45,10 +41,7 @@ public final class ModelCommand implements Callable<Integer> {
     for (Scenario scenario : features.isEmpty() ? LARGE : List.of(Scenario.of(features))) {
       ModelChecker.Verdict verdict = ModelChecker.check(scenario);
       System.out.println(verdict);
-      allHold &=
-          verdict.violation() == null
-              || (scenario.equals(MAY_NEED_OPERATOR)
-                  && ModelChecker.STUCK.equals(verdict.violation()));
+      allHold &= verdict.violation() == null;
     }
     return allHold ? 0 : 1;
   }

@@ -245,7 +245,12 @@ final class ProtocolModel {
   private void follow(ModelState state, int home, int peer, Steps steps) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
-    if (other.content != NOTHING && self.content == NOTHING && !self.quarantined) {
+    // A newcomer takes unsaved steps and quarantines only from sources that have lost nothing.
+    boolean ignoresUnsaved = self.isCopying() && self.votesProvisionally() && other.isCopying();
+    if (other.content != NOTHING
+        && self.content == NOTHING
+        && !self.quarantined
+        && !ignoresUnsaved) {
       steps.automatic(
           "%s logs what %s has", home, peer, next -> next.nodes[home].content = other.content);
     }
@@ -257,7 +262,7 @@ final class ProtocolModel {
     if (other.pledged && mayCopyFrom(state, home, peer)) {
       pledge(state, home, other.content, steps);
     }
-    if (self.isCopying() && !mayCopyFrom(state, home, peer)) {
+    if (ignoresUnsaved || (self.isCopying() && !mayCopyFrom(state, home, peer))) {
       return;
     }
     if (mustInherit(self, other) && (other.content == NOTHING || other.content == self.content)) {
@@ -454,7 +459,8 @@ final class ProtocolModel {
         return true;
       }
     }
-    return scenario.has(SKIP_QUARANTINED);
+    // A newcomer's own quarantine shows that its sources have differed.
+    return self.votesProvisionally() || scenario.has(SKIP_QUARANTINED);
   }
 
   /// Whether a message from `node` follows the news that the node which lost its disk has

@@ -113,6 +113,28 @@ class DisputeTest {
     assertThat(List.of(a, d)).noneMatch(this::hasSteps);
   }
 
+  /// The newcomer has seen that `b` differs from the other two, and then `b` loses its disk.
+  @Test
+  void aNewcomerDoesNotWaitForStepsThatOnlyTheHomeThatLeftCouldHaveSaved() {
+    scene.cut(a, b);
+    scene.cut(a, c);
+    scene.cut(b, c);
+    offer(a, "guilty");
+    offer(c, "guilty");
+    offer(b, "exempt");
+    scene.join(d, c);
+    // Without the home that left, it is not complete for a second.
+    scene.cut(c, d);
+    scene.pass(400);
+    scene.restartWith(b, new DurableState());
+    scene.restartWith(d, d.durableState().copy());
+
+    scene.partition();
+
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(b, 5_000)).isTrue();
+  }
+
   /// The homes stay cut off from each other, so each has the words as unsaved and unpledged.
   private void saveByThreeVotesThatOnlyAGuestCounts() {
     scene.read(d);

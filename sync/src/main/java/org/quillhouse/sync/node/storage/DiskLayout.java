@@ -91,12 +91,13 @@ public final class DiskLayout {
   }
 
   /// Records that this incarnation has asked to join the shard by the placement `number`.
-  public static Disk.Put joining(int shard, int number, long incarnation) {
+  public static Disk.Put joining(int shard, int number, long incarnation, boolean wasEmpty) {
     return put(
         fact(Fact.JOINING, shard),
         out -> {
           out.writeVarint(number);
           out.writeVarint(incarnation);
+          out.writeBoolean(wasEmpty);
         });
   }
 

@@ -29,6 +29,7 @@ public final class NodeMetadata {
   private final Set<Integer> restored = new HashSet<>();
   private final Map<Integer, Integer> joining = new HashMap<>();
   private final Map<Integer, Long> proposedIn = new HashMap<>();
+  private final Set<Integer> proposedEmpty = new HashSet<>();
   private final Set<Integer> neverVoted = new HashSet<>();
 
   private NodeMetadata() {}
@@ -92,6 +93,11 @@ public final class NodeMetadata {
     return proposedIn.getOrDefault(shard, 0L);
   }
 
+  /// Whether it had nothing of the shard when it asked.
+  public boolean proposedEmpty(int shard) {
+    return proposedEmpty.contains(shard);
+  }
+
   /// Whether this node joined the shard on this disk, and has cast no vote in it since (R13).
   public boolean hasNeverVoted(int shard) {
     return neverVoted.contains(shard);
@@ -109,6 +115,9 @@ public final class NodeMetadata {
       case JOINING -> {
         joining.put(Integer.valueOf(name), in.readInt());
         proposedIn.put(Integer.valueOf(name), in.readVarint());
+        if (in.readBoolean()) {
+          proposedEmpty.add(Integer.valueOf(name));
+        }
       }
       case NEVER_VOTED -> neverVoted.add(Integer.valueOf(name));
       case MEMBERS -> members = ValueCodecs.readList(in, ValueCodecs::readMember);

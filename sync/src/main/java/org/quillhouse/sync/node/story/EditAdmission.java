@@ -91,7 +91,7 @@ final class EditAdmission {
     }
     if (isFullFor(subscriber)) {
       subscriber.refuse(true, "too many edits are waiting to be saved");
-    } else if (!subscriber.isFromStorer() && story.isCopying()) {
+    } else if (story.isCopying() && !story.equivocations.takesStepsFrom(subscriber)) {
       subscriber.refuse(true, "this home is still copying the story");
       if (subscriber.isLaptop()) {
         // The other two homes can save it, so any other node will do better.
