@@ -55,7 +55,8 @@ agreed, a newcomer with a quarantine waited for ever once the third home had los
 model found that in nine steps. We guessed that it was too rare to matter, and seed 5207175 met it
 within 10,000. Now a newcomer that joined with nothing takes unsaved steps and quarantines only from
 sources that have lost nothing. Its quarantine is then durable evidence that they differed, and it
-need not wait.
+need not wait. The model added one condition: two sources must have the new placement first, or one
+could be wiped and vote again under the old.
 
 ## What is left
 

@@ -245,8 +245,15 @@ final class ProtocolModel {
   private void follow(ModelState state, int home, int peer, Steps steps) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
-    // A newcomer takes unsaved steps and quarantines only from sources that have lost nothing.
-    boolean ignoresUnsaved = self.isCopying() && self.votesProvisionally() && other.isCopying();
+    // A newcomer takes unsaved steps and quarantines only from two sources that have lost nothing.
+    boolean ignoresUnsaved =
+        self.isCopying()
+            && self.votesProvisionally()
+            && (other.isCopying()
+                || Arrays.stream(state.nodes)
+                        .filter(it -> it.placement == 1 && !it.isCopying())
+                        .count()
+                    < 2);
     if (other.content != NOTHING
         && self.content == NOTHING
         && !self.quarantined
