@@ -23,7 +23,8 @@ final class Cors {
   static ApiResponse permission() {
     return allowing(API, ApiResponse.text(""))
         .with("Access-Control-Allow-Methods", "GET, POST, PUT")
-        .with("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+        .with(
+            "Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match")
         .with("Access-Control-Max-Age", "7200");
   }
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.quillhouse.node.config.TextHash;
 
-/// The tags of a request's `If-Match` (RFC 9110). A text's tag is its SHA-256 in quotation marks,
-/// so every node gives the same, and a script can work it out.
+/// The tags of a request's `If-Match` or `If-None-Match` (RFC 9110). A text's tag is its SHA-256 in
+/// quotation marks, so every node gives the same, and a script can work it out.
 ///
 /// @param tags empty if the request has no such header
 public record EntityTags(List<String> tags) {
@@ -16,9 +16,9 @@ public record EntityTags(List<String> tags) {
   }
 
   /// A header that is there but blank gives a tag that matches nothing.
-  public static EntityTags ifMatchOf(ApiRequest request) {
+  public static EntityTags in(ApiRequest request, String header) {
     return new EntityTags(
-        request.headers("If-Match").stream()
+        request.headers(header).stream()
             .flatMap(line -> Stream.of(line.split(",", -1)))
             .map(String::strip)
             .toList());
@@ -28,7 +28,11 @@ public record EntityTags(List<String> tags) {
     return tags.equals(List.of("*"));
   }
 
-  public boolean matches(String text) {
-    return tags.isEmpty() || isWildcard() || tags.contains(of(text.getBytes(UTF_8)));
+  public boolean isAbsent() {
+    return tags.isEmpty();
+  }
+
+  public boolean lists(String text) {
+    return !isAbsent() && tags.contains(of(text.getBytes(UTF_8)));
   }
 }

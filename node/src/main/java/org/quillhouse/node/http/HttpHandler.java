@@ -1,8 +1,5 @@
 package org.quillhouse.node.http;
 
-import static org.quillhouse.node.http.BodyAggregator.MAX_BODY_BYTES;
-import static org.quillhouse.node.http.BodyAggregator.MAX_LARGE_BYTES;
-
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -92,10 +89,8 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof TooLongFrameException) {
-      String limits =
-          MAX_BODY_BYTES + " bytes, or " + MAX_LARGE_BYTES + " in a PUT or from an editor.";
-      refuse(context, new HttpProblem(413, "A body is at most " + limits));
+    if (cause instanceof HttpProblem problem) {
+      refuse(context, problem);
     } else {
       client.onError(cause);
     }

@@ -115,6 +115,7 @@ final class InProcessPut {
       // The caller may have repeated it elsewhere, and gone on to a newer text.
       outcome.completeExceptionally(notSaved("the caller hung up"));
     }
+    attempt.onGrowth(story.replica().history());
     if (outcome.isDone() || !story.isLive() || story.unsaved() > 0) {
       return;
     }

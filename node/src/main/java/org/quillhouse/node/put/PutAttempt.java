@@ -1,16 +1,21 @@
 package org.quillhouse.node.put;
 
+import static org.quillhouse.text.edit.Preconditions.checkState;
+
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
@@ -21,6 +26,8 @@ import org.quillhouse.text.history.History;
 public final class PutAttempt {
   /// The story's field that holds the [PutLog]s.
   public static final String FIELD = "put";
+
+  private static final int PAGE_WEIGHT = 256 << 10;
 
   public sealed interface Step {}
 
@@ -44,6 +51,7 @@ public final class PutAttempt {
   private final Section section;
   private final String wanted;
   private final Predicate<String> mayReplace;
+  private final PutMemory memory;
   private final RandomGenerator random;
   private final InstantSource clock;
 
@@ -53,24 +61,31 @@ public final class PutAttempt {
 
   /// An attempt to replace the body, whatever it says now.
   public PutAttempt(String user, String wanted, RandomGenerator random, InstantSource clock) {
-    this(user, Section.BODY, wanted, _ -> true, random, clock);
+    this(user, Section.BODY, wanted, _ -> true, _ -> {}, random, clock);
   }
 
   /// `mayReplace` is asked about the very text that a plan is made from. A plan deletes only
-  /// characters of that text, so no other words can be lost.
+  /// characters of that text, so no other words can be lost. `loan` is as in [PutMemory].
   PutAttempt(
       String user,
       Section section,
       String wanted,
       Predicate<String> mayReplace,
+      LongConsumer loan,
       RandomGenerator random,
       InstantSource clock) {
     this.user = user;
     this.section = section;
     this.mayReplace = mayReplace;
+    this.memory = new PutMemory(wanted, loan);
     this.wanted = wanted;
     this.random = random;
     this.clock = clock;
+  }
+
+  /// The story may have grown, in a download or by somebody's edit.
+  void onGrowth(History history) {
+    memory.reserveFor(history);
   }
 
   /// Each call needs a read (R10) that began after the last returned, and its step saved.
@@ -79,6 +94,7 @@ public final class PutAttempt {
     if (!plan.isEmpty() && isIn(history, plan)) {
       return new Done(true);
     }
+    onGrowth(history);
     var putLog = new PutLog(history, user);
     // A read is not atomic. Two reads that agree show the votes as they were at a moment between
     // them.
@@ -86,7 +102,7 @@ public final class PutAttempt {
       seen = putLog.votes();
       return new LookAgain();
     }
-    Optional<List<Edit>> chosen = putLog.chosen();
+    Optional<List<Edit>> chosen = putLog.chosen(memory);
     if (chosen.isEmpty()) {
       seen = null;
       return new Write(List.of(putLog.nextVote()));
@@ -95,6 +111,7 @@ public final class PutAttempt {
       sent = true;
       return new Send(chosen.get());
     }
+    memory.reserveForComparing(story.length(section), 0);
     String text = story.text(section);
     if (text.equals(wanted)) {
       return new Done(sent);
@@ -102,13 +119,30 @@ public final class PutAttempt {
     if (!mayReplace.test(text)) {
       return new Conflict();
     }
-    plan = planFor(story, TextDiff.between(text, wanted));
+    List<Splice> splices = TextDiff.between(text, wanted);
+    memory.reserveForComparing(story.length(section), splices.size());
+    Replica draft = copyOf(history);
+    plan = planFor(draft, splices);
+    byte[] packed = Batch.pack(plan);
+    memory.reserveForProposing(draft.history(), packed);
     seen = null;
-    return new Write(putLog.proposalOf(plan));
+    return new Write(putLog.proposalOf(plan.getFirst().author(), packed));
   }
 
-  private List<Edit> planFor(Replica story, List<Splice> splices) {
-    var draft = Replica.load(List.of(story.snapshot()));
+  /// A page at a time, since all of a story's edits take far more memory than its replica.
+  private static Replica copyOf(History history) {
+    var copy = new Replica();
+    List<Edit> page;
+    do {
+      page = history.lacking(copy.history().version(), PAGE_WEIGHT);
+      for (Edit edit : page) {
+        checkState(copy.apply(edit) instanceof ApplyResult.Applied, "a page is out of order");
+      }
+    } while (!page.isEmpty());
+    return copy;
+  }
+
+  private List<Edit> planFor(Replica draft, List<Splice> splices) {
     var planAuthor = new Author(user, random.nextLong());
     long now = clock.instant().getEpochSecond();
     var edits = new ArrayList<Edit>();

@@ -13,6 +13,8 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
@@ -59,8 +61,9 @@ final class PutLog {
     return votes;
   }
 
-  /// The edits that the latest turn has chosen. There are none before the first.
-  Optional<List<Edit>> chosen() {
+  /// The edits that the latest turn has chosen. There are none before the first, nor in a plan that
+  /// no put can have written, so that a damaged field does not stop all later puts.
+  Optional<List<Edit>> chosen(PutMemory memory) {
     if (turn == 0) {
       return Optional.of(List.of());
     }
@@ -68,8 +71,14 @@ final class PutLog {
     if (before.size() != 1) {
       return Optional.empty();
     }
-    String packed = String.join("", parts.getOrDefault(before.first(), List.of()));
-    return Optional.of(Batch.decode(Base64.getDecoder().decode(packed), MAX_PLAN_WEIGHT));
+    try {
+      String base64 = String.join("", parts.getOrDefault(before.first(), List.of()));
+      byte[] packed = Base64.getDecoder().decode(base64);
+      memory.reserveForPlan(packed);
+      return Optional.of(Batch.decode(packed, MAX_PLAN_WEIGHT));
+    } catch (MalformedException | IllegalArgumentException _) {
+      return Optional.of(List.of());
+    }
   }
 
   /// The value of the field that takes the latest turn nearer to a choice.
@@ -77,11 +86,11 @@ final class PutLog {
     return new Vote(turn, lastRound() + 1, plansIn(lastRound()).first()).spelled();
   }
 
-  /// The values of the field that put `plan` forward for the next turn. The vote comes last, so
-  /// whoever has it has the parts.
-  List<String> proposalOf(List<Edit> plan) {
-    String name = Long.toHexString(plan.getFirst().author().nonce());
-    String packed = Base64.getEncoder().encodeToString(Batch.pack(plan));
+  /// The values of the field that put a packed `plan` forward for the next turn. The vote comes
+  /// last, so whoever has it has the parts.
+  List<String> proposalOf(Author author, byte[] plan) {
+    String name = Long.toHexString(author.nonce());
+    String packed = Base64.getEncoder().encodeToString(plan);
     var values = new ArrayList<String>();
     for (int at = 0; at < packed.length(); at += PART_LENGTH) {
       int end = Math.min(packed.length(), at + PART_LENGTH);

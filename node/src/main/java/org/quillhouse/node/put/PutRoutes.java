@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.config.SetupException;
@@ -23,6 +24,7 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 
@@ -33,12 +35,6 @@ public final class PutRoutes {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /// Two replicas and a comparison, against what one read of the text takes.
-  private static final int MEMORY_PER_READ = 8;
-
-  /// The input as text, in pieces, as edits, and packed into the plan.
-  private static final int MEMORY_PER_INPUT_BYTE = 16;
-
   private record Saved(boolean changed) {}
 
   private final CoreLoop core;
@@ -46,6 +42,7 @@ public final class PutRoutes {
   private final String nodeUrl;
   private final ArchivedStories archived;
   private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
+  private final Quota putBytes = new Quota(Runtime.getRuntime().maxMemory() / 4 * 3);
   private final SecureRandom random = new SecureRandom();
 
   public PutRoutes(CoreLoop core, Node node, String nodeUrl, ArchivedStories archived) {
@@ -76,23 +73,33 @@ public final class PutRoutes {
     String story = request.name("story");
     archived.refuseIfArchived(story);
     String wanted = inputOf(request, section);
-    EntityTags expected = EntityTags.ifMatchOf(request);
+    EntityTags expected = EntityTags.in(request, "If-Match");
+    EntityTags unwanted = EntityTags.in(request, "If-None-Match");
     Optional<Long> bytesToRead = bytesToRead(story);
     if (expected.isWildcard() && bytesToRead.isEmpty()) {
       throw new HttpProblem(412, "There is no such story.");
     }
-    long bytes =
-        MEMORY_PER_READ * bytesToRead.orElse(0L)
-            + (long) MEMORY_PER_INPUT_BYTE * request.body().length;
-    var attempt =
-        new PutAttempt(
-            request.user(), section, wanted, expected::matches, random, InstantSource.system());
-    return switch (run(request, attempt, bytes)) {
+    Predicate<String> mayReplace =
+        text ->
+            (expected.isAbsent() || expected.isWildcard() || expected.lists(text))
+                && (unwanted.isWildcard() ? text.isEmpty() : !unwanted.lists(text));
+    PutAttempt.Outcome outcome;
+    try (var loan = new MemoryLoan(node.heapBudget(), putBytes, request.user())) {
+      // A download makes room for all of a long story at once.
+      loan.growTo(bytesToRead.orElse(0L));
+      var clock = InstantSource.system();
+      outcome =
+          run(
+              request,
+              new PutAttempt(
+                  request.user(), section, wanted, mayReplace, loan::growTo, random, clock));
+    }
+    return switch (outcome) {
       // The tag is of what was sent, so it never vouches for words that the caller has not seen.
       case PutAttempt.Done done ->
           ApiResponse.json(new Saved(done.changed())).with("ETag", EntityTags.of(request.body()));
       case PutAttempt.Conflict _ ->
-          throw new HttpProblem(412, "It has changed since that ETag was given. Read it again.");
+          throw new HttpProblem(412, "It is not the text that the request expects. Read it again.");
     };
   }
 
@@ -102,11 +109,8 @@ public final class PutRoutes {
     return saved.map(TextSnapshot::bytesToRead);
   }
 
-  private PutAttempt.Outcome run(ApiRequest request, PutAttempt attempt, long bytes)
+  private PutAttempt.Outcome run(ApiRequest request, PutAttempt attempt)
       throws InterruptedException {
-    if (!node.heapBudget().tryBorrow(bytes)) {
-      throw HttpProblem.notNow("This node is short of memory.");
-    }
     try {
       return new InProcessPut(core, node::acceptLaptop, nodeUrl, request, attempt).run(TIMEOUT);
     } catch (SetupException tooLarge) {
@@ -115,12 +119,14 @@ public final class PutRoutes {
       // If the token was revoked meanwhile, the answer is 401.
       request.checkTokenAgain().run();
       throw refusal;
-    } finally {
-      node.heapBudget().giveBack(bytes);
     }
   }
 
   private static String inputOf(ApiRequest request, Section section) {
+    // A resumed upload sends only the rest, which must not be taken for the whole (RFC 9110).
+    if (!request.headers("Content-Range").isEmpty()) {
+      throw HttpProblem.badRequest("A PUT takes the whole text, and no Content-Range.");
+    }
     String text;
     try {
       text = UTF_8.newDecoder().decode(ByteBuffer.wrap(request.body())).toString();

@@ -3,9 +3,9 @@ package org.quillhouse.node.put;
 import com.github.difflib.algorithm.Change;
 import com.github.difflib.algorithm.myers.MyersDiffWithLinearSpace;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /// The few splices that turn one text into another, so that what stays keeps its author, and what
 /// others are typing there keeps its place.
@@ -13,14 +13,74 @@ import java.util.regex.Pattern;
 /// It compares sentences, and then the words of those that differ. It never goes down to letters:
 /// two words that happen to share some are still two people's words. Comparing takes quadratic time
 /// at worst, so a stretch with too many pieces is replaced whole, as is all that is left after 50
-/// million comparisons.
+/// million comparisons. After 50,000 splices it compares only sentences. These limits bound its
+/// memory too, to a few megabytes and two copies of what differs.
 final class TextDiff {
-  private record Granularity(Pattern boundary, int maxPieces) {}
+  private static final int MAX_WORD_SPLICES = 50_000;
 
-  private static final List<Granularity> GRANULARITIES =
-      List.of(
-          new Granularity(Pattern.compile("(?<=\\n|[.!?] |。)"), 100_000),
-          new Granularity(Pattern.compile("(?<=[ \\n.,;:!?、。])|(?=[ \\n.,;:!?、。])"), 20_000));
+  private enum Granularity {
+    SENTENCES(100_000),
+    WORDS(20_000);
+
+    final int maxPieces;
+
+    Granularity(int maxPieces) {
+      this.maxPieces = maxPieces;
+    }
+
+    /// Whether a piece begins or ends before the UTF-16 unit `at`.
+    boolean isBoundary(String text, int at) {
+      if (at == 0 || at == text.length()) {
+        return true;
+      }
+      char before = text.charAt(at - 1);
+      return switch (this) {
+        case SENTENCES ->
+            before == '\n'
+                || before == '。'
+                || (before == ' ' && at > 1 && ".!?".indexOf(text.charAt(at - 2)) >= 0);
+        case WORDS -> isSeparator(before) || isSeparator(text.charAt(at));
+      };
+    }
+
+    private static boolean isSeparator(char unit) {
+      return " \n.,;:!?、。".indexOf(unit) >= 0;
+    }
+  }
+
+  /// The UTF-16 units of `text` from `from` up to `to`, not yet copied.
+  private record Range(String text, int from, int to) {
+    int codePoints() {
+      return text.codePointCount(from, to);
+    }
+
+    String copy() {
+      return text.substring(from, to);
+    }
+
+    /// Where each piece begins, and where the last ends. Empty if there are more than `maxPieces`.
+    Optional<List<Integer>> boundaries(Granularity granularity, int maxPieces) {
+      var found = new ArrayList<>(List.of(from));
+      for (int at = from + 1; at <= to; at++) {
+        if (at == to || granularity.isBoundary(text, at)) {
+          if (found.size() > maxPieces) {
+            return Optional.empty();
+          }
+          found.add(at);
+        }
+      }
+      return Optional.of(found);
+    }
+
+    List<String> pieces(List<Integer> boundaries) {
+      return IntStream.range(1, boundaries.size())
+          .mapToObj(i -> text.substring(boundaries.get(i - 1), boundaries.get(i)))
+          .toList();
+    }
+  }
+
+  /// Whole pieces of the old text, and those that take their place.
+  private record Stretch(Range old, Range next) {}
 
   private static final class TooManyComparisons extends RuntimeException {
     TooManyComparisons() {
@@ -28,7 +88,6 @@ final class TextDiff {
     }
   }
 
-  private final List<Splice> splices = new ArrayList<>();
   private int comparisonsLeft = 50_000_000;
 
   private TextDiff() {}
@@ -36,69 +95,91 @@ final class TextDiff {
   /// From the end backwards, so that each position is still right when its turn comes.
   static List<Splice> between(String from, String to) {
     var diff = new TextDiff();
-    diff.compare(from, to, 0, GRANULARITIES);
-    return diff.splices.reversed();
+    var all = new Stretch(new Range(from, 0, from.length()), new Range(to, 0, to.length()));
+    var splices = new ArrayList<Splice>();
+    int position = 0;
+    int passedUnits = 0;
+    for (Stretch sentences : diff.differing(all, Granularity.SENTENCES)) {
+      for (Stretch words :
+          splices.size() < MAX_WORD_SPLICES
+              ? diff.differing(sentences, Granularity.WORDS)
+              : List.of(sentences)) {
+        position += from.codePointCount(passedUnits, words.old().from());
+        passedUnits = words.old().from();
+        splices.add(new Splice(position, words.old().codePoints(), words.next().copy()));
+      }
+    }
+    return splices.reversed();
   }
 
-  private void compare(String from, String to, int start, List<Granularity> granularities) {
-    if (granularities.isEmpty()) {
-      splices.add(new Splice(start, length(from), to));
-      return;
+  private List<Stretch> differing(Stretch untrimmed, Granularity granularity) {
+    Stretch whole = withoutEqualEnds(untrimmed, granularity);
+    Range old = whole.old();
+    Range next = whole.next();
+    if (old.from() == old.to() || next.from() == next.to()) {
+      return old.from() == old.to() && next.from() == next.to() ? List.of() : List.of(whole);
     }
-    Granularity granularity = granularities.getFirst();
-    List<String> old = Arrays.asList(granularity.boundary().split(from));
-    List<String> next = Arrays.asList(granularity.boundary().split(to));
-    int at = start;
-    int passed = 0;
-    for (Stretch stretch : differing(old, next, granularity.maxPieces())) {
-      at += length(String.join("", old.subList(passed, stretch.oldFrom())));
-      passed = stretch.oldFrom();
-      compare(
-          String.join("", old.subList(stretch.oldFrom(), stretch.oldTo())),
-          String.join("", next.subList(stretch.nextFrom(), stretch.nextTo())),
-          at,
-          granularities.subList(1, granularities.size()));
-    }
-  }
-
-  private record Stretch(int oldFrom, int oldTo, int nextFrom, int nextTo) {}
-
-  private List<Stretch> differing(List<String> old, List<String> next, int maxPieces) {
-    int head = 0;
-    int oldTo = old.size();
-    int nextTo = next.size();
-    while (head < Math.min(oldTo, nextTo) && old.get(head).equals(next.get(head))) {
-      head++;
-    }
-    while (head < Math.min(oldTo, nextTo) && old.get(oldTo - 1).equals(next.get(nextTo - 1))) {
-      oldTo--;
-      nextTo--;
-    }
-    var whole = List.of(new Stretch(head, oldTo, head, nextTo));
-    if (oldTo + nextTo - 2 * head > maxPieces) {
-      return whole;
+    List<Integer> olds = old.boundaries(granularity, granularity.maxPieces).orElse(null);
+    List<Integer> nexts =
+        olds == null
+            ? null
+            : next.boundaries(granularity, granularity.maxPieces - olds.size() + 1).orElse(null);
+    if (olds == null || nexts == null) {
+      return List.of(whole);
     }
     List<Change> changes;
     try {
       changes =
           new MyersDiffWithLinearSpace<String>(this::areEqual)
-              .computeDiff(old.subList(head, oldTo), next.subList(head, nextTo), null);
+              .computeDiff(old.pieces(olds), next.pieces(nexts), null);
     } catch (TooManyComparisons _) {
-      return whole;
+      return List.of(whole);
     }
     var stretches = new ArrayList<Stretch>();
     for (Change change : changes) {
-      int oldFrom = head + change.startOriginal;
-      int nextFrom = head + change.startRevised;
-      if (!stretches.isEmpty() && stretches.getLast().oldTo() == oldFrom) {
+      int oldFrom = olds.get(change.startOriginal);
+      int nextFrom = nexts.get(change.startRevised);
+      if (!stretches.isEmpty() && stretches.getLast().old().to() == oldFrom) {
         Stretch touching = stretches.removeLast();
-        oldFrom = touching.oldFrom();
-        nextFrom = touching.nextFrom();
+        oldFrom = touching.old().from();
+        nextFrom = touching.next().from();
       }
       stretches.add(
-          new Stretch(oldFrom, head + change.endOriginal, nextFrom, head + change.endRevised));
+          new Stretch(
+              new Range(old.text(), oldFrom, olds.get(change.endOriginal)),
+              new Range(next.text(), nextFrom, nexts.get(change.endRevised))));
     }
     return stretches;
+  }
+
+  /// Leaves out the equal pieces at both ends, without making a string of each.
+  private static Stretch withoutEqualEnds(Stretch stretch, Granularity granularity) {
+    Range old = stretch.old();
+    Range next = stretch.next();
+    int shorter = Math.min(old.to() - old.from(), next.to() - next.from());
+    int head = 0;
+    while (head < shorter
+        && old.text().charAt(old.from() + head) == next.text().charAt(next.from() + head)) {
+      head++;
+    }
+    while (head > 0
+        && !(granularity.isBoundary(old.text(), old.from() + head)
+            && granularity.isBoundary(next.text(), next.from() + head))) {
+      head--;
+    }
+    int tail = 0;
+    while (tail < shorter - head
+        && old.text().charAt(old.to() - tail - 1) == next.text().charAt(next.to() - tail - 1)) {
+      tail++;
+    }
+    while (tail > 0
+        && !(granularity.isBoundary(old.text(), old.to() - tail)
+            && granularity.isBoundary(next.text(), next.to() - tail))) {
+      tail--;
+    }
+    return new Stretch(
+        new Range(old.text(), old.from() + head, old.to() - tail),
+        new Range(next.text(), next.from() + head, next.to() - tail));
   }
 
   private boolean areEqual(String one, String other) {
@@ -108,9 +189,5 @@ final class TextDiff {
     comparisonsLeft--;
     // A string keeps its hash, so two long sentences that differ are seldom read.
     return one.hashCode() == other.hashCode() && one.equals(other);
-  }
-
-  private static int length(String text) {
-    return text.codePointCount(0, text.length());
   }
 }

@@ -7,15 +7,20 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Preconditions;
+import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.Version;
 
 /// Tries of one `put` on machines that stall and die, against a cluster that promises no more than
@@ -124,6 +129,46 @@ class PutAttemptTest {
     assertThatThrownBy(() -> runToTheEnd(new Try())).hasMessageContaining("at most 300,000");
 
     assertThat(saved.history().version()).isEqualTo(before);
+  }
+
+  @Test
+  void aChosenPlanThatCannotBeReadDoesNotStopLaterPuts() {
+    choose("rubbish!");
+
+    runToTheEnd(new Try());
+
+    assertThat(saved.text()).isEqualTo(WANTED);
+  }
+
+  @Test
+  void memoryIsAskedForBeforeASmallPlanIsInflated() {
+    var text = new Replica().insert(new Author("robot", 7), 0, "x".repeat(8_000_000), 0);
+    choose(Base64.getEncoder().encodeToString(Batch.pack(List.of(text))));
+    var attempt = attemptWithin(16 << 20);
+
+    assertThat(attempt.next(saved)).isInstanceOf(PutAttempt.LookAgain.class);
+    assertThatThrownBy(() -> attempt.next(saved)).hasMessage("no room");
+  }
+
+  @Test
+  void aStorysFieldsCountTowardsThePutsMemory() {
+    for (int i = 0; i < 500; i++) {
+      saved.setField(new Author("eve", 1), "slug", "x".repeat(16_000), 0);
+    }
+
+    assertThatThrownBy(() -> attemptWithin(16 << 20).next(saved)).hasMessage("no room");
+  }
+
+  private PutAttempt attemptWithin(long mostBytes) {
+    LongConsumer loan = bytes -> Preconditions.checkState(bytes <= mostBytes, "no room");
+    return new PutAttempt("robot", Section.BODY, WANTED, _ -> true, loan, random, CLOCK);
+  }
+
+  /// Writes the field by hand, as anybody with the user's token can.
+  private void choose(String plan) {
+    for (String value : List.of("part 7 " + plan, "vote 1 1 7", "vote 1 2 7")) {
+      saved.setField(new Author("robot", 1), PutAttempt.FIELD, value, 0);
+    }
   }
 
   private static void runToTheEnd(Try alone) {

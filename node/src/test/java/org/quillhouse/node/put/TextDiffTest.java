@@ -56,6 +56,16 @@ class TextDiffTest {
     assertThat(spliced(from, to).equals(to)).isTrue();
   }
 
+  @Test
+  void aChangeToEveryOtherWordOfALongTextTakesABoundedNumberOfSplices() {
+    String from =
+        IntStream.range(0, 2000)
+            .mapToObj(i -> i + "\n" + "a ".repeat(30) + "\n")
+            .collect(Collectors.joining());
+
+    assertThat(TextDiff.between(from, from.replace('a', 'b')).size()).isBetween(50_000, 52_000);
+  }
+
   private static String spliced(String from, String to) {
     var text = new StringBuilder(from);
     for (Splice splice : TextDiff.between(from, to)) {

@@ -205,6 +205,56 @@ class HttpPutTest {
   }
 
   @Test
+  void ifNoneMatchNeverReplacesWordsAndStillLetsARepeatSucceed() {
+    assertThat(put(n1, "once/text", "First.", "If-None-Match", "*").status()).isEqualTo(200);
+    assertThat(put(n2, "once/text", "First.", "If-None-Match", "*").status()).isEqualTo(200);
+    String tag = tagOf(get("once/text"));
+
+    assertThat(put(n1, "once/text", "Second.", "If-None-Match", "*").status()).isEqualTo(412);
+    assertThat(put(n1, "once/text", "Second.", "If-None-Match", tag).status()).isEqualTo(412);
+    assertThat(get("once/text").body()).isEqualTo("First.");
+  }
+
+  @Test
+  void theRestOfAResumedUploadIsNotTakenForTheWholeText() {
+    put(n1, "resumed/text", "Not guilty.");
+
+    Answer rest = put(n1, "resumed/text", "guilty.", "Content-Range", "bytes 4-10/11");
+
+    assertThat(rest.status()).isEqualTo(400);
+    assertThat(get("resumed/text").body()).isEqualTo("Not guilty.");
+  }
+
+  @Test
+  void aLongTextMayComeFromAPipeWithNoLength() {
+    String text = "More follows. ".repeat(20_000);
+    var chunked = BodyPublishers.fromPublisher(BodyPublishers.ofString(text));
+
+    Answer answer = cluster.send(request(n1, "piped/text").PUT(chunked), robot).join();
+
+    assertThat(answer.status()).isEqualTo(200);
+    assertThat(get("piped/text").body().equals(text)).isTrue();
+  }
+
+  @Test
+  void aLongTextWithTheWrongTokenIsNotCalledTooLarge() {
+    String text = "More follows. ".repeat(5000);
+
+    assertThat(send(n1, "long/text", text, "expired").join().status()).isEqualTo(401);
+    assertThat(send(n1, "long/text", text, cluster.token("rui", "reader")).join().status())
+        .isEqualTo(403);
+  }
+
+  @Test
+  void millionsOfTinyLinesAndWordsDoNotFillANodesMemory() {
+    String token = cluster.token("eve", "reporter");
+    String lines = "\n".repeat(3_999_999) + "x";
+
+    assertThat(send(n1, "tiny/text", lines, token).join().status()).isEqualTo(200);
+    assertThat(send(n2, "tiny/text", "a ".repeat(2_000_000), token).join().status()).isEqualTo(200);
+  }
+
+  @Test
   void notEvenAnAdminWritesInAnArchivedStory() {
     put(n1, "old/text", "Guilty.");
     Launcher.run("archive", "old", "--dir", cluster.dir().toString()).orThrow();
