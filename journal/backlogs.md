@@ -154,3 +154,38 @@ With the throttle, the worst lateness is of the same order as the others' wait. 
 is probably in the load machines, where three laptops share a core; we have not measured a laptop
 with a core of its own. Fifty reporters in 5 s would be 400,000 edits a second through one node's
 thread. With no throttle they went at 145,000, and the typing stood still.
+
+## With a core for each typist
+
+`bench reconnect --typists 12` has the same reporters, and few enough typists that the load machine
+is not what they wait for. These are single runs with TLS, 9 nodes and all laptops on a virtual
+machine of 32 cores, with `--seconds 24 --warm-up 4`. Times are in ms, and misses are bold.
+
+The other design is a **window** (2c574f57, removed in 054f9ca4). A slice goes in only when the last
+is saved, and a story's backlogs share 4,096 unsaved edits, also when nobody types.
+
+| | Throttle, 12 typists | Window, 12 typists | Window, 150 typists | Target |
+| --- | --: | --: | --: | --: |
+| One reporter: saved | 560 | 946 | **1,155** | 1,000 |
+| The others: saved p99 | 43 | 14 | **267** | 50 |
+| The others: seen p99 | **57** | 22 | **350** | 50 |
+| The others: seen, worst | 99 | 22 | **361** | 250 |
+| Fifty reporters: saved | **33,284** | **32,238** | **33,275** | 5,000 |
+| Fifty reporters: on every screen | 42,302 | 33,518 | 67,082 | |
+| The others: seen p99 | **251** | **247** | **47,350** | 50 |
+| The load generator's lateness, worst | 245 | 215 | 9,077 | |
+
+- **One reporter's misses are mostly the load generator's.** The others' seen p99 of 784 ms is 57 ms
+  here, though on other machines and with a tenth of the keys.
+- **The fifty are the product's.** While people type, the throttle admits 32,000 edits a second, so
+  two million would take 62 s. The runs end sooner only because the typing stops. The rest then goes
+  at about 90,000 a second, which is what these nodes can do.
+- A home's core thread spends about 5 µs on an edit, and 5 s would need about 1.5. The profile is flat:
+  admitting is 30%, saving 14%, packing pages 9% and sending 8%. Each handles one edit at a time, so
+  the target needs a backlog to be checked, logged and sent as one block. That was not built.
+- **The window was removed**, though it spares the others one reporter. It gains the fifty nothing,
+  and it ties a backlog's speed to the time of a save. If saves took 200 ms, twenty reporters with
+  40,000 edits each would need 40 s, against the promise of five.
+- A list in place of two trees for an author's unsaved edits (0855289b) was removed too. For 1.2
+  million edits on a busy machine, the core thread took 6.5, 6.0 and 6.2 s of CPU with it, and 6.5,
+  7.0 and 5.6 without.

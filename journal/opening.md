@@ -140,3 +140,11 @@ So that command keeps ZGC and **misses the target by more than twice**. Somebody
 can set `QUILLHOUSE_JAVA_OPTS="-XX:+UseG1GC -XX:+UseTransparentHugePages"`. What is left to try is
 to keep the tree's arrays outside the heap. Putting the order off until the first key would shorten
 the figure and not the wait, so it was not done.
+
+## Touching the heap first
+
+The other benchmarks gained by it, so we tried it in `bench open` (d43896c1, since removed). With 9
+nodes and all laptops on one machine of 32 cores, the last of 600 took 8.5, 4.0 and 4.0 s in three
+runs of one JVM. Without it, on another such machine, it took 6.5 and 3.8 s. So the first run is not
+slow for want of memory. An open alone takes 114 to 136 ms, and 600 of those are 2.1 to 2.6 s of
+all 32 cores before the nodes or the collector get any.
