@@ -90,6 +90,8 @@ The [words](#words) that the entries share are at the end.
 | --- | --- |
 | [The laptop](laptop.md) | One append-only file for each story. |
 | [Failover](failover.md) | A laptop compares its node with a standby. Readers of a paused rack wait 0.15 s, not 1.2; a rack's kill still misses. |
+| [What a failure costs](failover-costs.md) | Laptops take turns to replace a standby, and background work yields to keystrokes. |
+| [The balancer](balancer.md) | Readers behind a balancer get one packet in 20 ms, and standbys withhold their counts of a busy story. |
 | [The browser's replica](twin.md) | A TypeScript port, held to the Java by golden files and a differential fuzzer. |
 | [The editor](editor.md) | CodeMirror 6, with the replica on the page's thread. Key to paint is 24 ms at p99; one huge paragraph misses. |
 | [Sentence marks](sentence-marks.md) | A sentence is marked when two people changed it unaware of each other. |

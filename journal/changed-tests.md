@@ -115,3 +115,7 @@ clients try again. In 99 requests each over shared, kept and new connections, no
   shortest counterexample is now lost steps and not a stale read ([disputes](disputes.md)).
 - The simulator no longer ends a run when a shard needs the operator. It runs `cluster recover`, and
   makes every check ([simulator.md](simulator.md)).
+- `LaptopMergesKeysTest`: the busy node that must not be left for being slow now answers pings. It
+  used to ignore them, and such a node is now left, as a new test shows.
+- `LaptopComparesNodesTest`: a silent standby has 9.6 s to be replaced, not 3.2, since laptops now
+  [take turns](failover-costs.md).

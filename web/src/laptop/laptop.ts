@@ -219,7 +219,6 @@ export class Laptop {
       if (localStory.isLoaded && !this.#open.has(localStory.story) && !localStory.hasEditsToSend)
         this.#release(localStory);
     },
-    onSubscriptionWanted: () => this.#failover.redialNow(),
     onStorageFailure: (localStory, reason) => this.#onStorageFailure(localStory.story, reason),
   };
 

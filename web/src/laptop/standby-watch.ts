@@ -16,6 +16,9 @@ const REOPEN_MILLIS = 1_000;
  * an ordinary `Subscription`, so R8 has no second case.
  */
 export class StandbyWatch {
+  /** Since when the standby has been withholding counts, and has not been asked for one. */
+  withheldSinceMillis = Infinity;
+
   readonly #clock: Clock;
   readonly #connection: NodeConnection;
   readonly #localStory: LocalStory;
@@ -54,6 +57,11 @@ export class StandbyWatch {
     return this.#awaited.savedSteps > steps ? this.#awaited.dueAtMillis : Infinity;
   }
 
+  askForCount(): void {
+    this.withheldSinceMillis = Infinity;
+    this.#connection.send({ kind: "more", subscriptionId: this.#id });
+  }
+
   offer(edits: readonly Edit[]): void {
     if (edits.length === 0 || this.#refusedAtMillis < Infinity) return;
     const batch = encodeBatch(edits);
@@ -63,7 +71,9 @@ export class StandbyWatch {
   #onReply(reply: SubscriptionReply): void {
     const now = this.#clock.nowMillis();
     if (reply.kind === "progress") {
-      const { savedSteps } = reply;
+      const { savedSteps, withholding } = reply;
+      this.withheldSinceMillis = withholding ? now : Infinity;
+      this.#connection.failover.reviewAfterTimeout(this.withheldSinceMillis);
       const lacking = savedSteps - this.#savedStepsHere;
       this.#latest = { savedSteps, dueAtMillis: now + lacking / Protocol.SLOWEST_BYTES_PER_MILLI };
       if (lacking > 0) this.#connection.failover.reviewAfterTimeout(this.aheadSinceMillis());

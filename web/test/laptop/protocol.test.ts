@@ -56,7 +56,8 @@ test("replies are read as Java means them", () => {
     { kind: "archived", subscriptionId: 1, successor: "a.2", readable: false },
     { kind: "members", members },
     { kind: "busy", gapMillis: 300 },
-    { kind: "progress", subscriptionId: 1, savedSteps: 300 },
+    { kind: "progress", subscriptionId: 1, savedSteps: 300, withholding: false },
+    { kind: "progress", subscriptionId: 1, savedSteps: 300, withholding: true },
   ];
 
   expect(golden("sync", "replies.hex").map(decodeReply)).toEqual(replies);

@@ -4,8 +4,9 @@ import { insertEdit } from "../../src/text/edit/edit";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
-const [CLOSE, OFFER_STANDALONE, WATCH] = [4, 7, 54];
+const [CLOSE, MORE, OFFER_STANDALONE, WATCH] = [4, 5, 7, 54];
 const [REJECTED, HOMES, LIVE, EDITS, REFUSED, PROGRESS, BUSY] = [2, 4, 6, 7, 9, 54, 62];
+const [PONG, ELSEWHERE, PROGRESS_WITHHOLDING] = [3, 11, 80];
 
 /** A tab that reads from a1, of a story whose homes are a1, c1 and b1 in that order. */
 async function tabWithStandby() {
@@ -86,6 +87,63 @@ test("while its node is busy, a tab neither compares nor moves", async () => {
   fixture.pass(1_000);
 
   expect([laptop.node, standby.count(CLOSE)]).toEqual(["a1", 1]);
+});
+
+test("a busy node that does not hear is left within four seconds", async () => {
+  const { fixture, laptop, story, current } = await tabWithStandby();
+
+  current.say(BUSY, 100);
+  story.insert(0, "R");
+  for (let beats = 0; beats < 10; beats++) {
+    fixture.passWithHealthyOthers(400);
+    current.say(PONG, 0);
+  }
+
+  expect(laptop.node).toBe("c1");
+});
+
+test.each([
+  { says: "only that it is busy is kept", turnsAway: false, node: "a1" },
+  { says: "that it is busy, refuses and points elsewhere is left", turnsAway: true, node: "c1" },
+])("a node that says $says", async ({ turnsAway, node }) => {
+  const { fixture, laptop, story, current } = await tabWithStandby();
+
+  current.say(BUSY, 100);
+  story.insert(0, "R");
+  for (let beats = 0; beats < 5; beats++) {
+    fixture.passWithHealthyOthers(400);
+    current.answerPing();
+    if (turnsAway && !current.isClosed) current.say(REFUSED, 1, 1, 0);
+    if (!current.isClosed) current.say(ELSEWHERE, 1);
+  }
+
+  expect(laptop.node).toBe(node);
+});
+
+test("in a busy story a tab asks for the count only when its stream has stopped", async () => {
+  const { fixture, laptop, current, standby } = await tabWithStandby();
+
+  standby.say(PROGRESS_WITHHOLDING, 1, 0);
+  for (let batches = 0; batches < 10; batches++) {
+    fixture.pass(30);
+    current.say(PONG, 0);
+  }
+  expect(standby.count(MORE)).toBe(0);
+  fixture.pass(100);
+  expect(standby.count(MORE)).toBe(1);
+
+  standby.say(PROGRESS_WITHHOLDING, 1, 9);
+  fixture.pass(42);
+  expect(laptop.node).toBe("c1");
+});
+
+test("a tab does not dial because the node that has just taken over is slow to open", async () => {
+  const { fixture, current } = await tabWithStandby();
+
+  current.hangUp();
+  fixture.pass(999);
+
+  expect(fixture.dialled).toHaveLength(2);
 });
 
 test("when its node dies, the standby takes over without a dial", async () => {

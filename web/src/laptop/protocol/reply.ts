@@ -57,7 +57,7 @@ export type SubscriptionReply =
   | { kind: "live"; authors: Author[] }
   | { kind: "edits"; batch: Uint8Array }
   | { kind: "saved"; acks: { nonce: string; count: number }[] }
-  | { kind: "progress"; savedSteps: number }
+  | { kind: "progress"; savedSteps: number; withholding: boolean }
   | ({ kind: "refused" } & Refusal)
   | { kind: "reopen" }
   | { kind: "elsewhere" }
@@ -142,7 +142,8 @@ function readSubscriptionReply(kind: number, input: ByteReader): SubscriptionRep
     case 19:
       return { kind: "archived", successor: input.readString(), readable: input.readBoolean() };
     case 54:
-      return { kind: "progress", savedSteps: input.readVarint() };
+    case 80:
+      return { kind: "progress", savedSteps: input.readVarint(), withholding: kind === 80 };
     default:
       throw new MalformedError(`unknown kind of reply: ${kind}`);
   }

@@ -32,6 +32,7 @@ final class StandbyWatch {
   private Count awaited = new Count(0, 0);
 
   private Count latest = awaited;
+  private long withheldSinceMillis = NodeConnection.NEVER;
   private long refusedAtMillis = NodeConnection.NEVER;
 
   StandbyWatch(Clock clock, NodeConnection connection, LocalStory localStory) {
@@ -61,6 +62,16 @@ final class StandbyWatch {
     return awaited.savedSteps() > steps ? awaited.dueAtMillis() : NodeConnection.NEVER;
   }
 
+  /// Since when the standby has been withholding counts and has not been asked for one, or `NEVER`.
+  long withheldSinceMillis() {
+    return withheldSinceMillis;
+  }
+
+  void askForCount() {
+    withheldSinceMillis = NodeConnection.NEVER;
+    connection.send(new Request.More(number));
+  }
+
   /// Offers the oldest unacknowledged edits: whole transactions, and no more than one offer.
   void offerOverdue() {
     var from = stored.unsavedEdits().firstUnacknowledged();
@@ -78,7 +89,9 @@ final class StandbyWatch {
 
   private void onReply(Reply.OnSubscription reply) {
     long now = clock.nowMillis();
-    if (reply instanceof Reply.Progress(_, long savedSteps)) {
+    if (reply instanceof Reply.Progress(_, long savedSteps, boolean withholding)) {
+      withheldSinceMillis = withholding ? now : NodeConnection.NEVER;
+      connection.failover().reviewAfterTimeout(withheldSinceMillis);
       long lacking = savedSteps - savedStepsHere();
       latest = new Count(savedSteps, now + lacking / Protocol.SLOWEST_BYTES_PER_MILLI);
       if (lacking > 0) {

@@ -160,6 +160,11 @@ final class Subscription implements NodeConnection.Stream {
   }
 
   @Override
+  public boolean isTurnedAway() {
+    return refusals > 0 && clock.nowMillis() < elsewhereUntilMillis;
+  }
+
+  @Override
   public boolean awaitsLargeEdit() {
     return isLive()
         && inFlightWeight >= BULK_WEIGHT
@@ -186,6 +191,18 @@ final class Subscription implements NodeConnection.Stream {
     if (whyClosed() == null && (watch == null || !watch.isGoodFor(standby))) {
       unwatch();
       watch = new StandbyWatch(clock, standby, localStory);
+    }
+  }
+
+  @Override
+  public long countsWithheldSinceMillis() {
+    return watch == null ? NodeConnection.NEVER : watch.withheldSinceMillis();
+  }
+
+  @Override
+  public void askForCount() {
+    if (watch != null) {
+      watch.askForCount();
     }
   }
 
@@ -297,10 +314,6 @@ final class Subscription implements NodeConnection.Stream {
       }
       case Reply.Elsewhere _ -> {
         elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
-        if (refusals > 0) {
-          // The node is not merely slow, so being busy is no reason to stay with it.
-          connection.forgetBusy();
-        }
         connection.failover().reviewBy(clock.nowMillis());
       }
       case Reply.SignedOff _ -> {}

@@ -62,7 +62,11 @@ public sealed interface Reply {
 
   /// Answers a [Request.Watch], now and after each change: how many steps of the story this node
   /// knows to be saved. It is only for comparing nodes, and acknowledges nothing.
-  record Progress(int subscriptionId, long savedSteps) implements OnSubscription {}
+  ///
+  /// @param withholding whether the story is so busy that the next count may be a heartbeat away,
+  ///   unless the laptop asks for it with [Request.More]
+  record Progress(int subscriptionId, long savedSteps, boolean withholding)
+      implements OnSubscription {}
 
   /// The acknowledgement: how far authors of the laptop's own user are saved.
   record Saved(int subscriptionId, List<Ack> acks) implements OnSubscription {}

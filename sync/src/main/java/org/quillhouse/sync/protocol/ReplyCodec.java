@@ -84,8 +84,8 @@ public final class ReplyCodec {
         begin(out, 8, subscriptionId);
         writeList(out, acks, ReplyCodec::writeAck);
       }
-      case Progress(int subscriptionId, long savedSteps) -> {
-        begin(out, 54, subscriptionId);
+      case Progress(int subscriptionId, long savedSteps, boolean withholding) -> {
+        begin(out, withholding ? 80 : 54, subscriptionId);
         out.writeVarint(savedSteps);
       }
       case Welcome(int protocol, String node, String user, UserRole role, var members) -> {
@@ -309,7 +309,8 @@ public final class ReplyCodec {
           case 42 -> new Quarantined(in.readInt(), in.readAuthor(), in.readInt());
           case 48 -> new SignedOff(in.readInt());
           case 50 -> new AudienceSize(in.readString(), in.readInt());
-          case 54 -> new Progress(in.readInt(), in.readVarint());
+          case 54 -> new Progress(in.readInt(), in.readVarint(), false);
+          case 80 -> new Progress(in.readInt(), in.readVarint(), true);
           case 84 -> new Flush(in.readInt(), in.readInt());
           default -> throw new MalformedException("unknown kind of reply: " + kind);
         };

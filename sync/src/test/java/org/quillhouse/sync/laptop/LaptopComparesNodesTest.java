@@ -2,6 +2,7 @@ package org.quillhouse.sync.laptop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,7 @@ class LaptopComparesNodesTest {
 
   @Test
   void aWatcherMovesWhenTheStandbyHasBeenAheadForFortyMilliseconds() {
-    standby.say(new Reply.Progress(1, 1));
+    standby.say(new Reply.Progress(1, 1, false));
     fixture.pass(39);
     assertThat(fixture.events).containsExactly("link a1");
 
@@ -52,7 +53,7 @@ class LaptopComparesNodesTest {
   @Test
   void aWatcherStaysIfTheStepsComeInTime() {
     var ben = new Replica().insert(new Author("ben", 1), 0, "Hi", 0);
-    standby.say(new Reply.Progress(1, ben.end()));
+    standby.say(new Reply.Progress(1, ben.end(), false));
     fixture.pass(30);
     current.say(new Reply.Edits(1, Batch.encode(List.of(ben), new AuthorTable())));
 
@@ -63,7 +64,7 @@ class LaptopComparesNodesTest {
 
   @Test
   void aLargePasteIsGivenTimeToComeDownASlowLine() {
-    standby.say(new Reply.Progress(1, 100_000));
+    standby.say(new Reply.Progress(1, 100_000, false));
 
     fixture.pass(800);
 
@@ -79,7 +80,7 @@ class LaptopComparesNodesTest {
     assertThat(standby.offered).isEqualTo(current.offered);
 
     // R8: a count does not say whose words were saved, so it must not count as an acknowledgement.
-    standby.say(new Reply.Progress(1, current.offered.getLast().end()));
+    standby.say(new Reply.Progress(1, current.offered.getLast().end(), false));
     standby.acknowledge();
     assertThat(story.unsaved()).isEqualTo(1);
   }
@@ -103,7 +104,7 @@ class LaptopComparesNodesTest {
     story.insert(0, "Hello");
     fixture.pass(1);
     current.say(new Reply.Refused(1, true, "busy"));
-    standby.say(new Reply.Progress(1, 1));
+    standby.say(new Reply.Progress(1, 1, false));
 
     fixture.pass(1_000);
 
@@ -114,7 +115,7 @@ class LaptopComparesNodesTest {
   @Test
   void whileItsNodeIsBusyItNeitherComparesNorMoves() {
     current.say(new Reply.Busy(100));
-    standby.say(new Reply.Progress(1, 1));
+    standby.say(new Reply.Progress(1, 1, false));
     fixture.pass(1_000);
 
     assertThat(fixture.events).containsExactly("link a1");
@@ -122,6 +123,45 @@ class LaptopComparesNodesTest {
 
     current.say(new Reply.Busy(0));
     assertThat(standby.heard).contains(new Request.Watch(2, "budget"));
+  }
+
+  @Test
+  void aBusyNodeThatDoesNotHearIsLeftWithinFourSeconds() {
+    current.say(new Reply.Busy(100));
+    story.insert(0, "Hello");
+
+    for (int beats = 0; beats < 10; beats++) {
+      fixture.passWithHealthyOthers(400);
+      current.say(new Reply.Pong(0));
+    }
+
+    assertThat(fixture.links()).containsExactly("a1", "b2");
+  }
+
+  @Test
+  void inABusyStoryItAsksForTheCountOnlyWhenItsStreamHasStopped() {
+    standby.say(new Reply.Progress(1, 0, true));
+    for (int batches = 0; batches < 10; batches++) {
+      fixture.pass(39);
+      current.say(new Reply.Pong(0));
+    }
+    assertThat(standby.heard).doesNotContain(new Request.More(1));
+    fixture.pass(100);
+    assertThat(standby.heard).containsOnlyOnce(new Request.More(1));
+
+    standby.say(new Reply.Progress(1, 9, true));
+    fixture.pass(40);
+
+    assertThat(fixture.links()).containsExactly("a1", "b2");
+  }
+
+  @Test
+  void itDoesNotDialBecauseTheNodeThatHasJustTakenOverIsSlowToOpen() {
+    current.laptop.onClosed();
+
+    fixture.pass(999);
+
+    assertThat(fixture.calls).hasSize(2);
   }
 
   @Test
@@ -146,8 +186,25 @@ class LaptopComparesNodesTest {
   }
 
   @Test
+  void laptopsThatLoseTheirStandbysTogetherSpreadTheirDialsOverFiveSeconds() {
+    var dialsBySecond = new int[7];
+    for (int seed = 0; seed < 100; seed++) {
+      var other = new LaptopFixture(seed);
+      other.open(other.start(false), "budget");
+      Call lost = awaitDialWhileAnswering(other);
+      lost.welcome();
+      lost.laptop.onClosed();
+      long lostAtMillis = other.nowMillis();
+      dialsBySecond[(int) (awaitDialWhileAnswering(other).atMillis - lostAtMillis) / 1_000]++;
+    }
+
+    assertThat(dialsBySecond[0]).isZero();
+    assertThat(Arrays.stream(dialsBySecond)).allMatch(dials -> dials < 50);
+  }
+
+  @Test
   void aSilentStandbyIsReplaced() {
-    for (int beats = 0; beats < 8; beats++) {
+    for (int beats = 0; beats < 16; beats++) {
       fixture.pass(400);
       current.answerPing();
     }
@@ -189,6 +246,13 @@ class LaptopComparesNodesTest {
     standby.say(new Reply.Rejected(false, "the token is revoked"));
 
     assertThat(fixture.calls).allMatch(call -> call.closed);
+  }
+
+  private static Call awaitDialWhileAnswering(LaptopFixture fixture) {
+    for (int before = fixture.calls.size(); fixture.calls.size() == before; fixture.pass(10)) {
+      fixture.calls.getFirst().answerPing();
+    }
+    return fixture.calls.getLast();
   }
 
   private void hearHeartbeats() {

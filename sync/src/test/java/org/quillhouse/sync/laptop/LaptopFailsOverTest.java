@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.laptop.LaptopFixture.Call;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
@@ -299,6 +300,25 @@ class LaptopFailsOverTest {
   }
 
   @Test
+  void behindABalancerItTriesEightTimesInTwelveSecondsForAnotherRackAndThenSeldom() {
+    var behind = new LaptopFixture(2);
+    behind.start(new LaptopSettings("ana", "token", List.of("balancer"), true, false));
+
+    for (int answered = 0; behind.nowMillis() < 60_000; behind.pass(10)) {
+      while (answered < behind.calls.size()) {
+        String node = answered == 0 ? "a1" : "a2";
+        behind
+            .calls
+            .get(answered++)
+            .say(new Reply.Welcome(1, node, "ana", UserRole.REPORTER, LaptopFixture.MEMBERS));
+      }
+      List.copyOf(behind.calls).stream().filter(call -> !call.closed).forEach(Call::answerPing);
+    }
+
+    assertThat(behind.calls).hasSize(9).allMatch(call -> call.atMillis < 12_000);
+  }
+
+  @Test
   void itFindsANodeThatJoinedWhileItWasConnected() {
     first.say(ALL_REPLACED);
     story.insert(0, "Hello");
@@ -363,7 +383,7 @@ class LaptopFailsOverTest {
   /// The standby reports what it was offered as saved, and 100 ms go by.
   private Call saveOnTheStandby() {
     Call standby = fixture.calls.getLast();
-    standby.say(new Reply.Progress(1, standby.offered.getLast().end()));
+    standby.say(new Reply.Progress(1, standby.offered.getLast().end(), false));
     fixture.pass(100);
     return standby;
   }

@@ -68,7 +68,7 @@ class LaptopMergesKeysTest {
 
     for (int i = 0; i < 100; i++) {
       fixture.pass(100);
-      node.say(new Reply.Pong(0));
+      node.answerPing();
     }
     assertThat(fixture.calls).hasSize(1);
 

@@ -71,7 +71,8 @@ class GoldenMessagesTest {
             new Reply.Archived(1, "a.2", false),
             new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))),
             new Reply.Busy(300),
-            new Reply.Progress(1, 300));
+            new Reply.Progress(1, 300, false),
+            new Reply.Progress(1, 300, true));
     List<byte[]> golden = read("replies.hex");
 
     assertThat(replies.stream().map(ReplyCodec::encode)).containsExactlyElementsOf(golden);

@@ -95,6 +95,17 @@ final class UserLimitsTest {
   }
 
   @Test
+  void aStandbyGivesUpAUsersLastConnection() throws IOException {
+    String token = cluster.token("eve", "reporter");
+    try (var _ = RawSocket.signedIn(strict, token);
+        var standby = RawSocket.signedIn(strict, token)) {
+      standby.send(new Request.Watch(RawSocket.SUBSCRIPTION_ID, "verdict"));
+
+      assertThat(standby.await(Reply.Rejected.class).retryable()).isTrue();
+    }
+  }
+
+  @Test
   void aStoryTooManySaysWhyAndOpensOnceAnotherIsClosed() throws IOException {
     startLaptop("ben", "one");
     CompletableFuture<JsonNode> third;

@@ -25,6 +25,9 @@ public final class HomeAffinity {
   /// story's laptops redirects them.
   private static final int MAX_LAPTOPS_TO_REDIRECT = 3;
 
+  /// With people waiting on this many guests, an audience is spread out, however few are on a home.
+  private static final int SPREAD_GUESTS = 4;
+
   private HomeAffinity() {}
 
   /// A better node than this one for a laptop that has the story open.
@@ -51,10 +54,11 @@ public final class HomeAffinity {
   }
 
   /// The homes that a laptop should prefer as its standby, or none if any node will do. A small
-  /// audience shares one, so it is still together after its node has failed.
+  /// audience shares one, so it is still together after its node has failed. A large one must not,
+  /// since the other homes are the busiest nodes then.
   public static List<String> forStandby(
-      String story, boolean isHome, int laptopsHere, List<String> homes) {
-    int most = isHome ? MAX_LAPTOPS_ON_HOME : MAX_LAPTOPS_TO_REDIRECT;
+      String story, boolean isHome, int laptopsHere, int guests, List<String> homes) {
+    int most = isHome && guests < SPREAD_GUESTS ? MAX_LAPTOPS_ON_HOME : MAX_LAPTOPS_TO_REDIRECT;
     return laptopsHere > most ? List.of() : inOrder(story, homes);
   }
 

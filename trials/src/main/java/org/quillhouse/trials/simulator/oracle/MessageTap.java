@@ -141,7 +141,11 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Nearer _ -> coverage.count("sent: a nearer node");
       case Reply.Presences _ -> coverage.count("sent: company");
       case Reply.Receipt _ -> coverage.count("sent: a receipt for a part");
-      case Reply.Progress _ -> coverage.count("sent: progress to a standby");
+      case Reply.Progress progress ->
+          coverage.count(
+              progress.withholding()
+                  ? "sent: progress of a busy story"
+                  : "sent: progress to a standby");
       case Reply.Forked _ -> coverage.count("sent: forked");
       case Reply.Homes _, Reply.SignedOff _ -> {}
       case Reply.Report _,
