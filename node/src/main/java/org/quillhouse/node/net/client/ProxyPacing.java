@@ -1,46 +1,34 @@
 package org.quillhouse.node.net.client;
 
-import io.netty.channel.ChannelConfig;
-import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelOption;
-
-/// Keeps a busy story's readers from filling their load balancer, with Nagle's algorithm.
+/// Keeps a busy story's readers from filling their load balancer, which pays by the packet. Each
+/// gets at most one write in 20 ms, about as often as its screen is drawn.
 ///
-/// A balancer pays by the packet, and the node cannot see its queue. With Nagle's algorithm a
-/// connection has one small packet under way, and what is written meanwhile joins the next. That
-/// costs nothing while the balancer keeps up, and batches exactly as much as is needed when it does
-/// not. But a kernel that has lately sent data delays its acknowledgements, so the algorithm is off
-/// for a laptop that has just spoken. Called on the connection's I/O loop.
+/// A laptop that has just spoken is waiting for an answer, and is not paced. Nor is the first write
+/// after a pause, so a quiet story loses nothing. Called on the connection's I/O loop.
 final class ProxyPacing {
-  private static final long QUIET_NANOS = 1_000_000_000;
+  private static final long GAP_NANOS = 20_000_000;
+  private static final long ANSWER_NANOS = 250_000_000;
 
-  private final ChannelConfig socket;
-  private long heardAtNanos = System.nanoTime();
-  private boolean isPaced;
+  private long heardAtNanos;
+  private long wroteAtNanos;
 
-  ProxyPacing(ChannelConfig socket) {
-    this.socket = socket;
+  ProxyPacing(long nowNanos) {
+    heardAtNanos = nowNanos;
+    wroteAtNanos = nowNanos;
   }
 
-  void onHeard() {
-    heardAtNanos = System.nanoTime();
-    setPaced(false);
+  void onHeard(long nowNanos) {
+    heardAtNanos = nowNanos;
   }
 
-  void beforeWrite() {
-    if (!isPaced && System.nanoTime() - heardAtNanos > QUIET_NANOS) {
-      setPaced(true);
-    }
+  void onWrite(long nowNanos) {
+    wroteAtNanos = nowNanos;
   }
 
-  private void setPaced(boolean paced) {
-    if (isPaced != paced) {
-      isPaced = paced;
-      try {
-        socket.setOption(ChannelOption.TCP_NODELAY, !paced);
-      } catch (ChannelException _) {
-        // The socket has closed, which its loop will soon hear of.
-      }
-    }
+  /// How long the next write must wait.
+  long waitNanos(long nowNanos) {
+    return nowNanos - heardAtNanos < ANSWER_NANOS
+        ? 0
+        : Math.max(0, wroteAtNanos + GAP_NANOS - nowNanos);
   }
 }
