@@ -1,0 +1,71 @@
+package org.quillhouse.node;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Lowers the priority of the work that no keystroke waits for: ZooKeeper, Helix, the search index
+/// and the JVM's compilers. When a node fails, these all wake on the survivors, just as those take
+/// over its laptops.
+///
+/// It is on with `-Dquillhouse.nice=10`, which suits only a machine that runs nothing but nodes.
+/// Elsewhere, other programs could starve this work. Linux has a nice value for each thread, and a
+/// new thread inherits its starter's.
+final class Niceness {
+  private static final Logger LOG = LoggerFactory.getLogger(Niceness.class);
+  private static final int NICE = Integer.getInteger("quillhouse.nice", 0);
+  private static final int PRIO_PROCESS = 0;
+  private static final int CALLING_THREAD = 0;
+
+  private Niceness() {}
+
+  /// Runs `starter` on a new thread, so that the threads which it starts have a low priority too.
+  static void startInBackground(Runnable starter) {
+    Thread.ofPlatform()
+        .name("background")
+        .daemon()
+        .start(() -> {
+          if (NICE > 0) {
+            lowerCallerAndCompilers();
+          }
+          starter.run();
+        });
+  }
+
+  private static void lowerCallerAndCompilers() {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      lower(CALLING_THREAD);
+      for (Path thread : threads.filter(Niceness::isCompiler).toList()) {
+        lower(Integer.parseInt(thread.getFileName().toString()));
+      }
+    } catch (Throwable e) {
+      LOG.warn("Background work keeps its priority: {}", e.toString());
+    }
+  }
+
+  private static boolean isCompiler(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).contains("CompilerThre");
+    } catch (IOException _) {
+      // The thread has just ended.
+      return false;
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static void lower(int threadId) throws Throwable {
+    Linker linker = Linker.nativeLinker();
+    linker
+        .downcallHandle(
+            linker.defaultLookup().findOrThrow("setpriority"),
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+        .invoke(PRIO_PROCESS, threadId, NICE);
+  }
+}
