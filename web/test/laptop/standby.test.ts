@@ -6,7 +6,7 @@ import { Machine } from "./support/machine";
 
 const [CLOSE, MORE, OFFER_STANDALONE, WATCH] = [4, 5, 7, 54];
 const [REJECTED, HOMES, LIVE, EDITS, REFUSED, PROGRESS, BUSY] = [2, 4, 6, 7, 9, 54, 62];
-const [PONG, ELSEWHERE, PROGRESS_WITHHOLDING] = [3, 11, 80];
+const [PONG, ELSEWHERE, NEARER, PROGRESS_WITHHOLDING] = [3, 11, 13, 80];
 
 /** A tab that reads from a1, of a story whose homes are a1, c1 and b1 in that order. */
 async function tabWithStandby() {
@@ -144,6 +144,16 @@ test("a tab does not dial because the node that has just taken over is slow to o
   fixture.pass(999);
 
   expect(fixture.dialled).toHaveLength(2);
+});
+
+test("sent to its standby's rack, a tab keeps the node that it left as the standby", async () => {
+  const { fixture, laptop, current, standby } = await tabWithStandby();
+
+  current.members("a1", "c1", "c2");
+  current.say(NEARER, 1, ...new ByteWriter().writeString("c2").toBytes());
+  fixture.last.welcome(["a1", "c1", "c2"]);
+
+  expect([laptop.node, current.isClosed, standby.isClosed]).toEqual(["c2", false, true]);
 });
 
 test("when its node dies, the standby takes over without a dial", async () => {

@@ -99,10 +99,10 @@ class Call {
     this.say(pong, this.count(ping));
   }
 
-  welcome(): void {
+  welcome(members = ["a1", "b1", "c1"]): void {
     this.isWelcomed = true;
     const head = new ByteWriter().writeByte(1).writeVarint(1).writeString(this.node);
-    this.#sayWithMembers(head.writeString("ana").writeByte(1), ["a1", "b1", "c1"]);
+    this.#sayWithMembers(head.writeString("ana").writeByte(1), members);
   }
 
   members(...names: string[]): void {

@@ -203,6 +203,15 @@ class LaptopComparesNodesTest {
   }
 
   @Test
+  void sentToItsStandbysRackItKeepsTheNodeThatItLeftAsTheStandby() {
+    current.say(new Reply.Nearer(1, "b1"));
+    fixture.calls.getLast().welcome();
+
+    assertThat(fixture.links()).containsExactly("a1", "b1");
+    assertThat(List.of(current.closed, standby.closed)).containsExactly(false, true);
+  }
+
+  @Test
   void aSilentStandbyIsReplaced() {
     for (int beats = 0; beats < 16; beats++) {
       fixture.pass(400);

@@ -21,10 +21,10 @@ class WithheldCountsTest {
     scene.pass(2_000);
     users.forEach(SimUser::openAll);
     scene.pass(10_000);
-    type(1_000, 2);
+    type(1_000, 5);
 
     long prompt = sent(PROMPT);
-    type(2_000, 2);
+    type(2_000, 5);
     assertThat(sent(WITHHOLDING)).isPositive();
     // At one in 40 ms there would be 50 for each standby.
     assertThat(sent(PROMPT) - prompt).isLessThan(5L * users.size());
