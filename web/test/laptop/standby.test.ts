@@ -156,6 +156,17 @@ test("sent to its standby's rack, a tab keeps the node that it left as the stand
   expect([laptop.node, current.isClosed, standby.isClosed]).toEqual(["c2", false, true]);
 });
 
+test("a silent standby is replaced by one in the third rack", async () => {
+  const { fixture, current } = await tabWithStandby();
+
+  for (let beats = 0; beats < 24; beats++) {
+    fixture.pass(400);
+    current.answerPing();
+  }
+
+  expect(fixture.dialled[2]).toBe("b1");
+});
+
 test("when its node dies, the standby takes over without a dial", async () => {
   const { fixture, laptop, current } = await tabWithStandby();
 

@@ -212,13 +212,13 @@ class LaptopComparesNodesTest {
   }
 
   @Test
-  void aSilentStandbyIsReplaced() {
-    for (int beats = 0; beats < 16; beats++) {
+  void aSilentStandbyIsReplacedByOneInTheThirdRack() {
+    for (int beats = 0; beats < 24; beats++) {
       fixture.pass(400);
       current.answerPing();
     }
 
-    assertThat(fixture.calls).hasSizeGreaterThan(2);
+    assertThat(fixture.calls.get(2).node).isEqualTo("c2");
     assertThat(current.closed).isFalse();
   }
 
