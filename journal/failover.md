@@ -4,6 +4,9 @@ A laptop keeps a standby connection in another rack, is told there only how many
 and moves when that node has been ahead for 40 ms. In a paused or cut-off rack, the worst wait to
 see a key in any story fell from 1.2 s above calm to 0.15 s, for 0 to 16% more CPU.
 
+[What a failure costs](failover-costs.md) and [the balancer](balancer.md) have the later work, and the
+causes of the misses below.
+
 ## The problem
 
 A typist notices a failed node, because an acknowledgement does not come. A reader cannot tell a
@@ -134,7 +137,9 @@ dialling its nodes.
   costs an `Open` and no handshake, since the connection that was left becomes the standby.
 - **The code is not simpler, as we had hoped.** The lull, the ping's own timeout and the rule for a
   late acknowledgement went. But with nothing to compare, a laptop still needs to know that a node
-  is dead or stuck, and choosing a standby is new. `Failover` grew from 415 lines to 607.
+  is dead or stuck, and choosing a standby is new. `Failover` grew from 415 lines to 607. It has
+  since been split into four classes. Only the idle laptops' jitter could be deleted: `Deadlines` says
+  why the others remain.
 - The first half second to 1.5 s of a connection has no standby. A reader then waits for it.
 
 ## What went wrong
