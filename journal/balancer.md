@@ -35,7 +35,7 @@ for a proxy of that node, and did not try again for minutes. By our reckoning th
 - **Withhold the counts of a busy story.** From 100 edits a second, the standby sends a count only in
   place of a heartbeat, and the laptop asks when its stream has stopped for one timeout. `Progress`
   fell to 4,400 a second. It costs one round trip in a failure. Kept.
-- **Nagle's algorithm** for readers behind a proxy (41250a45). It batches only when the balancer falls
+- **Nagle's algorithm** for readers behind a proxy (735efd0d). It batches only when the balancer falls
   behind, and so keeps it full, with nothing to spare for a failure.
 - **One write in 20 ms** for those readers. It costs a reader of a busy story 10 ms on average. A
   typist, and the first key after a pause, do not wait. Kept, with checks once a second and 5 s to
