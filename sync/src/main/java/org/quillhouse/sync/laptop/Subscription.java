@@ -337,9 +337,8 @@ final class Subscription implements NodeConnection.Stream {
 
   /// If so, an acknowledgement or a timer will call [#offer] again.
   private boolean mustHoldSmallOffer() {
-    if (connection.offerGapMillis() > 0) {
-      reminding.runWithin(REMINDER_MILLIS);
-    }
+    // Even if the node is not busy, since it may say so only after this key has gone.
+    reminding.runWithin(NOTICEABLE_GAP_MILLIS);
     long waitMillis = offeredAtMillis + connection.offerGapMillis() - clock.nowMillis();
     if (waitMillis > 0) {
       afterGap.runWithin(waitMillis);
@@ -351,11 +350,11 @@ final class Subscription implements NodeConnection.Stream {
   }
 
   private void remindIfBusy() {
-    if (!ended && !refused && connection.offerGapMillis() > 0 && localStory.hasEditsToSend()) {
-      tellIfBusy();
-      long sinceToldMillis = clock.nowMillis() - toldBusyAtMillis;
-      reminding.runWithin(
-          REMINDER_MILLIS - (sinceToldMillis < REMINDER_MILLIS ? sinceToldMillis : 0));
+    if (!ended && !refused && localStory.hasEditsToSend()) {
+      if (connection.offerGapMillis() > 0) {
+        tellIfBusy();
+      }
+      reminding.runWithin(NOTICEABLE_GAP_MILLIS / 2);
     }
   }
 

@@ -42,8 +42,8 @@ class LaptopMergesKeysTest {
 
   @Test
   void aKeyThatABusyNodeKeepsWaitingIsReportedThoughItWasNeverHeldBack() {
-    node.say(new Reply.Busy(20));
     type("M");
+    node.say(new Reply.Busy(20));
 
     fixture.pass(1_000);
 
