@@ -2,7 +2,7 @@
 
 An overloaded node turns its own queueing delay into a gap that laptops leave between offers, and
 their keys merge meanwhile. At four times its capacity a cluster now saves keys as fast as they are
-typed, where it saved a quarter of them, but the slowest key takes 3.6 s and the target is 2.
+typed, where it saved a quarter of them, and each key is saved or refused within 1.5 s.
 
 ![Keys saved against keys offered, in the worst of three runs](saturation.svg)
 
@@ -78,16 +78,38 @@ of the three. The runs are in [trials/results/saturation](../trials/results/satu
 
 One more run went on to eight times the load. It saved all 18,100 keys a second, at a p99 of 3.2 s.
 
+## The second round
+
+Those runs missed two targets, for these reasons:
+
+| Miss | Cause | Change |
+| --- | --- | --- |
+| Laptops moved | At the knee the core is full but no queue stands, so no node said `Busy` | [Demand for CPU](busy-batching.md) makes a node busy too |
+| Keys were slow | The gap merged offers, but each still had its own deliveries, and heartbeats went on | Deliveries are batched for half the gap, at most 500 ms, and heartbeats are one gap further apart |
+| Slow keys were not refused | Only the first key that was held in each gap was reported | Any key that a busy node keeps for 500 ms is reported, once a second |
+
+The table has the worst of three runs, made side by side on a shared machine at a load of about 45.
+It is not the machine of the table above.
+
+| | 1 time | 2 times | 4 times | Back at 1 | Target |
+| --- | --: | --: | --: | --: | --: |
+| Keys saved a second | 2,256 | 4,474 | 8,998 | 2,247 | 90% of the best |
+| Saved p99, ms | 925 | 998 | 1,622 | 859 | |
+| Longest wait to be saved, ms | 1,863 | 3,173 | 4,411 | 2,256 | |
+| Saved or refused, worst, ms | 1,315 | 1,399 | 1,497 | 1,460 | 2,000 |
+| From saved to seen, worst, ms | 943 | 600 | 1,455 | 499 | 2,000 |
+| Moves for 100 laptops | 11 (missed) | 8 | 8 | 10 | 10 |
+
+**The 2 s are met by refusing, and not by saving**: the slowest key is no quicker than it was. Six
+earlier runs are in `trials/results/saturation` as `batching-*`. They lacked parts of the last change,
+and five of them missed the 2 s. Three had a step with 12 to 16 moves.
+
 ## What is still wrong
 
-- **At the knee, laptops move.** With 500 laptops the core is full, but a node is seldom busy by its
-  own measure, and answers are often later than a laptop's timeout. There were 14 to 21 moves for
-  100 laptops in the first step, and 39 to 90 in the last, where the p99 was also three times the
-  first's. So 500 is a little more than these VMs hold, and we do not know why the return is worse.
-- **The slowest keys miss 2 s.** A key may wait a whole gap on its laptop and then the node's queue,
-  and only the first key that is held in each gap is reported as refused.
+- **Moves are at their limit.** Nearly all come in the first two seconds of a step, when every laptop
+  starts to type at once and no node has said `Busy` yet. Some may be late [redirects](steering.md).
+- **500 laptops are more than this core holds** at a p99 of 100 ms, so every step is an overload.
 - **A node knows only its own delay.** One slow machine keeps its laptops, at up to 1.5 s a save,
   although others are idle. A guest of busy homes is slowed only by the window.
-- Two of the drafts each failed one probe of `/ready`. We did not record why, and the benchmark now
-  does. The final code failed none of 2,460.
+- Two of the first drafts each failed one probe of `/ready`. We did not record why. No later run did.
 - None of this was measured on separate machines, or on more than three nodes.
