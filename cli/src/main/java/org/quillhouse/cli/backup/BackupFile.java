@@ -4,6 +4,7 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -68,6 +69,8 @@ final class BackupFile implements AutoCloseable {
         throw new IOException("it goes on after its end");
       }
       return stories;
+    } catch (EOFException e) {
+      throw new IOException("it ends too soon, so it is not a complete backup", e);
     }
   }
 

@@ -25,6 +25,7 @@ import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.Backups.Inventory;
 import org.quillhouse.sync.protocol.Reply.StoryDigest;
@@ -104,6 +105,9 @@ final class ShardSources {
     var in =
         new DataInputStream(
             new ByteArrayInputStream(admin.bytes(request).join().orElse(new byte[0])));
+    if (in.available() > 0) {
+      checkFormat(url, in.readInt());
+    }
     var entries = new ArrayList<BackupEntry>();
     while (in.available() > 0) {
       entries.add(BackupEntry.read(in));
@@ -125,6 +129,15 @@ final class ShardSources {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparing(url -> failed.getOrDefault(url, 0)))
         .toList();
+  }
+
+  /// Entries are copied unread, so in a file of another format they would fail only at a restore.
+  private static void checkFormat(String url, int format) throws IOException {
+    if (format != Formats.BACKUP.newest()) {
+      throw new IOException(
+          "%s sends stories in backup format %d, and this build writes format %d: use the nodes' release"
+              .formatted(url, format, Formats.BACKUP.newest()));
+    }
   }
 
   private void learn(NodeStatus view) {

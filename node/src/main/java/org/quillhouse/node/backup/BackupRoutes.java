@@ -16,6 +16,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
@@ -31,7 +32,8 @@ public final class BackupRoutes {
   /// all, with the sum of their placements' fingerprints.
   public static final String SHARDS = "/api/backup/shards/";
 
-  /// Takes a list of [Wanted], and gives a [BackupEntry] for each of the first few.
+  /// Takes a list of [Wanted]. Gives the backup format in four bytes, and then a [BackupEntry] in
+  /// that format for each of the first few.
   public static final String STORIES = "/api/backup/stories";
 
   private static final int FULL_BYTES = 2 << 20;
@@ -92,6 +94,7 @@ public final class BackupRoutes {
     var bytes = new ByteArrayOutputStream();
     long startNanos = System.nanoTime();
     try (var out = new DataOutputStream(bytes)) {
+      out.writeInt(Formats.BACKUP.newest());
       for (Wanted wanted : request.json(Wanted[].class)) {
         entryFor(wanted).write(out);
         if (bytes.size() >= FULL_BYTES || System.nanoTime() - startNanos >= FULL_NANOS) {

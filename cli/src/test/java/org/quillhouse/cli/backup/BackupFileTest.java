@@ -1,0 +1,52 @@
+package org.quillhouse.cli.backup;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+
+final class BackupFileTest {
+  private final Path path;
+
+  BackupFileTest(@TempDir Path dir) throws IOException {
+    path = dir.resolve("backup");
+    try (var file = new BackupFile(path, List.of(new Succession("old", "new", "first", 7)))) {
+      file.add(new BackupEntry("story", List.of("batch".getBytes(ISO_8859_1))));
+      file.finish();
+    }
+  }
+
+  @Test
+  void itsBytesDoNotChangeWithoutANewNumber() throws IOException {
+    try (var in = new GZIPInputStream(Files.newInputStream(path))) {
+      assertThat(new String(in.readAllBytes(), ISO_8859_1))
+          .as("a change to a released format needs a new number: see docs/formats.md")
+          .isEqualTo(
+              "quillhouse backup 2\n"
+                  + "\0\0\0\1\0\3old\0\3new\0\5first\0\0\0\0\0\0\0\7"
+                  + "\1\0\5story\0\0\0\1\0\0\0\5batch"
+                  + "\0");
+    }
+  }
+
+  @Test
+  void oneThatWasCutShortSaysSo() throws IOException {
+    byte[] whole = Files.readAllBytes(path);
+    for (int length = 0; length < whole.length; length++) {
+      Files.write(path, Arrays.copyOf(whole, length));
+
+      assertThatThrownBy(() -> BackupFile.read(path, _ -> {}, _ -> {}))
+          .hasMessageContaining("it ends too soon");
+    }
+  }
+}
