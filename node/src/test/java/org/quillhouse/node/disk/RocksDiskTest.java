@@ -38,6 +38,14 @@ final class RocksDiskTest {
   }
 
   @Test
+  void aNewerFolderWithOtherFilesIsNotTakenForAnEmptyOne(@TempDir Path newer) throws IOException {
+    Files.writeString(newer.resolve("stamp.json"), "{\"format\": 99}");
+
+    assertThatThrownBy(() -> DataFolder.inspect(newer, new byte[0], RocksDiskTest::keys))
+        .hasMessageContaining("use a newer release");
+  }
+
+  @Test
   void changesApplyInOrder() {
     write(put("a"), put("b"), put("c"), put("d"));
     write(
