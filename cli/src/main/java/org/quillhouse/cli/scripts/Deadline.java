@@ -11,8 +11,9 @@ import org.quillhouse.node.config.SetupException;
 
 /// How long a command may still wait. After that, waiting fails with one line for its user.
 ///
-/// A laptop never says why it is not connected. So once the wait has grown long, another thread
-/// asks the servers over HTTP. That gives the line its reason, and ends a wait that cannot succeed.
+/// A laptop says why it is not connected only if a node has told it. So once the wait has grown
+/// long, another thread asks the servers over HTTP. That gives the line its reason, and ends a wait
+/// that cannot succeed.
 final class Deadline {
   private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(2);
   private static final long POLL_MILLIS = 100;
@@ -23,6 +24,7 @@ final class Deadline {
   private long nextCheckNanos;
   private volatile boolean checking;
   private volatile String trouble = "";
+  private volatile String refusal = "";
   private volatile @Nullable SetupException fatal;
 
   Deadline(StoryTarget target, Duration timeout, String timeoutMessage) {
@@ -31,6 +33,11 @@ final class Deadline {
     this.endNanos = now + timeout.toNanos();
     this.timeoutMessage = timeoutMessage;
     nextCheckNanos = now + Math.min(BETWEEN_CHECKS.toNanos(), timeout.toNanos() / 4);
+  }
+
+  /// A node has refused for now. That is the reason, if the time runs out and HTTP gives none.
+  void onRefused(String reason) {
+    refusal = reason;
   }
 
   void pause(long millis) throws InterruptedException {
@@ -57,8 +64,9 @@ final class Deadline {
     }
     long now = System.nanoTime();
     if (now - endNanos > 0) {
+      String reason = trouble.isEmpty() ? refusal : trouble;
       throw new SetupException(
-          trouble.isEmpty() ? timeoutMessage : timeoutMessage + " (" + trouble + ")");
+          reason.isEmpty() ? timeoutMessage : timeoutMessage + " (" + reason + ")");
     }
     if (now - nextCheckNanos > 0 && !checking) {
       nextCheckNanos = now + BETWEEN_CHECKS.toNanos();

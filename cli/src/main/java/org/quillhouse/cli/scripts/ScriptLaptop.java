@@ -65,7 +65,9 @@ public final class ScriptLaptop implements AutoCloseable {
   private final class Refusals implements LaptopListener {
     @Override
     public void onRefused(String story, boolean retryable, String reason) {
-      if (!retryable) {
+      if (retryable) {
+        deadline.onRefused(reason);
+      } else {
         refusal = reason;
       }
     }

@@ -31,7 +31,7 @@ public final class TailCommand implements Callable<Integer> {
     var deadline = new Deadline(target, options.timeout, "no node could give the story in time");
     Path folder = TempFolder.folder();
     LaptopPool pool = target.newPool();
-    Laptop laptop = deadline.await(pool.start(folder, target.options(), new LaptopListener() {}));
+    Laptop laptop = deadline.await(pool.start(folder, target.options(), new Refusals()));
     // Asked on the laptop's thread, so that no change can come before the first line.
     Story story =
         deadline.await(
@@ -55,6 +55,16 @@ public final class TailCommand implements Callable<Integer> {
           print(new Change(0, 0, story.text()));
           return story;
         });
+  }
+
+  /// Otherwise a `tail` that the nodes' new release turns away would look like a quiet story.
+  private static final class Refusals implements LaptopListener {
+    @Override
+    public void onRefused(String story, boolean retryable, String reason) {
+      if (retryable) {
+        System.err.println("Waiting: " + reason);
+      }
+    }
   }
 
   private record Change(int at, int deleted, String inserted) {}
