@@ -7,9 +7,12 @@ import static org.quillhouse.trials.e2e.Eventually.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -58,6 +61,33 @@ final class ReleaseTest {
         .content()
         .contains("@codemirror/view");
     assertThat(home.resolve("licences/font-inter.txt")).content().contains("Open Font License");
+  }
+
+  @Test
+  void itHasNoNativeCodeForOtherSystems() throws IOException {
+    var nativeCode = new ArrayList<String>();
+    for (String name : namesIn(release.home().resolve("lib"))) {
+      if (name.endsWith(".jar")) {
+        try (var jar = new ZipFile(release.home().resolve("lib").resolve(name).toFile())) {
+          jar.stream()
+              .map(ZipEntry::getName)
+              .filter(it -> it.matches(".*\\.(so|dll|dylib|jnilib)"))
+              .forEach(nativeCode::add);
+        }
+      }
+    }
+    assertThat(nativeCode).as("epoll and BoringSSL, once each").hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void everyLinkInItsDocumentsLeadsToAFileInIt() throws IOException {
+    Pattern link = Pattern.compile("]\\((?!https?:)([^)#]+)");
+    try (Stream<Path> files = Files.walk(release.home().resolve("docs"))) {
+      for (Path page : files.filter(it -> it.toString().endsWith(".md")).toList()) {
+        assertThat(link.matcher(Files.readString(page)).results())
+            .allSatisfy(target -> assertThat(page.resolveSibling(target.group(1))).exists());
+      }
+    }
   }
 
   @Test
