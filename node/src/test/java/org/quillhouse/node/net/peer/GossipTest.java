@@ -1,0 +1,49 @@
+package org.quillhouse.node.net.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Holds gossip to the bytes of protocol 1, and `orders.json` to those of data folder 2. Once they
+/// are released, a change that fails here needs a new number: see `docs/formats.md`.
+final class GossipTest {
+  /// The sender n1 has one entry: the key "k", with the time 300 and the value "v".
+  private static final String PAYLOAD = "026e31" + "01" + "016b" + "ac02" + "0176";
+
+  private final List<String> payloads = new ArrayList<>();
+
+  @Test
+  void whatIsOnDiskIsReadAndSentByteForByte(@TempDir Path data) throws IOException {
+    Files.writeString(
+        data.resolve("orders.json"),
+        """
+        {"orders": {"k": {"epochSeconds": 300, "value": "v"}}}
+        """);
+
+    new GossipMap("n1", data, () -> {}, this::note).load();
+
+    assertThat(payloads).containsExactly(PAYLOAD);
+  }
+
+  @Test
+  void itIsHeardOnlyFromANodeThatSharesAProtocol() {
+    var gossip = new Gossip();
+    gossip.setReader(this::note);
+
+    gossip.hear(HexFormat.of().parseHex("00" + "0809" + "ff"));
+    gossip.hear(HexFormat.of().parseHex("00" + "0101" + "0a" + PAYLOAD));
+
+    assertThat(payloads).containsExactly(PAYLOAD);
+  }
+
+  private void note(byte[] payload) {
+    payloads.add(HexFormat.of().formatHex(payload));
+  }
+}
