@@ -78,6 +78,9 @@ function judge({ nodes, shards, shortShards }: Status): [string, string] {
   if (nodes.some(({ incompatibleWith }) => incompatibleWith.length > 0)) {
     return ["bad", `${who}Some nodes have no protocol in common.`];
   }
+  if (nodes.some(({ zooKeeperMismatch }) => zooKeeperMismatch)) {
+    return ["bad", `${who}Some nodes cannot read ZooKeeper's data.`];
+  }
   if (down > 0 || shortShards.length > 0) {
     return [
       "caution",
@@ -229,6 +232,7 @@ function troubleOf(node: NodeStatus): string {
   if (incompatibleWith.length > 0) {
     return `speaks protocol ${node.protocols}, and so cannot talk to ${names(incompatibleWith)}`;
   }
+  if (node.zooKeeperMismatch) return node.zooKeeperMismatch;
   if (!ready) return "cut off from the other racks";
   if (cannotReach.length > 0) return `cannot reach ${names(cannotReach)}`;
   if (waitsAsCopy > 0) return "copied folder: waits for both other homes";

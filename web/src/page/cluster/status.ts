@@ -20,6 +20,7 @@ export interface NodeStatus {
   laptops: number;
   cannotReach: string[];
   incompatibleWith: string[];
+  zooKeeperMismatch: string;
   saves: Bucket[];
 }
 

@@ -20,6 +20,7 @@ public record ClusterStatus(
   /// One node. `build` and `protocols` are empty if it is down.
   ///
   /// @param incompatibleWith the running nodes with which it has no protocol in common
+  /// @param zooKeeperMismatch why it cannot use what is in ZooKeeper, or empty
   public record NodeLine(
       String name,
       String rack,
@@ -35,6 +36,7 @@ public record ClusterStatus(
       long storiesLoaded,
       List<String> cannotReach,
       List<String> incompatibleWith,
+      String zooKeeperMismatch,
       List<NodeStatus.Bucket> saves) {}
 
   public record RackLine(String name, long up, long nodes) {}
@@ -63,7 +65,7 @@ public record ClusterStatus(
   /// Whether every shard has three copies and all nodes can talk, so that a rack may be taken down.
   @JsonIgnore
   public boolean isHealthy() {
-    return shards > 0 && shortShards.isEmpty() && !isSplitByProtocol();
+    return shards > 0 && shortShards.isEmpty() && !isSplitByProtocol() && !hasZooKeeperMismatch();
   }
 
   public String table() {
@@ -98,11 +100,18 @@ public record ClusterStatus(
       lines.add(
           "Some nodes have NO PROTOCOL IN COMMON. Upgrade the older, or roll back the newer.");
     }
+    if (hasZooKeeperMismatch()) {
+      lines.add("Some nodes CANNOT READ ZOOKEEPER'S DATA, so no shard can move to them.");
+    }
     return lines.stream().map(String::stripTrailing).collect(Collectors.joining("\n", "", "\n"));
   }
 
   private boolean isSplitByProtocol() {
     return nodes.stream().anyMatch(node -> !node.incompatibleWith().isEmpty());
+  }
+
+  private boolean hasZooKeeperMismatch() {
+    return nodes.stream().anyMatch(node -> !node.zooKeeperMismatch().isEmpty());
   }
 
   private static String remarksOn(NodeLine node) {
@@ -111,6 +120,9 @@ public record ClusterStatus(
       remarks.add(
           "speaks protocol %s, and so cannot talk to %s"
               .formatted(node.protocols(), String.join(", ", node.incompatibleWith())));
+    }
+    if (!node.zooKeeperMismatch().isEmpty()) {
+      remarks.add(node.zooKeeperMismatch());
     }
     if (!node.cannotReach().isEmpty()) {
       remarks.add("cannot reach " + String.join(", ", node.cannotReach()));
@@ -177,6 +189,7 @@ public record ClusterStatus(
                 .filter(other -> views.containsKey(other) && !incompatible.contains(other))
                 .toList(),
         incompatible,
+        view == null ? "" : view.zooKeeperMismatch(),
         view == null ? List.of() : view.saves());
   }
 

@@ -23,6 +23,7 @@ public final class HealthRoutes {
   private final Node node;
   private final NodeClient others;
   private final Supplier<List<NodeStatus.Bucket>> saveTimes;
+  private final Supplier<String> zooKeeperMismatch;
   private final Readiness readiness;
 
   public HealthRoutes(
@@ -30,12 +31,14 @@ public final class HealthRoutes {
       CoreLoop core,
       Node node,
       NodeClient others,
-      Supplier<List<NodeStatus.Bucket>> saveTimes) {
+      Supplier<List<NodeStatus.Bucket>> saveTimes,
+      Supplier<String> zooKeeperMismatch) {
     this.name = name;
     this.core = core;
     this.node = node;
     this.others = others;
     this.saveTimes = saveTimes;
+    this.zooKeeperMismatch = zooKeeperMismatch;
     readiness = new Readiness(core, node::canServe);
     core.execute(readiness::keepSampling);
   }
@@ -59,7 +62,7 @@ public final class HealthRoutes {
       throw HttpProblem.notNow("This node is not taking laptops.");
     }
     List<NodeStatus.Bucket> saves = saveTimes.get();
-    return core.ask(() -> NodeStatus.of(name, node, saves));
+    return core.ask(() -> NodeStatus.of(name, node, zooKeeperMismatch.get(), saves));
   }
 
   /// A node that the core cannot reach is not waited for.

@@ -15,6 +15,7 @@ import org.quillhouse.sync.node.env.Meter;
 /// @param ready what `/ready` says
 /// @param unreachable the members that do not answer this node in time
 /// @param incompatible those of them that speak none of its `protocols`
+/// @param zooKeeperMismatch why it cannot use what is in ZooKeeper, or empty
 /// @param shards all of them in order, or none until the node has read its disk
 public record NodeStatus(
     String node,
@@ -26,6 +27,7 @@ public record NodeStatus(
     List<Member> members,
     List<String> unreachable,
     List<String> incompatible,
+    String zooKeeperMismatch,
     List<Shard> shards,
     List<Bucket> saves) {
 
@@ -58,7 +60,7 @@ public record NodeStatus(
   }
 
   /// Called on the core's thread.
-  static NodeStatus of(String name, Node node, List<Bucket> saves) {
+  static NodeStatus of(String name, Node node, String zooKeeperMismatch, List<Bucket> saves) {
     List<Member> members = List.copyOf(node.members());
     return new NodeStatus(
         name,
@@ -73,6 +75,7 @@ public record NodeStatus(
             .filter(other -> !other.equals(name) && !node.isReachable(other))
             .toList(),
         members.stream().map(Member::name).filter(node::isIncompatible).toList(),
+        zooKeeperMismatch,
         node.shards().stream()
             .map(status ->
                 new Shard(

@@ -1,5 +1,6 @@
 package org.quillhouse.trials.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
@@ -54,7 +55,20 @@ record InstalledRelease(Path home) {
   }
 
   Launcher.Result run(String... arguments) {
-    return Launcher.run(
-        Launcher.quillhouse(launcher(), List.of(Launcher.QUICK_START), List.of(arguments)));
+    return Launcher.run(command(arguments));
+  }
+
+  /// The first line that a command writes to stderr, after which it is killed.
+  String firstComplaintOf(String... arguments) throws IOException {
+    Process process = Launcher.start(command(arguments));
+    try {
+      return String.valueOf(process.errorReader(UTF_8).readLine());
+    } finally {
+      Launcher.kill(process);
+    }
+  }
+
+  private ProcessBuilder command(String... arguments) {
+    return Launcher.quillhouse(launcher(), List.of(Launcher.QUICK_START), List.of(arguments));
   }
 }

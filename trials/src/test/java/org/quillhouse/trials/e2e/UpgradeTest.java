@@ -159,6 +159,12 @@ final class UpgradeTest {
       laptops.awaitSaved("ana", STORY, 1);
       String backup = dir.resolve("backup").toString();
       current.run("backup", backup, "--dir", desk).orThrow();
+      // An operator's machine that runs another release than the nodes.
+      assertFails(
+          distant.run("backup", backup, "--dir", desk),
+          "sends stories in backup format 2, and this build writes format 9");
+      assertThat(distant.firstComplaintOf("tail", STORY, "--dir", desk))
+          .endsWith("speaks protocol 1: upgrade the node");
       eventually(() -> assertThat(cluster.metric(odd, "quillhouse_joined")).isEqualTo(1));
       cluster.stop(odd);
 
@@ -182,7 +188,9 @@ final class UpgradeTest {
       assertThat(status.status()).isEqualTo(1);
       assertThat(status.stdout())
           .contains(
-              "speaks protocol 8 to 9, and so cannot talk to n1, n2", "NO PROTOCOL IN COMMON");
+              "speaks protocol 8 to 9, and so cannot talk to n1, n2",
+              "NO PROTOCOL IN COMMON",
+              "ZooKeeper's data is in format 1");
       assertThat(cluster.get(cluster.node("n1"), "/api/cluster").join().body())
           .contains("\"incompatibleWith\":[\"n3\"]");
       assertThat(cluster.log(cluster.node("n1")))
