@@ -3,7 +3,7 @@ import type { LogHeader, Revision, Storage } from "./storage";
 
 /** IndexedDB upgrades a database in an older format, and refuses to open one in a newer. */
 const FORMAT = 1;
-const NEWER_FORMAT = "a newer editor has changed the format of its storage, so reload this tab";
+const NEWER_FORMAT = "a newer editor has changed the format of its storage";
 /** A browser's storage can also fail by never answering. */
 const TIMEOUT_MILLIS = 5_000;
 const STORES = ["covers", "batches", "notes"];
