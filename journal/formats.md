@@ -34,6 +34,11 @@ another release, and a permanent one would have shown "You are signed out".
 between them. Those answers were read strictly, and one new field would have made an older `status`
 show every upgraded node as down. Unknown fields are now ignored there.
 
+Running the archive with one range changed at a time, and from the operator's side, showed two
+mismatches that passed in silence. A node that could not read ZooKeeper's data left `status` green,
+and `backup` from another release put its own number above the nodes' bytes. The test had missed
+both: it changed all ranges at once, and only on a node.
+
 ## Where the other build comes from
 
 | Option | Why not, or why |

@@ -1,5 +1,6 @@
 package org.quillhouse.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 
 /// Holds a format's bytes to the golden file of its newest version, `golden/NAME-VERSION.txt`. With
 /// `-Drecord` it writes that file instead, unless the version has been released.
@@ -33,7 +35,8 @@ public record GoldenFormat(String name, FormatRange versions) {
     return lines.stream().distinct().toList();
   }
 
-  public void check(List<String> lines) throws IOException {
+  public void check(List<String> examples) throws IOException {
+    List<String> lines = Stream.concat(Stream.of(editsLine()), examples.stream()).toList();
     int version = versions.newest();
     boolean released = isReleased(version);
     if (Boolean.getBoolean("record") && !released) {
@@ -53,6 +56,17 @@ public record GoldenFormat(String name, FormatRange versions) {
 
   public List<String> linesAt(int version) throws IOException {
     return Files.readAllLines(fileOf(version));
+  }
+
+  /// Every format carries edits, so it changes when their own golden files do.
+  private static String editsLine() throws IOException {
+    var checksum = new CRC32();
+    try (Stream<Path> files = Files.list(ROOT.resolve("text/src/test/resources/golden"))) {
+      for (Path file : files.filter(it -> !it.endsWith("malformed.hex")).sorted().toList()) {
+        checksum.update(Files.readString(file).replaceAll("#.*|\\s", "").getBytes(UTF_8));
+      }
+    }
+    return "Edits %08x".formatted(checksum.getValue());
   }
 
   private Path fileOf(int version) {
