@@ -169,6 +169,25 @@ test("a comment goes nowhere that the words go", async () => {
   await ana.button("Open (0)").waitFor();
 });
 
+test("what is typed as a comment never lands in the story", async () => {
+  const ana = await arrive("ana");
+  await ana.paste(DRAFT);
+  await ana.headline.fill("Minister resigns");
+
+  await ana.press("ControlOrMeta+a");
+  await ana.press("ControlOrMeta+Alt+m");
+  await ana.type("From the headline.\n");
+  await ana.press("Escape");
+  await ana.select("minister");
+  await openPane(ana);
+  await ana.type("Check this.\nMy source is Joe.\n");
+
+  await ana.shows("Minister resigns", ana.headline);
+  await ana.shows(DRAFT);
+  await lists(ana, "ana: From the headline.", "ana: Check this.", "ana: My source is Joe.");
+  await highlighted(ana, "minister");
+});
+
 test("a flood of hostile comments names its sender, and hides nobody else's", async () => {
   const ana = await arrive("ana");
   await ana.paste(DRAFT);

@@ -1,5 +1,5 @@
 import type { Extension } from "@codemirror/state";
-import { EditorView, keymap, ViewPlugin } from "@codemirror/view";
+import { EditorView, ViewPlugin } from "@codemirror/view";
 import type { Laptop, Passage, Story } from "../../laptop";
 import { button, element, say } from "../element";
 import { figure } from "../format";
@@ -79,6 +79,15 @@ export class CommentsPane implements Pane {
     );
     this.opener.ariaKeyShortcuts = "Control+Alt+M Meta+Alt+M";
     panel.add(this);
+    this.opener.addEventListener("click", () => {
+      if (this.element.isConnected && this.#passage) box.focus();
+    });
+    // On the whole page, or a comment that was begun in the headline would be typed over it.
+    addEventListener("keydown", (event) => {
+      if (!isShortcut(event) || document.querySelector("dialog[open]")) return;
+      event.preventDefault();
+      this.#visit(event.composedPath()[0]);
+    });
     addEventListener("beforeunload", (event) => {
       if ([this.#composer, ...this.#cards.values()].some(({ hasDraft }) => hasDraft))
         event.preventDefault();
@@ -100,7 +109,7 @@ export class CommentsPane implements Pane {
         },
       };
     });
-    return [commentHighlights, plugin, keymap.of([{ key: "Mod-Alt-m", run: () => this.#visit() }])];
+    return [commentHighlights, plugin];
   }
 
   refresh(): void {
@@ -228,13 +237,17 @@ export class CommentsPane implements Pane {
     this.refresh();
   }
 
-  /** Posts a new comment, and goes back to the text, where the next key must not replace it. */
+  /** The focus stays in the box: whoever goes on typing after Enter must not write in the story. */
   #start(text: string): void {
     this.#threads.start(text, this.#passage);
     this.#which = "open";
-    this.#view?.dispatch({ selection: { anchor: this.#view.state.selection.main.to } });
-    this.#view?.focus();
+    this.#deselect();
+    this.#composer.box.focus();
     this.#onWritten();
+  }
+
+  #deselect(): void {
+    this.#view?.dispatch({ selection: { anchor: this.#view.state.selection.main.to } });
   }
 
   #showInText(thread: Thread): void {
@@ -267,12 +280,19 @@ export class CommentsPane implements Pane {
     return card;
   }
 
-  /** Leads from the text to the thread at the caret, or else to a new comment. */
-  #visit(): boolean {
+  /** Leads from the body to the thread at the caret, or else to a new comment. */
+  #visit(from: EventTarget | undefined): void {
+    const isInBody = from === this.#view?.contentDOM;
+    if (!isInBody && !this.element.isConnected) this.#deselect();
     this.#which = "open";
-    this.#panel.enter(this, this.#view?.contentDOM);
-    const card = this.#followCaret();
+    this.#panel.enter(this, from);
+    const card = isInBody ? this.#followCaret() : undefined;
     (card ?? this.#composer.box).focus();
-    return true;
   }
+}
+
+/** By `keyCode`, since with Alt `key` may be "µ", and `code` is another key's on some keyboards. */
+function isShortcut(event: KeyboardEvent): boolean {
+  const isControl = event.ctrlKey && !event.getModifierState("AltGraph");
+  return event.keyCode === "M".charCodeAt(0) && event.altKey && (event.metaKey || isControl);
 }
