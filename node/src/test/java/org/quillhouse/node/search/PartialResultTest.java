@@ -1,0 +1,38 @@
+package org.quillhouse.node.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.config.Json;
+
+/// What the nodes of release 0.1.0 ask and answer each other for the desk. If a change fails this,
+/// the desk's list would be partial throughout a rolling upgrade: see `docs/formats.md`.
+final class PartialResultTest {
+  @Test
+  void theQuestionKeepsItsForm() {
+    isReadAndWrittenAs(
+        PartialResult.Request.class,
+        """
+        {"question": {"words": "jury", "writer": "ana", "state": "ready", "urgency": 3, "limit": 50},
+         "shards": [0, 7]}
+        """);
+  }
+
+  @Test
+  void theAnswerKeepsItsForm() {
+    isReadAndWrittenAs(
+        PartialResult.class,
+        """
+        {"stories": [{"id": "verdict", "slug": "COURT", "headline": "Not guilty", "byline": "Ana",
+                      "urgency": "2", "state": "spiked", "excerpt": "The jury",
+                      "changedAtMillis": 1800000000000, "present": ["ben"], "presentCount": 1,
+                      "wire": ["released"]}],
+         "covered": [7]}
+        """);
+  }
+
+  private static void isReadAndWrittenAs(Class<?> type, String json) {
+    String written = Json.MAPPER.writeValueAsString(Json.MAPPER.readValue(json, type));
+    assertThat(Json.MAPPER.readTree(written)).isEqualTo(Json.MAPPER.readTree(json));
+  }
+}
