@@ -101,16 +101,23 @@ request is read, and here the attacker's new ones have the same address, as they
 balancer. So an honest connection can be closed too. That is within the limits of promise 17, and
 clients try again. In 99 requests each over shared, kept and new connections, none failed.
 
+## States, versions and the hot story
+
+Somebody who made none of these changes read them.
+
+| Change | Verdict |
+| --- | --- |
+| `access.test.ts` presses Shift+Tab 40 times, not 30 | As strict. It must still reach every control, and no number of presses gets out of a trap. |
+| `SearchTest`'s hand-written request between nodes gained a state and an urgency | As strict. But it showed that this request could change with no test of a format failing. `PartialResultTest` now holds the request and its answer. |
+| The golden `Hello` and `Welcome` carry [versions](formats.md) | Stricter. The range is 1 to 2, so a swap of its ends shows, and `Incompatible` is new. Java and TypeScript still share the files. |
+| The fault run replaces its hot story before the code points run out | Stricter in that every round has typing in it, and the oracles are the same. But it was **looser** in size: it kept ten minutes of typing in reserve, so the story was replaced at 707,000 characters, where it had reached 1.1 million. It now keeps two minutes and one offline backlog, and is replaced at 991,000. A round had used about 20,000. |
+
+The replacement has run with 16 laptops and a story of a million characters, and not yet at full size.
+
 ## Not yet read by a second person
 
 - `FanOutDelayTest` expects a delay of 30 ms after saves of 20, and not 20, because [the rule
   changed](sending-together.md) to one and a half saves.
-- `GoldenMessagesTest`, `protocol.test.ts` and the laptops' fixtures have the new bytes of `Hello` and
-  `Welcome`, which now carry [versions](formats.md). No assertion was weakened.
-- `access.test.ts`: 30 presses of Shift+Tab no longer went once round the page, which has gained four
-  buttons. It now presses 40 times, and must still reach every control.
-- `SearchTest` writes one request between nodes by hand. That request has gained a state and an
-  urgency, so the test's has too. No assertion changed.
 - `ProtocolModelTest`: with a forger and an undetected snapshot, which is outside the promises, the
   shortest counterexample is now lost steps and not a stale read ([disputes](disputes.md)).
 - The simulator no longer ends a run when a shard needs the operator. It runs `cluster recover`, and

@@ -39,6 +39,11 @@ public final class WorkloadShape {
     return hotCharacters;
   }
 
+  /// How many edits one laptop makes to the hot story while it is offline: 40,000 at full size.
+  public int offlineEdits() {
+    return hotCharacters * 2 / 25;
+  }
+
   /// By default never so few that they do not get in each other's way.
   int hotTypists() {
     return hotTypists != null ? hotTypists : Math.max(share(150), Math.min(12, laptops / 4));

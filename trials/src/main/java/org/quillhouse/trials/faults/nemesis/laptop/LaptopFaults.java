@@ -89,7 +89,7 @@ public final class LaptopFaults {
     recorder.note(away.size() + " laptops go offline");
     away.forEach(one -> one.send("offline"));
     long untilMicros = recorder.after(context.seconds());
-    onTrain.scatter(workload.stories().hot(), workload.shape().hotCharacters() * 2 / 25, 1);
+    onTrain.scatter(workload.stories().hot(), workload.shape().offlineEdits(), 1);
     recorder.sleepUntil(untilMicros);
     recorder.note("they come back");
     away.stream().map(one -> one.send("online")).toList().forEach(CompletableFuture::join);
