@@ -2,8 +2,8 @@
 
 A story's hand-over is a field, its spike is an editor's annotation, and its comments are ordinary
 annotations, so none of them needed a new kind of edit or message. Whatever takes something away
-(lifting a spike, resolving a thread) covers only what its maker had seen, so a concurrent spike or
-reply always stands.
+(lifting a spike, taking back a hand-in, resolving a thread) covers only what its maker had seen, so
+a concurrent spike, hand-in or reply always stands.
 
 ## The problem
 
@@ -22,8 +22,8 @@ These options were reasoned about, and only the last was built.
 | Editors' annotations with a counter, where the highest wins | One annotation with the largest number would fix the state for good. |
 | **A field for ready, and an editor's annotation for each spike and each lifting** | Chosen. |
 
-Editors' annotations already have an author of their own, so a refused one holds nothing up. The
-field has two values, so two concurrent changes from the same start agree, and we do not mark it.
+Editors' annotations already have an author of their own, so a refused one holds nothing up. Going
+back to draft names the hand-ins that it takes back, as lifting names a spike.
 
 A spike refuses no edits, since that would strand a reporter on a train. It does not touch the wire
 either: a kill needs a reason and a connection. But an embargoed item of a spiked story still goes
@@ -39,7 +39,8 @@ A keystroke pays one type check.
 
 From a laptop on one node to the desk's page on another, a hand-over took 0.7 s at the median and
 1.8 s at worst, in 12 tries on a short story at load 170. Most of that is the page's one-second poll.
-We did not time the big story.
+On one paste of 2M characters, four changes of state reached another node's list in 1.3 to 2.1 s, at
+load 110. We did not time a story of a million pieces.
 
 ## Comments
 
@@ -71,3 +72,22 @@ nobody else typing: three opens and 120 keys for each figure. The load was 160, 
 
 We skipped redrawing the highlights if CodeMirror's `RangeSet.eq` found them unchanged. It overlooks
 marks, so a story's second comment was not highlighted. The browser test with two comments found it.
+
+Somebody who had not written this then tried to break it in browsers, and found these. Each now has
+a test.
+
+- **A comment could be typed into the story.** Posting one put the focus back in the body, so a
+  second line after Enter became copy. And the shortcut worked only in the body, so in the headline
+  the comment replaced the selected words. The focus now stays in the box, and the shortcut is the
+  whole page's.
+- **A hand-in could be lost.** The field's last writer won. We had reasoned that two changes from the
+  same start agree, but a reporter's offline "ready" lost to a colleague's "ready" and then "draft",
+  which is what sending an earlier version does.
+- **The state of a very large story froze.** The indexer reads only as much as fits in a sixth of the
+  heap, which 24 MB of comments from one token exceed. The state needs no history now, so
+  `StoryScan` reads it from the rest as well. A hand-in behind such a flood took 0.6 s.
+- **A desk in a hidden tab stopped counting**, which is when its title is all that an editor sees.
+
+These held: forged writers, markup, impossible times and ids, a phone 320 pixels wide, and killing
+the node that both the reporter and the desk were using. One flaw is left. A laptop is trusted about
+how many replies it had seen, so a stolen token can resolve a thread in advance, under its own name.

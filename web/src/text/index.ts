@@ -9,6 +9,7 @@ export {
   type Annotation,
   type Edit,
   endsInsideTransaction,
+  type Field,
   referencesOf,
   slice,
   totalWeight,

@@ -59,6 +59,30 @@ test("a story that was handed in offline reaches the desk, and leaves its list o
   await everyNodeLists("state=ready", null);
 });
 
+test("a hand-in stands until somebody has seen it, and reaches a desk in a hidden tab", async () => {
+  const [ana, dev, desk] = await Promise.all([arrive("ana"), arrive("dev", 1), atTheDesk("ben")]);
+  await desk.page.waitForResponse(/limit=100&state=ready/);
+  await desk.page.evaluate(() => {
+    Object.defineProperty(document, "hidden", { value: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  });
+  await dev.headline.fill("Second lead");
+  await ana.shows("Second lead", ana.headline);
+  dev.proxy.cut();
+  await dev.button("Ready for the desk").click();
+  await ana.button("Ready for the desk").click();
+  await ana.button("Back to draft").click();
+  await ana.says("Saved");
+
+  dev.proxy.mend();
+
+  for (const tab of [ana, dev]) await stateIs(tab, /^Ready from dev$/);
+  await everyNodeLists("state=ready", "ready");
+  await desk.page.getByText("Just handed in: “Second lead”").waitFor();
+  await ana.button("Back to draft").click();
+  await everyNodeLists("state=draft", "draft");
+});
+
 test("a long story's new state does not wait for its turn to be indexed again", async () => {
   const dev = await (await new ScriptedMachine(tokenOf("dev"), cluster.node(0).url).tab()).open(
     story,

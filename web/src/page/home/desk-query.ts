@@ -38,16 +38,19 @@ export interface ListQuery {
  */
 const SHARED_POLL_MILLIS = 1_000;
 const UNSHARED_POLL_MILLIS = 10_000;
+const HIDDEN_POLL_MILLIS = 5_000;
 const RETRY_MILLIS = 2_000;
 const TIMEOUT_MILLIS = 5_000;
 
-/** Polls the cluster with one query for the list of stories, while the page is visible. */
+/** Polls the cluster with one query for the list of stories. */
 export class DeskQuery {
   readonly #listener: (listing: Listing | "unreachable") => void;
+  readonly #whileHidden: "slow" | "stop";
   #query: ListQuery | undefined;
   #round = new AbortController();
 
-  constructor(listener: (listing: Listing | "unreachable") => void) {
+  constructor(whileHidden: "slow" | "stop", listener: (listing: Listing | "unreachable") => void) {
+    this.#whileHidden = whileHidden;
     this.#listener = listener;
     document.addEventListener("visibilitychange", () => this.follow(this.#query));
     addEventListener("online", () => this.follow(this.#query));
@@ -58,11 +61,13 @@ export class DeskQuery {
     this.#query = query;
     this.#round.abort();
     this.#round = new AbortController();
-    if (query && !document.hidden) void this.#keepAsking(query, this.#round.signal);
+    const isStopped = document.hidden && this.#whileHidden === "stop";
+    if (query && !isStopped) void this.#keepAsking(query, this.#round.signal);
   }
 
   async #keepAsking(query: ListQuery, ended: AbortSignal): Promise<void> {
-    const usualMillis = query.mine || query.words ? UNSHARED_POLL_MILLIS : SHARED_POLL_MILLIS;
+    const visibleMillis = query.mine || query.words ? UNSHARED_POLL_MILLIS : SHARED_POLL_MILLIS;
+    const usualMillis = document.hidden ? HIDDEN_POLL_MILLIS : visibleMillis;
     while (!ended.aborted) {
       const listing = await ask(query, ended).catch(() => "unreachable" as const);
       if (ended.aborted) return;

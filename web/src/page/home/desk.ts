@@ -48,7 +48,7 @@ export class Desk {
   readonly #list = new StoryList();
   readonly #foot = element("div", { class: "desk-foot" });
   readonly #more = button({ class: "button" }, () => this.#ask(this.#limit + PAGE), "Show more");
-  readonly #deskQuery = new DeskQuery((listing) => {
+  readonly #deskQuery = new DeskQuery("stop", (listing) => {
     this.#listing = listing;
     this.#draw();
   });

@@ -16,7 +16,8 @@ export class ReadyQueue {
   #announced: string[] = [];
 
   constructor() {
-    new DeskQuery((listing) => this.#show(listing)).follow({
+    // An editor who is working in another tab sees only this one's title.
+    new DeskQuery("slow", (listing) => this.#show(listing)).follow({
       words: "",
       mine: false,
       state: "ready",

@@ -64,9 +64,10 @@ export class StateControls {
   }
 
   #byWhom(): string {
-    const { state, spikedBy, stateChange } = this.#story;
+    const { state, spikedBy, handIns } = this.#story;
     if (state === "spiked") return `by ${spikedBy.join(", ")}`;
-    return state === "ready" ? `from ${stateChange?.set.author.user}` : "";
+    const users = new Set(handIns.map(({ author }) => author.user));
+    return state === "ready" ? `from ${[...users].sort().join(", ")}` : "";
   }
 
   #actions(): Child[] {

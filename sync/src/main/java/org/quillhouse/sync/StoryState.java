@@ -1,16 +1,21 @@
 package org.quillhouse.sync;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
 /// Where a story stands in the newsroom, which is apart from what the wire shows of it.
 ///
-/// Any reporter may set the field `state` to `ready`, and any other value means a draft. Spiking is
-/// for editors, so it is a privileged annotation (R9): `spike` makes a spike, and `unspike
-/// NONCE:STEP:USER` lifts the spike with that id. A story is spiked while it has a spike that
-/// nobody has lifted, whatever the field says. The browser's `story-state.ts` has the same rules.
+/// Any reporter may hand a story in, by setting the field `state` to `ready`. That hand-in stands
+/// until its author sets the field again, or anybody sets it to `draft NONCE:STEP:USER` with its
+/// id. Spiking is for editors, so it is a privileged annotation (R9): `spike` makes a spike, and
+/// `unspike NONCE:STEP:USER` lifts the spike with that id. A story is spiked while a spike stands,
+/// and else ready while a hand-in does. The browser's `story-state.ts` has the same rules.
 public enum StoryState {
   DRAFT,
   READY,
@@ -20,6 +25,10 @@ public enum StoryState {
 
   private static final String SPIKE = "spike";
   private static final String UNSPIKE = "unspike ";
+  private static final String TAKE_BACK = "draft ";
+
+  /// A longer value names no hand-in.
+  private static final int MAX_TAKE_BACK_CHARS = 40 + Author.MAX_USER_BYTES;
 
   /// As the HTTP API spells it.
   @Override
@@ -43,28 +52,44 @@ public enum StoryState {
     return annotation.privileged() && annotation.body().startsWith(UNSPIKE);
   }
 
+  private static String idOf(Edit edit) {
+    return "%016x:%s:%s".formatted(edit.author().nonce(), edit.number(), edit.author().user());
+  }
+
   /// Works out one story's state. Its edits may come in any order, and more than once.
   public static final class Reader {
+    private record Setting(int number, @Nullable String handIn) {}
+
     private final Set<String> spikes = new HashSet<>();
     private final Set<String> lifted = new HashSet<>();
+    private final Map<Author, Setting> latest = new HashMap<>();
+    private final Set<String> takenBack = new HashSet<>();
 
     public void add(Edit edit) {
       if (edit instanceof Edit.Annotation annotation) {
         if (isSpike(annotation)) {
-          spikes.add(
-              "%016x:%s:%s".formatted(edit.author().nonce(), edit.number(), edit.author().user()));
+          spikes.add(idOf(edit));
         } else if (isUnspike(annotation)) {
           lifted.add(annotation.body().substring(UNSPIKE.length()));
+        }
+      } else if (edit instanceof Edit.Field field && field.name().equals(FIELD)) {
+        String value = field.value();
+        var setting = new Setting(edit.number(), value.equals("ready") ? idOf(edit) : null);
+        latest.merge(edit.author(), setting, (a, b) -> a.number() > b.number() ? a : b);
+        if (value.startsWith(TAKE_BACK) && value.length() <= MAX_TAKE_BACK_CHARS) {
+          takenBack.add(value.substring(TAKE_BACK.length()));
         }
       }
     }
 
-    /// @param field the value of the story's field [#FIELD]
-    public StoryState state(String field) {
+    public StoryState state() {
       if (!lifted.containsAll(spikes)) {
         return SPIKED;
       }
-      return field.equals("ready") ? READY : DRAFT;
+      boolean isHandedIn =
+          latest.values().stream()
+              .anyMatch(it -> it.handIn() != null && !takenBack.contains(it.handIn()));
+      return isHandedIn ? READY : DRAFT;
     }
   }
 }
