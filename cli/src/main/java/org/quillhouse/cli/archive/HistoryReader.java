@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.quillhouse.cli.common.AdminClient;
@@ -16,6 +18,7 @@ import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.history.History;
@@ -28,9 +31,9 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
   History read(String story) {
     List<String> homes = homesInSync(story);
     for (String home : homes) {
-      Optional<BackupEntry> saved = fetch(savedRead(home, story));
+      Optional<byte[]> saved = fetch(savedRead(home, story));
       if (saved.isPresent()) {
-        return historyOf(List.of(saved.get()));
+        return historyOf(List.of(entryIn(afterFormat(home, saved.get()))));
       }
     }
     // No node can load the story, so read the raw disks. Any two homes together have every saved
@@ -39,6 +42,7 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
         homes.stream()
             .map(home -> admin.request(home + "/api/stories/" + story + "/edits"))
             .flatMap(request -> fetch(request).stream())
+            .map(HistoryReader::entryIn)
             .toList();
     if (disks.size() < 2) {
       throw new SetupException("two homes of " + story + " do not answer for it; run it again");
@@ -83,17 +87,26 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
     return admin.request(url + BackupRoutes.STORIES).POST(BodyPublishers.ofString(wanted));
   }
 
-  private Optional<BackupEntry> fetch(HttpRequest.Builder request) {
-    return admin
-        .bytes(request.timeout(TIMEOUT).build())
-        .join()
-        .map(bytes -> {
-          try {
-            return BackupEntry.read(new DataInputStream(new ByteArrayInputStream(bytes)));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+  private Optional<byte[]> fetch(HttpRequest.Builder request) {
+    return admin.bytes(request.timeout(TIMEOUT).build()).join();
+  }
+
+  /// A saved read's answer begins with the number of its format.
+  private static byte[] afterFormat(String url, byte[] answer) {
+    int format = ByteBuffer.wrap(answer).getInt();
+    if (format != Formats.BACKUP.newest()) {
+      throw new SetupException(
+          "%s sends stories in backup format %d: use the nodes' release".formatted(url, format));
+    }
+    return Arrays.copyOfRange(answer, Integer.BYTES, answer.length);
+  }
+
+  private static BackupEntry entryIn(byte[] bytes) {
+    try {
+      return BackupEntry.read(new DataInputStream(new ByteArrayInputStream(bytes)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static History historyOf(List<BackupEntry> entries) {
