@@ -110,10 +110,11 @@ final class SaturationRound {
     laptops.awaitReplies();
   }
 
+  /// A gap of 1 ms only says that the node is batching, and holds no key back.
   private boolean hasShed() {
     return scrapes.stream()
         .filter(CompletableFuture::isDone)
-        .anyMatch(scrape -> ClusterDirectory.sumOf(scrape.join().body(), GAP) > 0);
+        .anyMatch(scrape -> ClusterDirectory.sumOf(scrape.join().body(), GAP) > 1);
   }
 
   private Optional<String> errorIn(String text) {
