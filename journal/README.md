@@ -113,6 +113,7 @@ The [words](#words) that the entries share are at the end.
 | --- | --- |
 | [Sign-in](sign-in.md) | Our own tokens, and revocations by gossip. Reasoned, not measured. |
 | [Quotas](quotas.md) | A user may hold no more of anything than is left for the others. An attack still slows the slowest saves. |
+| [Large transactions](large-transactions.md) | Parts are measured as they arrive. The longest turn for 500,000 edits is about 0.1 s, from up to 1.7; it is not sliced. |
 | [Story shares](story-shares.md) | Each user has a share of a story's memory and authors, so nobody can fill it for the rest. |
 | [Archiving](archiving.md) | A ruined story is closed, and its text goes on under a new id. |
 

@@ -188,4 +188,4 @@ is saved, and a story's backlogs share 4,096 unsaved edits, also when nobody typ
   40,000 edits each would need 40 s, against the promise of five.
 - A list in place of two trees for an author's unsaved edits (0855289b) was removed too. For 1.2
   million edits on a busy machine, the core thread took 6.5, 6.0 and 6.2 s of CPU with it, and 6.5,
-  7.0 and 5.6 without.
+  7.0 and 5.6 without. It came back for [large transactions](large-transactions.md).

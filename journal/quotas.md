@@ -166,5 +166,5 @@ and 1,000 updates a second was never refused, nor was a backlog of 150,000 edits
   medians are 5 and 7 ms. Under the reads the p90 is still 101 ms, since each copies the list of
   authors on the core. The bound is for each story, so many such stories would cost more.
 - **Applying a large transaction is still one turn of the core.** Three of 500,000 edits at once
-  held a key in another story for 1.7 s. This is not fixed.
+  held a key in another story for 1.7 s. Such a turn [now takes about 0.1 s](large-transactions.md).
 - 200,000 fields, or as many annotations, stopped neither a sign-off nor a browser.

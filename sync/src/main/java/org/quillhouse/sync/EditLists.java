@@ -35,9 +35,23 @@ public final class EditLists {
     return edits.subList(0, size);
   }
 
+  /// One author's consecutive `edits` from the step `number` on, of which there must be some.
+  public static List<Edit> from(List<Edit> edits, int number) {
+    if (number <= edits.getFirst().number()) {
+      return edits;
+    }
+    var rest = new ArrayList<Edit>();
+    for (Edit edit : edits) {
+      if (edit.end() > number) {
+        rest.add(edit.slice(Math.max(number, edit.number()), edit.end()));
+      }
+    }
+    return rest;
+  }
+
   /// Cuts between transactions. One that is too heavy by itself gets messages of its own.
   public static List<List<Edit>> cut(List<Edit> edits) {
-    if (!edits.isEmpty() && weight(edits) <= MESSAGE_WEIGHT) {
+    if (!edits.isEmpty() && weightUpToFull(edits) <= MESSAGE_WEIGHT) {
       return List.of(edits);
     }
     var messages = new ArrayList<List<Edit>>(1);
@@ -48,6 +62,15 @@ public final class EditLists {
     return messages;
   }
 
+  /// Stops counting once a message is overfull.
+  private static int weightUpToFull(List<Edit> edits) {
+    int weight = 0;
+    for (int i = 0; i < edits.size() && weight <= MESSAGE_WEIGHT; i++) {
+      weight += edits.get(i).weight();
+    }
+    return weight;
+  }
+
   /// @param nextCut the first index after the one given at which the list may be cut
   private static List<List<Edit>> cut(List<Edit> edits, IntUnaryOperator nextCut) {
     var parts = new ArrayList<List<Edit>>(1);
@@ -55,7 +78,7 @@ public final class EditLists {
     int weight = 0;
     for (int i = 0, end; i < edits.size(); i = end) {
       end = nextCut.applyAsInt(i);
-      int next = end == i + 1 ? edits.get(i).weight() : weight(edits.subList(i, end));
+      int next = end == i + 1 ? edits.get(i).weight() : weightUpToFull(edits.subList(i, end));
       if (i > from && weight + next > MESSAGE_WEIGHT) {
         parts.add(edits.subList(from, i));
         from = i;

@@ -44,9 +44,10 @@ class SharesUnderPartitionTest {
     var stamp = new CausalStamp(0, List.of(), 1_000_000);
     String half = "x".repeat(500_000);
     replica.addUnsaved(
-        List.of(
-            new Edit.Insert(ana, 0, stamp, null, Side.RIGHT, half),
-            new Edit.Insert(ana, 500_000, null, null, Side.RIGHT, half)),
+        replica.measure(
+            List.of(
+                new Edit.Insert(ana, 0, stamp, null, Side.RIGHT, half),
+                new Edit.Insert(ana, 500_000, null, null, Side.RIGHT, half))),
         0,
         true);
 
@@ -74,7 +75,8 @@ class SharesUnderPartitionTest {
   }
 
   private static boolean fits(StoryReplica replica, Edit edit) {
-    return new UserShareLimits(replica, QUOTAS).judge(List.of(edit), false) == null;
+    return new UserShareLimits(replica, QUOTAS).judge(replica.measure(List.of(edit)), false)
+        == null;
   }
 
   private static Edit typed(Author author, String text) {

@@ -12,7 +12,7 @@ import org.quillhouse.text.edit.Author;
 /// A keystroke is saved alone, whereas a slice of a backlog is a *streak* of 16 or more edits by
 /// one author. It costs a few comparisons for each edit.
 public final class TypingActivity {
-  static final int STREAK_EDITS = 16;
+  public static final int STREAK_EDITS = 16;
 
   /// People count as a crowd if together they type more than one key in this time.
   private static final int CROWD_KEY_MILLIS = 30;

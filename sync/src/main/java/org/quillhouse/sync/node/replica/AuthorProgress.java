@@ -2,10 +2,10 @@ package org.quillhouse.sync.node.replica;
 
 import static org.quillhouse.text.edit.Preconditions.checkState;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.quillhouse.sync.protocol.Reply.Vote;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Author;
@@ -17,30 +17,35 @@ import org.quillhouse.text.edit.Edit;
 public final class AuthorProgress {
   /// An edit that is applied and not yet saved.
   ///
-  /// @param order of arrival in the whole replica, which is an order in which edits apply
+  /// @param order of its transaction's arrival in the replica, which is an order in which they
+  ///   apply
   /// @param fromLaptop whether it entered the cluster at this node
   /// @param sumAfter the author's checksum, up to the end of this edit
   /// @param graceMillis how much longer than usual its transaction may take, because of its size
+  /// @param insertsFrom the step after the last edit up to this one that is no insert
   public record Unsaved(
       Edit edit,
       long order,
       long arrivedMillis,
       boolean fromLaptop,
       long sumAfter,
-      int graceMillis) {
+      int graceMillis,
+      int insertsFrom) {
     /// Whether the time that it takes says how long saving takes at this node.
     public boolean isTimed() {
       return fromLaptop && graceMillis == 0;
     }
 
-    /// Counts the objects too, since a keystroke is far smaller than they are.
-    long bytes() {
-      return edit.weight() + 200L;
+    Unsaved from(int number) {
+      Edit rest = edit.slice(number, edit.end());
+      return new Unsaved(
+          rest, order, arrivedMillis, fromLaptop, sumAfter, graceMillis, insertsFrom);
     }
 
-    Unsaved from(int number) {
+    Unsaved upTo(int count, long sumAt) {
+      Edit kept = edit.slice(edit.number(), count);
       return new Unsaved(
-          edit.slice(number, edit.end()), order, arrivedMillis, fromLaptop, sumAfter, graceMillis);
+          kept, order, arrivedMillis, fromLaptop, sumAt, graceMillis, Math.min(insertsFrom, count));
     }
   }
 
@@ -51,13 +56,14 @@ public final class AuthorProgress {
   final StoryUsageByUser.Account userUsage;
 
   private final Checksum checksum;
-  private final TreeMap<Integer, Unsaved> unsaved = new TreeMap<>();
+
+  /// The unsaved edits, in order, from the index `head` on. Those before it are saved.
+  private ArrayList<Unsaved> entries = new ArrayList<>(0);
+
+  private int head;
 
   /// Where each unsaved transaction starts, and where it ends.
   private final TreeMap<Integer, Integer> transactions = new TreeMap<>();
-
-  /// Where each unsaved edit starts that is not an insert.
-  private final TreeSet<Integer> nonInserts = new TreeSet<>();
 
   private int saved;
   private long savedSum;
@@ -137,17 +143,17 @@ public final class AuthorProgress {
   }
 
   public Collection<Unsaved> unsaved() {
-    return unsaved.values();
+    return entries.subList(head, entries.size());
   }
 
   /// The first unsaved edit, of which there must be one.
   public Unsaved next() {
-    return unsaved.firstEntry().getValue();
+    return entries.get(head);
   }
 
   /// The edit with the step `number`, which must be applied and unsaved.
   public Unsaved at(int number) {
-    return unsaved.floorEntry(number).getValue();
+    return entries.get(indexOf(number));
   }
 
   /// The unsaved steps below `count`, of which there must be some.
@@ -161,16 +167,12 @@ public final class AuthorProgress {
   /// The unsaved edits that have any step from `from` up to `to`, which must be applied and
   /// unsaved.
   Collection<Unsaved> between(int from, int to) {
-    return unsaved.subMap(unsaved.floorKey(from), to).values();
+    return entries.subList(indexOf(from), indexOf(to - 1) + 1);
   }
 
   /// Whether the steps from `from` up to `to`, which must be applied and unsaved, all insert.
   boolean areInserts(int from, int to) {
-    if (nonInserts.isEmpty()) {
-      return true;
-    }
-    Integer next = nonInserts.ceiling(from);
-    return at(from).edit() instanceof Edit.Insert && (next == null || next >= to);
+    return at(to - 1).insertsFrom() <= from;
   }
 
   /// `count`, or the start of the unsaved transaction that it would cut.
@@ -198,31 +200,36 @@ public final class AuthorProgress {
     if (count == applied) {
       return appliedSum;
     }
-    Unsaved last = unsaved.lowerEntry(count).getValue();
+    Unsaved last = at(count - 1);
     Edit edit = last.edit();
     return last.sumAfter() - (count == edit.end() ? 0 : checksum.of(edit.slice(count, edit.end())));
   }
 
-  Unsaved addUnsaved(Edit edit, long order, long nowMillis, boolean fromLaptop, int graceMillis) {
-    checkState(edit.number() == applied, "an author's steps apply in order");
-    if (edit.transactionSteps() > 0) {
-      transactions.put(edit.number(), edit.number() + edit.transactionSteps());
+  void addUnsaved(
+      MeasuredParts parts, long order, long nowMillis, boolean fromLaptop, int graceMillis) {
+    List<Edit> edits = parts.edits();
+    entries.ensureCapacity(entries.size() + edits.size());
+    int insertsFrom = entries.isEmpty() ? 0 : entries.getLast().insertsFrom();
+    for (int i = 0; i < edits.size(); i++) {
+      Edit edit = edits.get(i);
+      checkState(edit.number() == applied, "an author's steps apply in order");
+      if (edit.transactionSteps() > 0) {
+        transactions.put(edit.number(), edit.number() + edit.transactionSteps());
+      }
+      applied = edit.end();
+      appliedSum += parts.sumOf(i);
+      insertsFrom = edit instanceof Edit.Insert ? insertsFrom : applied;
+      entries.add(
+          new Unsaved(edit, order, nowMillis, fromLaptop, appliedSum, graceMillis, insertsFrom));
     }
-    applied = edit.end();
-    appliedSum += checksum.of(edit);
-    var entry = new Unsaved(edit, order, nowMillis, fromLaptop, appliedSum, graceMillis);
-    unsaved.put(edit.number(), entry);
-    if (!(edit instanceof Edit.Insert)) {
-      nonInserts.add(edit.number());
-    }
-    return entry;
   }
 
-  /// Adds an edit that is already saved, when no step is unsaved.
-  void addSaved(Edit edit) {
-    checkState(saved == applied && edit.number() == saved, "saved steps have no gap");
-    applied = edit.end();
-    appliedSum += checksum.of(edit);
+  /// Adds edits that are already saved, when no step is unsaved.
+  void addSaved(MeasuredParts parts) {
+    checkState(
+        saved == applied && parts.edits().getFirst().number() == saved, "saved steps have no gap");
+    applied = parts.edits().getLast().end();
+    appliedSum += parts.sum();
     saved = applied;
     savedSum = appliedSum;
   }
@@ -231,18 +238,16 @@ public final class AuthorProgress {
   void saveNext(int count) {
     Unsaved first = next();
     int end = Math.min(count, first.edit().end());
-    savedSum = sumAt(end);
+    savedSum = end == first.edit().end() ? first.sumAfter() : sumAt(end);
     saved = end;
-    unsaved.pollFirstEntry();
-    boolean isInsert = !nonInserts.remove(first.edit().number());
     if (first.edit().transactionSteps() > 0) {
       transactions.remove(first.edit().number());
     }
     if (end < first.edit().end()) {
-      unsaved.put(end, first.from(end));
-      if (!isInsert) {
-        nonInserts.add(end);
-      }
+      entries.set(head, first.from(end));
+    } else {
+      head++;
+      dropSavedEntries();
     }
   }
 
@@ -253,12 +258,14 @@ public final class AuthorProgress {
   /// Recomputes all that is kept up to date, in O(unsaved edits). For tests.
   void checkInvariants() {
     int end = saved;
+    int insertsFrom = saved;
     long sum = savedSum;
-    for (Unsaved entry : unsaved.values()) {
+    for (Unsaved entry : unsaved()) {
       Edit edit = entry.edit();
       checkState(edit.number() == end, "the unsaved edits have a gap");
-      checkState(nonInserts.contains(end) != edit instanceof Edit.Insert, "a kind is misfiled");
       end = edit.end();
+      insertsFrom = edit instanceof Edit.Insert ? insertsFrom : end;
+      checkState(Math.max(entry.insertsFrom(), saved) == insertsFrom, "a kind is misfiled");
       sum += checksum.of(edit);
       checkState(entry.sumAfter() == sum, "an edit's running checksum is wrong");
     }
@@ -275,25 +282,37 @@ public final class AuthorProgress {
     appliedSum = sumAt(number);
     applied = number;
     transactions.tailMap(number).clear();
-    nonInserts.tailSet(number).clear();
     durable = Math.min(durable, number);
     pledged = Math.min(pledged, number);
     pledgedOnDisk = Math.min(pledgedOnDisk, number);
     awaited = Math.min(awaited, number);
-    removed.forEach(entry -> unsaved.remove(entry.edit().number()));
+    entries.subList(entries.size() - removed.size(), entries.size()).clear();
     Unsaved first = removed.getFirst();
     if (first.edit().number() < number) {
-      Edit kept = first.edit().slice(first.edit().number(), number);
-      unsaved.put(
-          kept.number(),
-          new Unsaved(
-              kept,
-              first.order(),
-              first.arrivedMillis(),
-              first.fromLaptop(),
-              appliedSum,
-              first.graceMillis()));
+      entries.add(first.upTo(number, appliedSum));
     }
+    dropSavedEntries();
     return removed.stream().map(Unsaved::edit).toList();
+  }
+
+  /// Only once they are half of the list, so that saving an edit costs O(1) on average.
+  private void dropSavedEntries() {
+    if (2 * head >= entries.size()) {
+      entries = new ArrayList<>(unsaved());
+      head = 0;
+    }
+  }
+
+  private int indexOf(int step) {
+    int low = head;
+    for (int high = entries.size(); high - low > 1; ) {
+      int middle = (low + high) >>> 1;
+      if (entries.get(middle).edit().number() <= step) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

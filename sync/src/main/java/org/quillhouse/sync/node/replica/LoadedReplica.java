@@ -50,7 +50,7 @@ public record LoadedReplica(
         boolean applied =
             section == Section.LOG
                 ? replica.addLogged(edit, nowMillis)
-                : replica.addSavedPart(edit);
+                : replica.addSavedParts(List.of(edit));
         if (!applied) {
           throw new IllegalStateException("a stored story has an edit that does not apply");
         }

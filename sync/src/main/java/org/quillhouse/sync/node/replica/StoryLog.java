@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.quillhouse.sync.EditLists;
-import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -82,12 +81,12 @@ public final class StoryLog implements GroupCommit.Writer {
     this.durableDigest = loaded.replica().digest();
   }
 
-  public void append(Edit edit) {
-    unwritten.add(edit);
-    unwrittenChangesState |= StoryState.mayBeChangedBy(edit);
-    authors.add(edit.author());
-    unwrittenBytes += edit.weight();
-    context.meters().add(Meter.UNWRITTEN_BYTES, edit.weight());
+  public void append(MeasuredParts parts) {
+    unwritten.addAll(parts.edits());
+    unwrittenChangesState |= parts.mayChangeState();
+    authors.add(parts.edits().getFirst().author());
+    unwrittenBytes += parts.weight();
+    context.meters().add(Meter.UNWRITTEN_BYTES, parts.weight());
     enqueue();
   }
 

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.replica.AuthorProgress.Unsaved;
 import org.quillhouse.sync.protocol.Reply.Vote;
 import org.quillhouse.text.Checksum;
@@ -26,7 +27,6 @@ import org.quillhouse.text.edit.KnownSteps;
 import org.quillhouse.text.edit.Prerequisites;
 import org.quillhouse.text.edit.Transactions;
 import org.quillhouse.text.history.History;
-import org.quillhouse.text.history.PartialTransaction;
 import org.quillhouse.text.history.TransactionAssembler;
 import org.quillhouse.text.history.Version;
 
@@ -45,10 +45,10 @@ import org.quillhouse.text.history.Version;
 public final class StoryReplica implements KnownSteps {
   /// Hears of each change, in the middle of it, so it must not change the replica.
   public interface Listener {
-    void onApplied(Edit edit);
+    void onApplied(MeasuredParts parts);
 
-    /// @param was what the edit had been here, if it had been here unsaved
-    void onSaved(Edit edit, @Nullable Unsaved was);
+    /// @param was what the first of the parts had been here, if it had been here unsaved
+    void onSaved(List<Edit> parts, @Nullable Unsaved was);
 
     void onSetAside(List<Edit> edits);
 
@@ -170,36 +170,42 @@ public final class StoryReplica implements KnownSteps {
     return bytes < LARGE_BYTES ? 0 : Math.clamp(bytes / BYTES_PER_GRACE_MILLI, 0, MAX_GRACE_MILLIS);
   }
 
+  public MeasuredParts measure(List<Edit> parts) {
+    return new MeasuredParts(parts, checksum);
+  }
+
   public ApplyResult addUnsaved(Edit edit, long nowMillis, boolean fromLaptop) {
-    return addUnsaved(List.of(edit), nowMillis, fromLaptop);
+    return addUnsaved(measure(List.of(edit)), nowMillis, fromLaptop);
   }
 
   /// Applies a whole transaction that nobody has said is saved, if all that it refers to is
   /// [#openTo] its author, and otherwise none of it. Says what became of its last part.
-  public ApplyResult addUnsaved(List<Edit> parts, long nowMillis, boolean fromLaptop) {
-    Edit first = parts.getFirst();
+  public ApplyResult addUnsaved(MeasuredParts parts, long nowMillis, boolean fromLaptop) {
+    Edit first = parts.edits().getFirst();
+    int graceMillis = graceMillis(parts.bytesToKeep());
     if (!first.needsSequel()) {
-      return addPart(
-          first, nowMillis, fromLaptop, graceMillis(PartialTransaction.bytesToKeep(first)));
+      return addPart(parts, nowMillis, fromLaptop, graceMillis);
     }
-    ApplyResult result = Transactions.obstacle(parts, openTo(first.author()));
-    if (result != null) {
-      return result;
+    ApplyResult obstacle = Transactions.obstacle(parts.edits(), openTo(first.author()));
+    if (obstacle != null) {
+      return obstacle;
     }
-    int graceMillis = graceMillis(parts.stream().mapToLong(PartialTransaction::bytesToKeep).sum());
-    for (Edit part : parts.subList(0, parts.size() - 1)) {
-      addPart(part, nowMillis, fromLaptop, graceMillis);
+    int known = count(first.author());
+    if (parts.edits().getLast().end() <= known) {
+      return new ApplyResult.Duplicate();
     }
-    return addPart(parts.getLast(), nowMillis, fromLaptop, graceMillis);
+    MeasuredParts fresh = parts.from(known);
+    append(fresh, nowMillis, fromLaptop, graceMillis);
+    return new ApplyResult.Applied(fresh.edits().getLast());
   }
 
-  private ApplyResult addPart(Edit edit, long nowMillis, boolean fromLaptop, int graceMillis) {
+  private ApplyResult addPart(
+      MeasuredParts part, long nowMillis, boolean fromLaptop, int graceMillis) {
+    checkState(part.edits().size() == 1, "only a transaction has several parts");
+    Edit edit = part.edits().getFirst();
     ApplyResult result = Prerequisites.check(edit, openTo(edit.author()));
     if (result instanceof ApplyResult.Applied(Edit fresh)) {
-      append(fresh, arrivals++, nowMillis, fromLaptop, graceMillis);
-      if (listener != null) {
-        listener.onApplied(fresh);
-      }
+      append(part.from(fresh.number()), nowMillis, fromLaptop, graceMillis);
     }
     return result;
   }
@@ -209,9 +215,10 @@ public final class StoryReplica implements KnownSteps {
   ///
   /// @return false if it cannot be applied, which means that the log is damaged
   public boolean addLogged(Edit edit, long nowMillis) {
-    ApplyResult result = addPart(edit, nowMillis, false, 0);
+    MeasuredParts part = measure(List.of(edit));
+    ApplyResult result = addPart(part, nowMillis, false, 0);
     while (result instanceof ApplyResult.Missing(Id needed) && saveThrough(needed)) {
-      result = addPart(edit, nowMillis, false, 0);
+      result = addPart(part, nowMillis, false, 0);
     }
     return result instanceof ApplyResult.Applied;
   }
@@ -222,19 +229,7 @@ public final class StoryReplica implements KnownSteps {
   /// @return false if it cannot be applied, which an honest home's stream never causes
   public boolean addSaved(Edit edit) {
     List<Edit> parts = arriving.add(edit);
-    if (parts.size() > 1) {
-      // Before any is saved, since those that agree go with the one that does not.
-      int different = firstDifference(parts);
-      if (different >= 0) {
-        setAside(edit.author(), different);
-      }
-    }
-    for (Edit part : parts) {
-      if (!addSavedPart(part)) {
-        return false;
-      }
-    }
-    return true;
+    return parts.isEmpty() || addSavedParts(parts);
   }
 
   /// Where a download goes on from: what is saved, and the parts that [#addSaved] keeps back.
@@ -248,38 +243,45 @@ public final class StoryReplica implements KnownSteps {
   }
 
   /// The same with nothing kept back, for a replica that nobody sees before it has all the parts.
-  boolean addSavedPart(Edit edit) {
-    if (edit.end() <= saved.count(edit.author())) {
+  boolean addSavedParts(List<Edit> parts) {
+    Author author = parts.getFirst().author();
+    int end = parts.getLast().end();
+    if (end <= saved.count(author)) {
       return true;
     }
-    AuthorProgress progress = progressOf(edit.author());
-    if (edit.number() > progress.saved()) {
+    AuthorProgress progress = progressOf(author);
+    if (parts.getFirst().number() > progress.saved()) {
       return false;
     }
-    Edit rest = from(edit, progress.saved());
+    MeasuredParts rest = measure(EditLists.from(parts, progress.saved()));
+    // Before any is saved, since those that agree go with the one that does not.
     int different = firstDifference(rest);
     if (different >= 0) {
-      setAside(edit.author(), different);
+      setAside(author, different);
     }
-    int shared = Math.min(rest.end(), progress.applied());
-    if (!saveExactly(progress, shared)) {
-      return false;
+    int shared = Math.min(end, progress.applied());
+    return saveExactly(progress, shared)
+        && (shared == end || appendSaved(progress, rest.from(shared)));
+  }
+
+  /// Adds saved edits that were not here. Returns false if it had to stop at one.
+  private boolean appendSaved(AuthorProgress progress, MeasuredParts parts) {
+    List<Edit> edits = parts.edits();
+    int count = 0;
+    while (count < edits.size() && saved.apply(edits.get(count)) instanceof ApplyResult.Applied) {
+      count++;
     }
-    if (shared == rest.end()) {
-      return true;
+    if (count > 0) {
+      MeasuredParts added = count == edits.size() ? parts : measure(edits.subList(0, count));
+      progress.addSaved(added);
+      usage.recount(progress);
+      digest += added.sum();
+      if (listener != null) {
+        listener.onApplied(added);
+        listener.onSaved(added.edits(), null);
+      }
     }
-    if (!(saved.apply(from(rest, shared)) instanceof ApplyResult.Applied(Edit fresh))) {
-      return false;
-    }
-    digest -= progress.appliedSum();
-    progress.addSaved(fresh);
-    usage.recount(progress);
-    digest += progress.appliedSum();
-    if (listener != null) {
-      listener.onApplied(fresh);
-      listener.onSaved(fresh, null);
-    }
-    return true;
+    return count == edits.size();
   }
 
   /// Moves the author's first `count` steps into the history, but for a transaction that they cut.
@@ -291,26 +293,41 @@ public final class StoryReplica implements KnownSteps {
 
   private boolean saveExactly(AuthorProgress progress, int count) {
     while (progress.saved() < count) {
-      Unsaved next = progress.next();
-      Edit edit = next.edit();
-      Edit part = edit.end() <= count ? edit : edit.slice(edit.number(), count);
-      if (!(saved.apply(part) instanceof ApplyResult.Applied)) {
+      Unsaved first = progress.next();
+      List<Edit> parts = saveTransaction(progress, count);
+      if (parts.isEmpty()) {
         return false;
-      }
-      progress.saveNext(count);
-      usage.countUnsaved(progress, next, -1);
-      if (progress.saved() < edit.end()) {
-        usage.countUnsaved(progress, progress.next(), 1);
       }
       usage.recount(progress);
       if (progress.saved() == progress.applied()) {
         unsettled.remove(progress);
       }
       if (listener != null) {
-        listener.onSaved(part, next);
+        listener.onSaved(parts, first);
       }
     }
     return true;
+  }
+
+  /// Moves the next transaction into the history, as far as `count`, and returns what it moved.
+  private List<Edit> saveTransaction(AuthorProgress progress, int count) {
+    var parts = new ArrayList<Edit>(1);
+    int end = Math.min(count, progress.roundUp(progress.saved() + 1));
+    while (progress.saved() < end) {
+      Unsaved next = progress.next();
+      Edit edit = next.edit();
+      Edit part = edit.end() <= count ? edit : edit.slice(edit.number(), count);
+      if (!(saved.apply(part) instanceof ApplyResult.Applied)) {
+        break;
+      }
+      progress.saveNext(count);
+      usage.countUnsaved(progress, next, -1);
+      if (progress.saved() < edit.end()) {
+        usage.countUnsaved(progress, progress.next(), 1);
+      }
+      parts.add(part);
+    }
+    return parts;
   }
 
   /// The first step at which `edit` and this replica have different contents, or -1. A difference
@@ -340,14 +357,39 @@ public final class StoryReplica implements KnownSteps {
   }
 
   /// The same for the parts of a transaction.
-  public int firstDifference(List<Edit> parts) {
-    for (Edit part : parts) {
+  public int firstDifference(MeasuredParts parts) {
+    AuthorProgress progress = find(parts.edits().getFirst().author());
+    int from = parts.edits().getFirst().number();
+    int to = parts.edits().getLast().end();
+    if (progress == null
+        || from >= progress.applied()
+        || (progress.saved() <= from
+            && to <= progress.applied()
+            && progress.sumAt(to) - progress.sumAt(from) == parts.sum())) {
+      return -1;
+    }
+    List<Edit> edits = parts.edits();
+    int same = parts.sameAsSaved();
+    // The story may have been loaded again since, and may not know yet that those are saved.
+    boolean skips = same > 0 && edits.get(same - 1).end() <= progress.saved();
+    for (Edit part : edits.subList(skips ? same : 0, edits.size())) {
       int different = firstDifference(part);
       if (different >= 0) {
         return different;
       }
     }
     return -1;
+  }
+
+  /// Does some of [#firstDifference] ahead of time, for an upload that repeats saved steps.
+  public void compareWithSaved(MeasuredParts parts) {
+    List<Edit> edits = parts.edits();
+    for (Edit part : edits.subList(parts.sameAsSaved(), edits.size())) {
+      if (part.end() > saved.count(part.author()) || firstDifference(part) >= 0) {
+        return;
+      }
+      parts.markNextSameAsSaved();
+    }
   }
 
   /// A checksum of the step `number` of `parts`, or of the whole transaction if it begins one.
@@ -423,21 +465,17 @@ public final class StoryReplica implements KnownSteps {
     return votesAt(AuthorProgress::pledgedOnDisk);
   }
 
-  /// Whether this replica's steps, followed by `edits`, are the content that was voted for.
-  public boolean leadsTo(Vote vote, List<Edit> edits) {
+  /// Whether this replica's steps, followed by `parts`, are the content that was voted for.
+  public boolean leadsTo(Vote vote, MeasuredParts parts) {
     AuthorProgress progress = progressByAuthor.get(vote.author());
-    int end = Math.max(edits.getFirst().number(), saved.count(vote.author()));
-    if (end > count(vote.author())) {
+    int from = Math.max(parts.edits().getFirst().number(), saved.count(vote.author()));
+    if (from > count(vote.author())) {
       return false;
     }
-    long sum = progress == null ? 0 : progress.sumAt(end);
-    for (Edit edit : edits) {
-      if (edit.end() > end) {
-        sum += checksum.of(from(edit, Math.max(end, edit.number())));
-        end = edit.end();
-      }
-    }
-    return end == vote.count() && sum == vote.checksum();
+    int end = Math.max(from, parts.edits().getLast().end());
+    long before = progress == null ? 0 : progress.sumAt(from);
+    long added = from < end ? parts.from(from).sum() : 0;
+    return end == vote.count() && before + added == vote.checksum();
   }
 
   /// Whether this replica has the very content that was voted for, or has those steps saved.
@@ -519,14 +557,16 @@ public final class StoryReplica implements KnownSteps {
   }
 
   private void append(
-      Edit edit, long order, long arrivedMillis, boolean fromLaptop, int graceMillis) {
-    AuthorProgress progress = progressOf(edit.author());
-    digest -= progress.appliedSum();
-    usage.countUnsaved(
-        progress, progress.addUnsaved(edit, order, arrivedMillis, fromLaptop, graceMillis), 1);
+      MeasuredParts parts, long arrivedMillis, boolean fromLaptop, int graceMillis) {
+    AuthorProgress progress = progressOf(parts.edits().getFirst().author());
+    progress.addUnsaved(parts, arrivals++, arrivedMillis, fromLaptop, graceMillis);
+    usage.countUnsaved(progress, parts, graceMillis);
     usage.recount(progress);
-    digest += progress.appliedSum();
+    digest += parts.sum();
     unsettled.add(progress);
+    if (listener != null) {
+      listener.onApplied(parts);
+    }
   }
 
   private boolean agreesUpTo(Edit edit, int to) {

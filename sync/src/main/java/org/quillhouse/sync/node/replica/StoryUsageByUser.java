@@ -25,7 +25,7 @@ public final class StoryUsageByUser {
       return savedBytes;
     }
 
-    /// As [AuthorProgress.Unsaved#bytes] counts them.
+    /// Their weight, and the objects that keep them.
     long unsavedBytes() {
       return unsavedBytes;
     }
@@ -50,12 +50,12 @@ public final class StoryUsageByUser {
       return quarantinedAuthors;
     }
 
-    private void addUnsaved(AuthorProgress.Unsaved entry, int mostBytes, int sign) {
-      unsavedBytes += sign * entry.bytes();
-      if (entry.graceMillis() > 0) {
-        largePendingBytes += (long) sign * mostBytes;
+    private void addUnsaved(long bytes, long mostBytes, int graceMillis) {
+      unsavedBytes += bytes;
+      if (graceMillis > 0) {
+        largePendingBytes += mostBytes;
       } else {
-        smallPendingBytes += (long) sign * mostBytes;
+        smallPendingBytes += mostBytes;
       }
     }
 
@@ -67,6 +67,10 @@ public final class StoryUsageByUser {
   }
 
   private static final int AUTHOR_PROGRESS_BYTES = 400;
+
+  /// A keystroke is far smaller than the objects that keep it while it is unsaved.
+  private static final long UNSAVED_OBJECTS_BYTES = 200;
+
   private static final Account EMPTY = new Account();
 
   private final History saved;
@@ -98,9 +102,17 @@ public final class StoryUsageByUser {
 
   /// @param sign 1 for an edit that has become unsaved, and -1 for one that no longer is
   void countUnsaved(AuthorProgress progress, AuthorProgress.Unsaved entry, int sign) {
-    int mostBytes = History.mostBytesFor(entry.edit());
-    progress.userUsage.addUnsaved(entry, mostBytes, sign);
-    total.addUnsaved(entry, mostBytes, sign);
+    long bytes = sign * (entry.edit().weight() + UNSAVED_OBJECTS_BYTES);
+    long mostBytes = (long) sign * History.mostBytesFor(entry.edit());
+    progress.userUsage.addUnsaved(bytes, mostBytes, entry.graceMillis());
+    total.addUnsaved(bytes, mostBytes, entry.graceMillis());
+  }
+
+  /// The same for edits that have all become unsaved.
+  void countUnsaved(AuthorProgress progress, MeasuredParts parts, int graceMillis) {
+    long bytes = parts.weight() + UNSAVED_OBJECTS_BYTES * parts.edits().size();
+    progress.userUsage.addUnsaved(bytes, parts.mostBytes(), graceMillis);
+    total.addUnsaved(bytes, parts.mostBytes(), graceMillis);
   }
 
   void countQuarantined(Author author) {

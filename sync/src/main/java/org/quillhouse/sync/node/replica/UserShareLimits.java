@@ -2,13 +2,11 @@ package org.quillhouse.sync.node.replica;
 
 import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.history.History;
 
 /// Shares one story's bytes and authors among its users (R17), by one rule: **a user may have seven
 /// eighths of what the others leave.** Reporters share seven eighths of each limit in that way, and
@@ -55,8 +53,8 @@ public final class UserShareLimits {
   }
 
   /// Judges one transaction, and returns null if it may be taken.
-  public @Nullable Excess judge(List<Edit> parts, boolean byEditor) {
-    Edit last = parts.getLast();
+  public @Nullable Excess judge(MeasuredParts parts, boolean byEditor) {
+    Edit last = parts.edits().getLast();
     int known = replica.count(last.author());
     // Only nodes make sign-offs, and a full story must still be able to go out.
     if (last.end() <= known || last instanceof Edit.SignOff) {
@@ -68,10 +66,7 @@ public final class UserShareLimits {
     if (own.quarantinedAuthors() >= maxDisputes) {
       return new Excess(Limit.DISPUTES_PER_STORY, false);
     }
-    long bytes = 0;
-    for (Edit part : parts) {
-      bytes += History.mostBytesFor(part);
-    }
+    long bytes = parts.mostBytes();
     long bytesLeft = roomLeft(maxBytes, byEditor, own.savedBytes(), all.savedBytes()) - bytes;
     long authorsLeft = roomLeft(maxAuthors, byEditor, own.savedAuthors(), all.savedAuthors()) - 1;
     if (bytesLeft < 0) {

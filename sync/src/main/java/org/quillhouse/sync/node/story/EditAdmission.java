@@ -14,6 +14,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.MeasuredParts;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.replica.UserShareLimits;
@@ -153,7 +154,7 @@ final class EditAdmission {
         subscriber,
         edits,
         parts -> {
-          whole.addAll(parts);
+          whole.addAll(parts.edits());
           return Outcome.TAKEN;
         });
     return whole;
@@ -201,17 +202,19 @@ final class EditAdmission {
     boolean isDisputed =
         !edits.isEmpty()
             && !Transactions.isWhole(edits.subList(0, Transactions.endIndex(edits, 0)))
-            && objectTo(subscriber, edits.subList(0, 1));
+            && objectTo(subscriber, replica.measure(edits.subList(0, 1)));
     if (!isDisputed || !subscriber.isLaptop()) {
       forEachWhole(
-          subscriber, edits, parts -> admit(subscriber, parts, checksums.remove(parts.getLast())));
+          subscriber,
+          edits,
+          parts -> admit(subscriber, parts, checksums.remove(parts.edits().getLast())));
     }
   }
 
   /// Gives `take` each transaction that `edits` hold or complete. A laptop's first refusal ends it.
   /// A node that must offer an edit again is told so once, and not for each that follows from it.
   private void forEachWhole(
-      Subscriber subscriber, List<Edit> edits, Function<List<Edit>, Outcome> take) {
+      Subscriber subscriber, List<Edit> edits, Function<MeasuredParts, Outcome> take) {
     Outcome outcome = Outcome.TAKEN;
     for (int from = 0, to;
         from < edits.size() && (outcome == Outcome.TAKEN || !subscriber.isLaptop());
@@ -225,7 +228,10 @@ final class EditAdmission {
       if (upload == null && !Transactions.isWhole(parts)) {
         upload = uploads.begin(subscriber, story.id, parts.getFirst());
       }
-      outcome = upload == null ? take.apply(parts) : gather(subscriber, upload, parts, take);
+      outcome =
+          upload == null
+              ? take.apply(replica.measure(parts))
+              : gather(subscriber, upload, parts, take);
       while (outcome == Outcome.NOT_NOW && to < edits.size() && follows(edits, to)) {
         to++;
       }
@@ -242,10 +248,11 @@ final class EditAdmission {
       Subscriber subscriber,
       PartialUploads.Upload upload,
       List<Edit> parts,
-      Function<List<Edit>, Outcome> take) {
+      Function<MeasuredParts, Outcome> take) {
     if (!uploads.add(upload, parts)) {
       return Outcome.REFUSED;
     }
+    replica.compareWithSaved(upload.parts);
     PartialTransaction transaction = upload.transaction;
     if (subscriber.isLaptop()) {
       subscriber.send(
@@ -258,7 +265,7 @@ final class EditAdmission {
     if (!transaction.isComplete()) {
       return Outcome.TAKEN;
     }
-    Outcome outcome = take.apply(transaction.parts());
+    Outcome outcome = take.apply(upload.parts);
     // A laptop that is told to try again need then offer only the first part.
     if (outcome != Outcome.NOT_NOW || !subscriber.isLaptop()) {
       uploads.finish(upload);
@@ -266,12 +273,13 @@ final class EditAdmission {
     return outcome;
   }
 
-  /// @param parts of one whole transaction
+  /// @param whole one transaction
   /// @param sendersContent what the node that passed them on has of their author, up to their end
   private Outcome admit(
-      Subscriber subscriber, List<Edit> parts, Reply.@Nullable Vote sendersContent) {
+      Subscriber subscriber, MeasuredParts whole, Reply.@Nullable Vote sendersContent) {
+    List<Edit> parts = whole.edits();
     Author author = parts.getFirst().author();
-    if (objectTo(subscriber, parts)) {
+    if (objectTo(subscriber, whole)) {
       return Outcome.REFUSED;
     }
     if (subscriber.isLaptop()
@@ -280,11 +288,11 @@ final class EditAdmission {
       subscriber.refuse(true, "earlier edits have not been taken");
       return Outcome.NOT_NOW;
     }
-    if (!subscriber.isLaptop() && wouldMixContents(parts, sendersContent)) {
+    if (!subscriber.isLaptop() && wouldMixContents(whole, sendersContent)) {
       // The sender is told where the two differ when its earlier steps are verified.
       return Outcome.REFUSED;
     }
-    UserShareLimits.Excess excess = judge(subscriber, parts);
+    UserShareLimits.Excess excess = judge(subscriber, whole);
     if (excess != null) {
       return refuse(subscriber, parts.getFirst(), excess);
     }
@@ -293,11 +301,10 @@ final class EditAdmission {
       return Outcome.NOT_NOW;
     }
     ApplyResult result =
-        replica.addUnsaved(parts, context.clock().nowMillis(), subscriber.isLaptop());
+        replica.addUnsaved(whole, context.clock().nowMillis(), subscriber.isLaptop());
     if (result instanceof ApplyResult.Applied(Edit fresh)) {
       // The last part may have been here in part.
-      parts.subList(0, parts.size() - 1).forEach(subscriber::chargeWritten);
-      subscriber.chargeWritten(fresh);
+      subscriber.chargeWritten(whole.weight() - parts.getLast().weight() + fresh.weight());
     }
     return switch (result) {
       case ApplyResult.Applied _, ApplyResult.Duplicate _ -> {
@@ -329,10 +336,11 @@ final class EditAdmission {
   }
 
   /// Whether `parts` would add steps on top of other ones than their sender has before them.
-  private boolean wouldMixContents(List<Edit> parts, Reply.@Nullable Vote sendersContent) {
-    int count = replica.count(parts.getFirst().author());
-    return parts.getFirst().number() <= count
-        && count < parts.getLast().end()
+  private boolean wouldMixContents(MeasuredParts parts, Reply.@Nullable Vote sendersContent) {
+    Edit first = parts.edits().getFirst();
+    int count = replica.count(first.author());
+    return first.number() <= count
+        && count < parts.edits().getLast().end()
         && (sendersContent == null || !replica.leadsTo(sendersContent, parts));
   }
 
@@ -351,28 +359,28 @@ final class EditAdmission {
   }
 
   /// Tells the sender if a step has other content here or is quarantined, and says whether one has.
-  private boolean objectTo(Subscriber subscriber, List<Edit> parts) {
-    if (subscriber.isAfterFork(parts.getFirst())) {
+  private boolean objectTo(Subscriber subscriber, MeasuredParts parts) {
+    if (subscriber.isAfterFork(parts.edits().getFirst())) {
       // It cannot be taken, so it must not use up the room for held edits.
       return true;
     }
     int disputed = firstUnacceptable(parts);
     if (disputed >= 0) {
       story.use();
-      story.equivocations.object(subscriber, parts, disputed);
+      story.equivocations.object(subscriber, parts.edits(), disputed);
     }
     return disputed >= 0;
   }
 
   /// The first step that has other content here or is quarantined, or -1.
-  private int firstUnacceptable(List<Edit> parts) {
-    Edit first = parts.getFirst();
+  private int firstUnacceptable(MeasuredParts parts) {
+    Edit first = parts.edits().getFirst();
     int different = replica.firstDifference(parts);
     if (different >= 0 || !replica.quarantined().contains(first.author())) {
       return different;
     }
     int firstNew = Math.max(first.number(), replica.count(first.author()));
-    return firstNew < parts.getLast().end() ? firstNew : -1;
+    return firstNew < parts.edits().getLast().end() ? firstNew : -1;
   }
 
   private Outcome hold(
@@ -394,11 +402,11 @@ final class EditAdmission {
   }
 
   /// Another home's edits are on its disk, and reads wait until they are saved. So they are taken.
-  private UserShareLimits.@Nullable Excess judge(Subscriber subscriber, List<Edit> parts) {
+  private UserShareLimits.@Nullable Excess judge(Subscriber subscriber, MeasuredParts parts) {
     if (subscriber.isFromStorer()) {
       return null;
     }
-    String user = parts.getFirst().author().user();
+    String user = parts.edits().getFirst().author().user();
     return story.spaceLimits.judge(
         parts,
         subscriber.isLaptop()

@@ -14,6 +14,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
 import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.MeasuredParts;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Reply.Vote;
 import org.quillhouse.text.codec.Batch;
@@ -112,13 +113,13 @@ final class PledgeRound {
   ///
   /// @param edits whole transactions, consecutive and ending where `vote` does
   void adopt(Vote vote, List<Edit> edits) {
-    if (edits.isEmpty() || !replica.leadsTo(vote, edits)) {
+    if (edits.isEmpty() || !replica.leadsTo(vote, replica.measure(edits))) {
       return;
     }
     for (int from = 0, to; from < edits.size(); from = to) {
       to = Transactions.endIndex(edits, from);
-      List<Edit> parts = edits.subList(from, to);
-      Edit edit = parts.getLast();
+      MeasuredParts parts = replica.measure(edits.subList(from, to));
+      Edit edit = edits.get(to - 1);
       int different = replica.firstDifference(parts);
       if (different >= 0) {
         if (different < replica.get(edit.author()).bound()) {

@@ -99,9 +99,9 @@ class WriteQuorumTest {
     Edit pledged = type(new Replica(), ANA, "not guilty");
     var vote = new Vote(ANA, pledged.end(), CHECKSUM.of(pledged));
 
-    assertThat(replica.leadsTo(vote, List.of(pledged.slice(3, 10)))).isFalse();
-    assertThat(replica.leadsTo(vote, List.of(pledged.slice(4, 10)))).isFalse();
-    assertThat(replica.leadsTo(vote, List.of(pledged.slice(2, 10)))).isTrue();
+    assertThat(replica.leadsTo(vote, replica.measure(List.of(pledged.slice(3, 10))))).isFalse();
+    assertThat(replica.leadsTo(vote, replica.measure(List.of(pledged.slice(4, 10))))).isFalse();
+    assertThat(replica.leadsTo(vote, replica.measure(List.of(pledged.slice(2, 10))))).isTrue();
   }
 
   @Test
@@ -127,7 +127,7 @@ class WriteQuorumTest {
   @Test
   void aTransactionThatDiffersAtItsEndIsSetAsideWhole() {
     Edit mine = laptop.insert(ANA, 0, "not guilty", 0);
-    replica.addUnsaved(List.of(mine.slice(0, 4), mine.slice(4, 10)), 0, false);
+    replica.addUnsaved(replica.measure(List.of(mine.slice(0, 4), mine.slice(4, 10))), 0, false);
     Edit theirs = new Replica().insert(ANA, 0, "not guided", 0);
     assertThat(replica.firstDifference(theirs.slice(5, 10))).isZero();
 

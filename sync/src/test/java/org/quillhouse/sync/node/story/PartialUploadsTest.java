@@ -10,6 +10,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.story.PartialUploads.Upload;
+import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -22,7 +23,8 @@ class PartialUploadsTest implements Clock {
   private static final String PART = "x".repeat(512 << 10);
 
   private final Meters meters = new Meters();
-  private final PartialUploads uploads = new PartialUploads(this, meters, 512 << 20);
+  private final PartialUploads uploads =
+      new PartialUploads(this, meters, new Checksum(1), 512 << 20);
   private long nowMillis;
 
   /// A subscription on which one transaction is sent that never ends.
