@@ -114,6 +114,7 @@ public final class Checker {
         }
       }
       case PUT -> puts.put(call);
+      case HTTP_PUT -> puts.httpPut(call);
       case PUT_TEXT -> puts.read(call);
       case REVOKE -> revocations.asked(call);
       case TRY_TOKEN -> revocations.tried(call);

@@ -7,9 +7,9 @@ import org.quillhouse.trials.faults.history.Findings;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.HistoryEntry.Call;
 
-/// Checks that from a successful `put` until the next attempt, its story is exactly its input.
-/// Nobody else writes such a story, and its calls are on record in the order in which they were
-/// made.
+/// Checks that from a successful `put` or PUT until the next attempt, its story is exactly its
+/// input. Nobody else writes such a story, and its calls are on record in the order in which they
+/// were made.
 final class PutCheck {
   private static final Set<Integer> FAILED_OR_KILLED = Set.of(1, 128 + 9);
 
@@ -26,6 +26,16 @@ final class PutCheck {
       expectedTexts.put(call.subject(), call.request().path("text").asString());
     } else if (!FAILED_OR_KILLED.contains(call.status())) {
       findings.broken(Guarantee.EXACT_PUTS, "put ended with status " + call.status());
+    }
+  }
+
+  /// Its tag is that of the last text that was put, so even a 412 is wrong.
+  void httpPut(Call call) {
+    expectedTexts.remove(call.subject());
+    if (call.status() == 200) {
+      expectedTexts.put(call.subject(), call.request().path("text").asString());
+    } else if (!call.wasUnavailable()) {
+      findings.broken(Guarantee.EXACT_PUTS, "a PUT was refused: " + call);
     }
   }
 

@@ -20,7 +20,10 @@ public enum CallKind {
   /// `quillhouse put` with the request's `text`. The status is that of its exit.
   PUT,
 
-  /// A read of a story that only `put` writes.
+  /// An HTTP PUT of the request's `text`, if the story's text has the request's `tag`.
+  HTTP_PUT,
+
+  /// A read of a story that only `put` or PUT writes.
   PUT_TEXT,
 
   /// The subject is the user.
@@ -42,7 +45,7 @@ public enum CallKind {
       case FEED ->
           "/api/wire?cursor=" + URLEncoder.encode(request.path("cursor").asString(), UTF_8);
       case WORDS -> story + "/sign-offs/" + request.path("id").asString() + "/text";
-      case PUT, PUT_TEXT, TRY_TOKEN -> story + "/text";
+      case PUT, HTTP_PUT, PUT_TEXT, TRY_TOKEN -> story + "/text";
       case REVOKE -> "/api/revocations";
     };
   }

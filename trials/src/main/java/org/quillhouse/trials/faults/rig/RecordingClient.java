@@ -40,6 +40,9 @@ public record RecordingClient(
       HttpRequest.Builder http = cluster.request(node, purpose.path(subject, request));
       if (purpose.posts()) {
         http.POST(HttpRequest.BodyPublishers.ofString(request.toString(), UTF_8));
+      } else if (purpose == CallKind.HTTP_PUT) {
+        http.header("If-Match", request.path("tag").asString())
+            .PUT(HttpRequest.BodyPublishers.ofString(request.path("text").asString(), UTF_8));
       }
       long sentMicros = recorder.nowMicros();
       var answer = cluster.send(http, token).join();

@@ -62,6 +62,7 @@ final class NonTypingWorkload {
       repeat(i == 0 ? 0.5 : 10, new FeedClient(customer, stories.newId("wire"), "")::poll);
     }
     repeat(4, new PutScript(admin, stories.newId("put"), dir, random)::putNext);
+    repeat(1, new PutScript(admin, stories.newId("put"), dir, random)::putNextOverHttp);
     var revoker = new Revoker(admin, stories, random);
     repeat(3, revoker::revokeSomebody);
     for (int i = 0; i < editors; i++) {

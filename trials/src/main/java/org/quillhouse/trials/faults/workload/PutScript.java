@@ -13,10 +13,12 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.faults.history.CallKind;
 import org.quillhouse.trials.faults.history.HistoryEntry.Call;
+import org.quillhouse.trials.faults.history.Sha256;
 import org.quillhouse.trials.faults.rig.RecordingClient;
 
-/// A script that keeps one story up to date with `quillhouse put`, and repeats each until it
-/// succeeds. Besides what faults do to them, a third of its tries are killed. One thread calls it.
+/// A script that keeps one story up to date with `quillhouse put` or over HTTP, and repeats each
+/// until it succeeds. Besides what faults do to them, a third of the command's tries are killed.
+/// One thread calls it.
 final class PutScript {
   private static final int KILL_WITHIN_MILLIS = 1500;
   private static final int STUCK_MILLIS = 120_000;
@@ -36,17 +38,31 @@ final class PutScript {
   }
 
   void putNext() {
+    String text = nextText();
+    while (client.turns().take(() -> put(text)).status() != 0) {
+      client.recorder().sleep(0.2);
+    }
+    client.askWithRetries(CallKind.PUT_TEXT, story, RecordingClient.object());
+  }
+
+  /// Each try goes to any node.
+  void putNextOverHttp() {
+    String tag = '"' + Sha256.of(String.join(" ", words)) + '"';
+    var request = RecordingClient.object().put("tag", tag).put("text", nextText());
+    while (client.ask(CallKind.HTTP_PUT, story, request).wasUnavailable()) {
+      client.recorder().sleep(0.2);
+    }
+    client.askWithRetries(CallKind.PUT_TEXT, story, RecordingClient.object());
+  }
+
+  private String nextText() {
     // The edits of a try that failed could still turn up, and the next put would cover that up.
     client.ask(CallKind.PUT_TEXT, story, RecordingClient.object());
     for (int i = 0; i < 3; i++) {
       words.add(random.nextInt(words.size() + 1), "word" + wordCount++);
     }
     words.remove(random.nextInt(words.size()));
-    String text = String.join(" ", words);
-    while (client.turns().take(() -> put(text)).status() != 0) {
-      client.recorder().sleep(0.2);
-    }
-    client.askWithRetries(CallKind.PUT_TEXT, story, RecordingClient.object());
+    return String.join(" ", words);
   }
 
   private Call put(String text) {

@@ -117,6 +117,14 @@ class NonTypingWorkloadCheckerTest {
   }
 
   @Test
+  void anHttpPutMayGetNoAnswerButNeitherARefusalNorAnotherText() {
+    assertThat(verdict(put(CallKind.HTTP_PUT, 200, "one"))).isEmpty();
+    assertThat(verdict(put(CallKind.HTTP_PUT, 0, "one one"))).isEmpty();
+    assertThat(verdict(put(CallKind.HTTP_PUT, 200, "one one"))).containsExactly(EXACT_PUTS);
+    assertThat(verdict(put(CallKind.HTTP_PUT, 412, "one"))).containsExactly(EXACT_PUTS);
+  }
+
+  @Test
   void onlyASuccessfulPutMustLeaveExactlyItsText() {
     assertThat(verdict(put(0, "one"))).isEmpty();
     assertThat(verdict(put(1, "one one"))).isEmpty();
@@ -207,8 +215,12 @@ class NonTypingWorkloadCheckerTest {
   }
 
   private static HandWrittenHistory put(int status, String thenRead) {
+    return put(CallKind.PUT, status, thenRead);
+  }
+
+  private static HandWrittenHistory put(CallKind kind, int status, String thenRead) {
     return abc()
-        .calls(CallKind.PUT, "{'text':'one'}", status, "")
+        .calls(kind, "{'text':'one'}", status, "")
         .calls(CallKind.PUT_TEXT, "{}", 200, thenRead);
   }
 
