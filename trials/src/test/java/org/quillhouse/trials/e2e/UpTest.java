@@ -2,16 +2,22 @@ package org.quillhouse.trials.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quillhouse.trials.e2e.CommandsTest.assertFails;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.io.IOException;
+import java.net.Inet4Address;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +108,28 @@ final class UpTest {
   }
 
   @Test
+  void withAHostAColleagueJoinsOverTlsAndNeverInTheClear() throws IOException {
+    Optional<String> host =
+        NetworkInterface.networkInterfaces()
+            .flatMap(NetworkInterface::inetAddresses)
+            .filter(it -> it instanceof Inet4Address && !it.isLoopbackAddress())
+            .map(InetAddress::getHostAddress)
+            .findFirst();
+    assumeTrue(host.isPresent(), "this machine has no network");
+
+    String link = up("--host", host.get()).inputReader(UTF_8).readLine();
+
+    assertThat(link).startsWith("https://" + host.get() + ":" + port + "/#token=");
+    assertThat(dir.resolve("up.log")).content().contains("ca.pem");
+    try (var cluster = new ClusterDirectory(dir.resolve("cluster"))) {
+      eventually(() ->
+          assertThat(cluster.text(cluster.node("n2"), "example-ferry").status()).isEqualTo(200));
+      var inTheClear = HttpRequest.newBuilder(URI.create("http://" + host.get() + ":" + port));
+      assertThat(cluster.send(inTheClear, "none").join().status()).isNotEqualTo(200);
+    }
+  }
+
+  @Test
   void aTakenPortIsNamedBeforeAnythingIsWritten() throws IOException {
     try (var _ = new ServerSocket(port + 10, 1, InetAddress.getLoopbackAddress())) {
       assertFails(Launcher.run(arguments().toArray(String[]::new)), "port " + (port + 10));
@@ -128,8 +156,8 @@ final class UpTest {
     return arguments;
   }
 
-  private Process up() {
-    var builder = Launcher.quillhouse(List.of(Launcher.QUICK_START), arguments());
+  private Process up(String... more) {
+    var builder = Launcher.quillhouse(List.of(Launcher.QUICK_START), arguments(more));
     started.add(Launcher.start(builder.redirectError(dir.resolve("up.log").toFile())));
     return started.getLast();
   }
