@@ -73,3 +73,21 @@ PUT that could never fit gets 413, where it used to get 503 for ever. With the d
 
 The last row shows a price: any reporter can make a story too large to PUT on that heap. The command
 still works there, since it uses the script's own memory.
+
+## Other people's keys
+
+One reporter sent large PUTs to one node on eight connections for 40 s, while another typed there.
+The collector's pauses slowed the typist, so a user may now borrow only a thirty-second of the heap
+each second. These are single runs on a busy machine, and the load fell between them.
+
+| | No limit | Limit |
+| --- | --: | --: |
+| Load average | 66 | 27 |
+| PUTs saved | 44 | 14 |
+| The node's pauses in all, ms | 2,239 | 646 |
+| A key's save before the PUTs, p99 ms | 17 | 12 |
+| A key's save during them, p99 ms | 60 | 37 |
+| The slowest save during them, ms | 119 | 242 |
+| The node's peak resident memory, MB | 659 | 724 |
+
+So such a flood is still felt on its node, and it missed the 512 MB that a node should stay within.

@@ -24,7 +24,6 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.protocol.Protocol;
-import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 
@@ -42,7 +41,7 @@ public final class PutRoutes {
   private final String nodeUrl;
   private final ArchivedStories archived;
   private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
-  private final Quota putBytes = new Quota(Runtime.getRuntime().maxMemory() / 4 * 3);
+  private final MemoryLoans loans;
   private final SecureRandom random = new SecureRandom();
 
   public PutRoutes(CoreLoop core, Node node, String nodeUrl, ArchivedStories archived) {
@@ -50,6 +49,8 @@ public final class PutRoutes {
     this.node = node;
     this.nodeUrl = nodeUrl;
     this.archived = archived;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    loans = new MemoryLoans(node.heapBudget(), heapBytes, () -> System.nanoTime() / 1_000_000);
   }
 
   public List<Route> routes() {
@@ -65,10 +66,14 @@ public final class PutRoutes {
     return Route.put(
         "/api/stories/{story}/" + name,
         UserRole.REPORTER,
-        puts.serving(request -> put(request, section)));
+        puts.serving(request -> {
+          try (var loan = loans.open(request.user())) {
+            return put(request, section, loan);
+          }
+        }));
   }
 
-  private ApiResponse put(ApiRequest request, Section section)
+  private ApiResponse put(ApiRequest request, Section section, MemoryLoans.Loan loan)
       throws InterruptedException, CoreBusyException {
     String story = request.name("story");
     archived.refuseIfArchived(story);
@@ -83,18 +88,12 @@ public final class PutRoutes {
         text ->
             (expected.isAbsent() || expected.isWildcard() || expected.lists(text))
                 && (unwanted.isWildcard() ? text.isEmpty() : !unwanted.lists(text));
-    PutAttempt.Outcome outcome;
-    try (var loan = new MemoryLoan(node.heapBudget(), putBytes, request.user())) {
-      // A download makes room for all of a long story at once.
-      loan.growTo(bytesToRead.orElse(0L));
-      var clock = InstantSource.system();
-      outcome =
-          run(
-              request,
-              new PutAttempt(
-                  request.user(), section, wanted, mayReplace, loan::growTo, random, clock));
-    }
-    return switch (outcome) {
+    // A download makes room for all of a long story at once.
+    loan.growTo(bytesToRead.orElse(0L));
+    var clock = InstantSource.system();
+    var attempt =
+        new PutAttempt(request.user(), section, wanted, mayReplace, loan::growTo, random, clock);
+    return switch (run(request, attempt)) {
       // The tag is of what was sent, so it never vouches for words that the caller has not seen.
       case PutAttempt.Done done ->
           ApiResponse.json(new Saved(done.changed())).with("ETag", EntityTags.of(request.body()));
