@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,6 +59,16 @@ class JavaExampleTest {
       assertThat(result.status()).as("%s", result).isZero();
       assertThat(result.stdout()).contains("Guilty.\n");
       assertThat(cluster.text(cluster.node("n2"), "verdict").body()).isEqualTo("Guilty.\n");
+
+      // The example's laptop now has a copy, which will be out of date when it next starts.
+      var colleague =
+          cluster
+              .request(cluster.node("n2"), "/api/stories/verdict/text")
+              .PUT(BodyPublishers.ofString("Guilty.\nNo appeal.\n"));
+      assertThat(cluster.send(colleague, cluster.adminToken()).join().status()).isEqualTo(200);
+      maven.command().remove("compile");
+      assertThat(Launcher.run(maven).stdout()).contains("Guilty.\nNo appeal.\nGuilty.\n");
+
       assertThatAReaderIsNotLeftWaiting(cluster);
     }
   }
