@@ -110,7 +110,7 @@ Somebody who made none of these changes read them.
 | `access.test.ts` presses Shift+Tab 40 times, not 30 | As strict. It must still reach every control, and no number of presses gets out of a trap. |
 | `SearchTest`'s hand-written request between nodes gained a state and an urgency | As strict. But it showed that this request could change with no test of a format failing. `PartialResultTest` now holds the request and its answer. |
 | The golden `Hello` and `Welcome` carry [versions](formats.md) | Stricter. The range is 1 to 2, so a swap of its ends shows, and `Incompatible` is new. Java and TypeScript still share the files. |
-| The fault run replaces its hot story before the code points run out | Stricter in that every round has typing in it, and the oracles are the same. But it was **looser** in size: it kept ten minutes of typing in reserve, so the story was replaced at 707,000 characters, where it had reached 1.1 million. It now keeps two minutes and one offline backlog, and is replaced at 991,000. A round had used about 20,000. |
+| The fault run replaces its hot story before the code points run out | Stricter in that every round has typing in it, and the oracles are the same. But it was **looser** in size: it kept ten minutes of typing in reserve, so the story was replaced at 707,000 characters, where it had reached 1.1 million. It now keeps what the next round needs, and one offline backlog. Most rounds type for under 200 s, which lets it pass 930,000. `keeper-cuts` typed for nine minutes, so it and four other long rounds get 700 s. |
 
 The replacement has run with 16 laptops and a story of a million characters, and not yet at full size.
 

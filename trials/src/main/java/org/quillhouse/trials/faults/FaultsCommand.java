@@ -164,7 +164,7 @@ public final class FaultsCommand implements Callable<Integer> {
         skip(rounds.subList(round, rounds.size()), _ -> true, "time");
         return;
       }
-      if (!workload.hotStoryLasts()) {
+      if (!workload.hotStoryLasts(fault)) {
         var renewal = new Round("new-hot-story", false, workload::replaceHotStory);
         play(renewal, machines, workload, recorder);
       }

@@ -20,6 +20,7 @@ import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.LoadBalancer;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.HistoryEntry;
+import org.quillhouse.trials.faults.rig.Fault;
 import org.quillhouse.trials.faults.rig.Parallel;
 import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.rig.StoryPool;
@@ -32,7 +33,6 @@ import org.quillhouse.trials.faults.workload.Journalist.Job;
 public final class Workload implements AutoCloseable {
   private static final int BURST_CHARACTERS = 20;
   private static final int READY_TIMEOUT_SECONDS = 180;
-  private static final int LONGEST_TYPING_SECONDS = 120;
   private static final int PINNED_ONE_IN = 19;
   private static final int BEHIND_BALANCER_ONE_IN = 5;
   private static final int WATCHING_ONE_IN = 7;
@@ -129,12 +129,12 @@ public final class Workload implements AutoCloseable {
     setToWork();
   }
 
-  /// Whether the hot story has the code points for any one round. It asks for no more, so that the
+  /// Whether the hot story has the code points for this round. It asks for no more, so that the
   /// story grows nearly as large as Unicode allows before it is replaced.
-  public boolean hotStoryLasts() {
+  public boolean hotStoryLasts(Fault round) {
     double keysPerSecond = shape.hotTypists() * Job.HOT_TYPIST.keysPerSecond * shape.pace;
     return stories.hot().codePointsLeft()
-        > keysPerSecond * LONGEST_TYPING_SECONDS + shape.offlineEdits();
+        > keysPerSecond * round.longestSeconds() + shape.offlineEdits();
   }
 
   /// Writes a new hot story, and restarts every laptop so that the hot story's laptops open it.
