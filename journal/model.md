@@ -37,7 +37,7 @@ that it stays on a disk, and that the shard can heal from every state with no op
 | Read, a guest, a lost disk | 7,451,370 | holds |
 | Read, a move, a disk that is put back | 5,216,881 | holds, if the newcomer has heard of its replacement |
 | A forger, two lost disks in turn | 3,140,904 | holds |
-| A forger, a move, a lost disk | 17,269,310 | no wrong answer, but [can need an operator](disputes.md#what-is-left) |
+| A forger, a move, a lost disk | about 15 million | no wrong answer; that it can always heal is not yet shown |
 | A forger, a guest, a lost disk | 13,569,404 | holds |
 
 | Taken out | What it finds |

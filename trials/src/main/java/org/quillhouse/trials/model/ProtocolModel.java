@@ -272,7 +272,7 @@ final class ProtocolModel {
     if (ignoresUnsaved || (self.isCopying() && !mayCopyFrom(state, home, peer))) {
       return;
     }
-    if (mustInherit(self, other) && (other.content == NOTHING || other.content == self.content)) {
+    if (mustInherit(self, other) && holdsContentOf(self, other)) {
       steps.automatic(
           "%s inherits the quarantine of %s",
           home,
