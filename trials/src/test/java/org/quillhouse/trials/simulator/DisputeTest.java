@@ -12,6 +12,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.world.EventQueue;
 
 /// R5: any two homes settle a dispute between themselves. That is safe only because no home ever
 /// objects to steps that three votes have saved, whatever has happened to its disk.
@@ -135,18 +136,111 @@ class DisputeTest {
     assertThat(scene.awaitInSync(b, 5_000)).isTrue();
   }
 
+  /// The guest still has the vote of `a`, which has since dropped the words on the word of `c`. No
+  /// disk has a step then, so only the quarantine can tell the empty disk to copy the story.
+  @Test
+  void aHomeThatIsRefilledInheritsAQuarantineFromAStoryWithNoSteps() {
+    scene.read(d);
+    scene.pass(1_000);
+    List.of(a, c, d).forEach(other -> scene.cut(b, other));
+    scene.cut(c, d);
+    scene.cut(a, c);
+    offer(c, "exempt");
+    offer(d, "guilty");
+    scene.cut(a, d);
+    scene.mend(a, c);
+    scene.pass(300);
+    assertThat(List.of(a, b, c)).noneMatch(this::hasSteps);
+
+    scene.restartWith(c, new DurableState());
+    scene.mend(b, c);
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
+    scene.cut(a, c);
+    scene.cut(b, c);
+    // Each is offered the words, and neither hears the guest ask for pledges.
+    b.diskIsStuck = true;
+    scene.mend(b, d);
+    scene.pass(1_000);
+    scene.mute(d, b);
+    scene.mend(c, d);
+    for (int step = 0; step < 10_000 && !hasSteps(c); step++) {
+      scene.world.time.runFor(100);
+    }
+    scene.mute(d, c);
+    b.diskIsStuck = false;
+    scene.pass(500);
+    d.crash(true);
+    scene.mend(a, c);
+    scene.pass(5_000);
+
+    assertThat(List.of(a, c)).map(scene::read).containsOnly("");
+    assertThat(scene.isSaved(EQUIVOCATOR)).isFalse();
+  }
+
+  /// `c` comes back to the shard with an old quarantine. The restored folder lacks the words, and
+  /// that does not show that they had fewer than three votes.
+  @Test
+  void aRestoredFolderIsNoEvidenceThatTheSourcesDiffer() {
+    SimServer guest = scene.spareBeside(a);
+    quarantineOnlyAtC(guest);
+    scene.join(d, c);
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
+    scene.spareBeside(b).crash(false);
+    guest.start();
+    scene.mend(c, a);
+    scene.mend(c, b);
+    scene.pass(3_000);
+    scene.join(c, d);
+    scene.partition(List.of(c));
+    scene.read(guest);
+    scene.pass(1_000);
+    DurableState backup = cutOffAndSave(guest, d);
+
+    scene.restartWith(b, backup.markedAsCopied());
+    List.of(a, b, d).forEach(source -> scene.mend(c, source));
+    scene.pass(5_000);
+
+    assertThat(hasSteps(a)).isTrue();
+    assertThat(scene.read(a)).isIn(NOT_NOW, "guilty");
+  }
+
+  /// The guest has met other content on a disk that `c` then lost. It leaves `c` cut off.
+  private void quarantineOnlyAtC(SimServer guest) {
+    scene.partition(List.of(c, guest));
+    offer(c, "exempt");
+    offer(guest, "denied");
+    scene.restartWith(c, new DurableState());
+    scene.mend(c, a);
+    scene.mend(c, b);
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
+    scene.pass(5_000);
+    scene.world.oracle.onAllRecovered();
+    scene.cut(c, a);
+    scene.cut(c, b);
+    offer(guest, "denied");
+    hostileClient.leave();
+    guest.crash(false);
+  }
+
   /// The homes stay cut off from each other, so each has the words as unsaved and unpledged.
   private void saveByThreeVotesThatOnlyAGuestCounts() {
     scene.read(d);
     scene.pass(1_000);
+    cutOffAndSave(d, c);
+  }
+
+  /// Returns the disk of `b` as it was just before it voted.
+  private DurableState cutOffAndSave(SimServer guest, SimServer thirdHome) {
     scene.cut(a, b);
-    scene.cut(a, c);
-    scene.cut(b, c);
+    scene.cut(a, thirdHome);
+    scene.cut(b, thirdHome);
+    DurableState before = b.durableState().copy();
     assertThat(scene.isSaved(EQUIVOCATOR)).isFalse();
-    offer(d, "guilty");
+    offer(guest, "guilty");
     assertThat(scene.isSaved(EQUIVOCATOR)).isTrue();
-    assertThat(nodeOf(d).meter(Meter.PLEDGE_ROUNDS_TOTAL)).isZero();
-    d.crash(false);
+    assertThat(nodeOf(guest).meter(Meter.PLEDGE_ROUNDS_TOTAL)).isZero();
+    guest.crash(false);
+    return before;
   }
 
   private void assertThatTheWordsOutliveCatchingUp() {
@@ -161,6 +255,7 @@ class DisputeTest {
     scene.pass(5_000);
     assertThat(List.of(a, b, c)).allMatch(this::hasSteps).map(scene::read).containsOnly("guilty");
   }
+
 
   private void offer(SimServer server, String words) {
     hostileClient.equivocate(STORY, server, EQUIVOCATOR, words);

@@ -111,6 +111,7 @@ public final class StoryReplica implements KnownSteps {
     if (!quarantined.add(author)) {
       return;
     }
+    digest += checksum.of(author);
     usage.countQuarantined(author);
     if (listener != null) {
       listener.onQuarantined();
@@ -125,7 +126,8 @@ public final class StoryReplica implements KnownSteps {
     return usage;
   }
 
-  /// Equal for replicas that have the same edits, whichever edits each knows to be saved.
+  /// Equal for replicas that have the same edits and quarantines, whichever edits each knows to be
+  /// saved.
   public long digest() {
     return digest;
   }
@@ -507,7 +509,7 @@ public final class StoryReplica implements KnownSteps {
 
   /// Recomputes all that is kept up to date, in O(authors + unsaved edits). For tests.
   public void checkInvariants() {
-    long sum = 0;
+    long sum = quarantined.stream().mapToLong(checksum::of).sum();
     for (AuthorProgress progress : progressByAuthor.values()) {
       progress.checkInvariants();
       checkState(

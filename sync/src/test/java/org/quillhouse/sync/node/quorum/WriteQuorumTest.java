@@ -136,7 +136,7 @@ class WriteQuorumTest {
     assertThat(replica.addSaved(theirs.slice(5, 10))).isTrue();
 
     assertThat(savedText()).isEqualTo("not guided");
-    assertThat(replica.digest()).isEqualTo(CHECKSUM.of(theirs));
+    assertThat(replica.digest()).isEqualTo(CHECKSUM.of(theirs) + CHECKSUM.of(ANA));
   }
 
   @Test
@@ -191,7 +191,7 @@ class WriteQuorumTest {
     assertThat(savedText()).isEqualTo("exempt");
     assertThat(replica.unsaved(_ -> true)).containsExactly(bystander);
     assertThat(replica.quarantined()).containsExactly(ANA);
-    assertThat(replica.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander));
+    assertThat(replica.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander) + CHECKSUM.of(ANA));
   }
 
   @Test
