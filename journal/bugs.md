@@ -98,4 +98,5 @@ what found it. They are in the order of finding, and a seed replays only on the 
 | A reader who kept opening a story of 24,000 authors held every key on the node for half a second. | Its requests for the homes' reports followed each other at once, and each report lists every author. They are now spaced by the authors. | An attack on real nodes; `HostileWriterTest` |
 | A cloned laptop's words were saved twice. | It made them again because all three homes had quarantined its author. Two new homes did not inherit the quarantine, and saved a late copy ([more](cloned-laptops.md)). | The simulator, seed 3,081,638; `InheritedQuarantineTest` |
 | A read lacked a forger's saved words, after one lost disk. | The refilled home was asked to quarantine the author, went without the words, and objected to them ([more](disputes.md)). | Reasoning about two stalls, seeds 3,055,631 and 3,083,476; `DisputeTest` |
+| A forger's saved words were dropped, after one lost disk, in two ways. | A refilled home missed a quarantine, which digests left out. And a node that rejoined took a restored folder as evidence that its sources differed ([more](disputes.md#two-more-wrong-answers)). | Comparing the code with the model; `DisputeTest` |
 | A laptop dialled nobody for five seconds after its node hung up. | A dial for a standby was hanging at a dead node, and the next dial kept the standbys' long back-off. | The simulator, seed 3,025,814; `LaptopFailsOverTest` |

@@ -114,15 +114,23 @@ Somebody who made none of these changes read them.
 
 The replacement has run with 16 laptops and a story of a million characters, and not yet at full size.
 
+## The review of disputes
+
+| Change | Verdict |
+| --- | --- |
+| `ProtocolModelTest` expects lost steps, not a stale read, from a forger and an undetected snapshot (1a649dac) | The test is as strict, and still exact. But **the system is weaker** in that case, which is outside the promises: one objection makes both good disks drop the steps. [disputes.md](disputes.md#what-is-left) now says so. |
+| The simulator runs `cluster recover`, where it ended the run (2d9bffc1) | Stricter: the condition is the same, and every check now follows. The five seconds start again for all shards, not only the stopped one. None of 17,000 seeds took this path, so the suite does not try it. |
+| `FanOutDelayTest` expects 30 ms after saves of 20 (565bf57e) | As strict: still exact, about [a rule that changed on purpose](sending-together.md). |
+| `FanOutTimerTest` (565bf57e) | New, and replaces nothing. It fails if a guest ignores a flush. Which home leads is decided by the test's own stand-in, so it does not check that. |
+| The golden `Report` and `Votes` (d9fe50b9), and a shard's marks (59634689) | Sound. They match the codecs and [protocol.md](../docs/protocol.md). |
+
 ## Not yet read by a second person
 
-- `FanOutDelayTest` expects a delay of 30 ms after saves of 20, and not 20, because [the rule
-  changed](sending-together.md) to one and a half saves.
-- `ProtocolModelTest`: with a forger and an undetected snapshot, which is outside the promises, the
-  shortest counterexample is now lost steps and not a stale read ([disputes](disputes.md)).
-- The simulator no longer ends a run when a shard needs the operator. It runs `cluster recover`, and
-  makes every check ([simulator.md](simulator.md)).
 - `LaptopMergesKeysTest`: the busy node that must not be left for being slow now answers pings. It
   used to ignore them, and such a node is now left, as a new test shows.
 - `LaptopComparesNodesTest`: a silent standby has 9.6 s to be replaced, not 3.2, since laptops now
   [take turns](failover-costs.md).
+- `WriteQuorumTest`: two digests now include the quarantined author. They are still exact.
+- In seed 6011934 a node's request to join was granted after it had died, while another home was dead
+  too. That is two lost disks, which the injector had not meant. The faults are the same, but such a
+  run now calls the operator, and must then have lost nothing.

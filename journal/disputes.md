@@ -58,14 +58,34 @@ sources that have lost nothing. Its quarantine is then durable evidence that the
 need not wait. The model added one condition: two sources must have the new placement first, or one
 could be wiped and vote again under the old.
 
+## Two more wrong answers
+
+A second reader found these by comparing the code with the model. Each dropped acknowledged steps
+with one lost disk, and `DisputeTest` stages both. 17,000 seeds had met neither.
+
+| What happened | Why the model held | The fix |
+| --- | --- | --- |
+| A drops X on C's word, and C is wiped. No disk has a step now, so the digests match, and C is complete without A's quarantine. B and C vote for X, a guest adds A's earlier vote, and A objects. | It has no digests: its homes always compare the story. | A digest includes the quarantines. So that digests come to match, every home takes over its fellows' quarantines. |
+| C rejoins with an old quarantine. A has X, which three votes saved, and B is a restored folder that lacks it. C concludes that its sources differ, goes without X, and objects. | It has one move, so no newcomer has an old quarantine. | Only a node that counts as a source (R11) is evidence. |
+
+The first fix also makes a shard that holds nothing but a quarantine count as stored. Before, it was
+never deleted, and the node could rejoin as if it had nothing.
+
 ## What is left
 
-That stall remains for a node that rejoins a shard which it has not yet deleted, since its
+One objection has a price where a snapshot is restored unnoticed, which is outside the promises. The
+rolled-back home can take other content and object, and then both good disks drop what was shown
+(`model read forger rollback no_seal`, in 11 steps).
+
+The newcomer's stall remains for a node that rejoins a shard which it has not yet deleted, since its
 quarantine may be from before. It cannot go without the steps, which three votes may have saved, nor
 take them, since it may have voted for others. It is the price of closing the stale read. No seed
-has met it, and the model has only one move.
+has met it, and the model has only one move. Three ways to remove it were reasoned, and none built:
 
-A clone still waits for the third home before it makes its edits again, since that home may have
-pledged them. Two homes could promise never to follow that pledge. But if one of the two then lost
-its disk, nobody could tell whether it had promised or pledged, which is [the same
-bound](forged-ids.md#the-problem) again. It would take a second round, and was not built.
+| Option | Verdict |
+| --- | --- |
+| Delete the shard before rejoining | While the newcomer is dead, this disk may hold one of only two copies. |
+| Pledge what both sources have | It may have voted for Y and restarted, and the silent home may have pledged Y. |
+| Rejoin only once the two homes that stay have its quarantines, with those authors' steps saved | Probably sound, if "saved" is on their disks, which a log does not record. It needs a model with two moves. |
+
+A clone still [waits for the third home](forged-ids.md#a-clone-waits-for-the-third-home).

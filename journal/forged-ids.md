@@ -196,6 +196,25 @@ Most of these set a mark against a pledge from another placement or another disk
 say which is later. A sound design probably needs ballot numbers on both, as Paxos has. About 9 ms
 at p99 does not pay for that.
 
+## A clone waits for the third home
+
+A clone whose steps were dropped makes them again under a new author, but only once all three homes
+have quarantined the old one. While a home is down, its words stay unsaved on its own disk. Nobody
+else waits.
+
+1. A and C vote for the clone's X. C sees both votes, pledges X, and dies.
+2. B has Y, so A and B drop both contents. They now look exactly as if C had never seen X.
+3. If the clone makes X again now, C returns, the others follow its pledge, and X is saved twice.
+
+Nor can A and B just promise never to follow that pledge. If A then loses its disk, B has a promise
+and C a pledge. A may have promised, and the clone have made X again. Or A may have pledged, and X
+have been shown. This is the bound above, so no rule with one round will do. Ballots in two rounds,
+as in Paxos, would: that is a second way to decide every id, for a clone during an outage.
+
+`ClonedLaptopTest` stages the three steps, and `rebase-on-two-homes.bug` takes the shortcut. Once the
+story has three homes again, the simulator requires within five seconds that each character which a
+clone has shown, and not deleted, is saved exactly once.
+
 ## What checks it
 
 The simulator allows a forger nothing. It forges text, sides, parents, sections, deletes, fields and

@@ -36,15 +36,15 @@ that it stays on a disk, and that the shard can heal from every state with no op
 | The same, with a move | 1,663,580 | holds |
 | Read, a guest, a lost disk | 7,451,370 | holds |
 | Read, a move, a disk that is put back | 5,216,881 | holds, if the newcomer has heard of its replacement |
-| A forger, two lost disks in turn | 3,140,904 | holds |
-| A forger, a move, a lost disk | about 15 million | no wrong answer; that it can always heal is not yet shown |
-| A forger, a guest, a lost disk | 13,569,404 | holds |
+| A forger, two lost disks in turn | 3,141,864 | holds |
+| A forger, a move, a lost disk | 14,961,920 | holds |
+| A forger, a guest, a lost disk | 13,807,940 | holds |
 
 | Taken out | What it finds |
 | --- | --- |
 | Pledges (R5) | What was shown is on no disk |
 | News of a restart (R15) | A stale read, in 19 steps |
-| The seal (R16) | A stale read, in 12 steps |
+| The seal (R16) | What was shown is on one disk; with a forger, on none |
 | The seal, with `restoresSnapshots` on | No wrong answer, but the shard can need an operator |
 
 The second scenario had not been tried before the rewrite, and it failed, in 21 steps: [a copied
@@ -56,7 +56,8 @@ shown that.
 - Nothing but review ties it to the code. Its counterexamples for lost and rolled-back disks are
   therefore also staged on the real code, in the simulator's world.
 - It has one step of one author, and no digests, ZooKeeper or rival placements. A guest and a move
-  are never explored together.
+  are never explored together, nor are two moves. [Two wrong
+  answers](disputes.md#two-more-wrong-answers) hid there.
 - A disk that is put back with its seal is explored only as the second of two losses.
 - A home that is copying sees at once what its other source has. The code goes by that source's last
   report, and by the steps that it has offered.

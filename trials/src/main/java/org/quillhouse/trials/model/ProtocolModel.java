@@ -285,6 +285,15 @@ final class ProtocolModel {
             }
           });
     }
+    if (!self.isCopying()
+        && !self.quarantined
+        && other.quarantined
+        && (other.complete || other.inSync)
+        && state.isHome(peer)) {
+      steps.automatic(
+          "%s takes over the quarantine of %s",
+          home, peer, next -> next.nodes[home].quarantined = true);
+    }
     boolean takesNoSide = self.isCopying() && !self.pledged && !scenario.has(TAKE_SIDES);
     if ((self.content | other.content) == (X | Y)
         && !self.knowsSaved

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.ReferenceText;
@@ -128,14 +129,8 @@ class ClonedLaptopTest {
     List<ClonedLaptop> laptops = List.of(twin, clone, third);
     List<SimServer> homes = List.of(scene.a, scene.b, scene.c);
     for (int i = 0; i < laptops.size(); i++) {
-      for (SimServer other : homes) {
-        if (other != homes.get(i)) {
-          scene.world.network.cut(
-              new SimNetwork.Cut(List.of(laptops.get(i).host), List.of(other.host)));
-        }
-      }
       laptops.get(i).story().insert(0, "xyz".substring(i, i + 1));
-      laptops.get(i).online();
+      connect(laptops.get(i), homes.get(i));
     }
     scene.pass(3_000);
 
@@ -143,6 +138,47 @@ class ClonedLaptopTest {
     scene.pass(5_000);
 
     assertEverybodyHasOneOf("xyz", "xzy", "yxz", "yzx", "zxy", "zyx");
+  }
+
+  /// The other two homes drop both letters, and cannot tell whether the third has pledged one. Had
+  /// the laptops made their edits again meanwhile, that letter would be saved twice.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clonesInDisputeWaitForTheThirdHomeAndAreThenSavedOnce(boolean thirdHasPledged) {
+    connect(twin, scene.a);
+    connect(clone, scene.b);
+    scene.pass(3_000);
+    scene.read(scene.c);
+    scene.partition(List.of(scene.b));
+    scene.mute(scene.c, scene.a);
+    if (!thirdHasPledged) {
+      scene.c.crash(true);
+    }
+    twin.story().insert(0, "x");
+    clone.story().insert(0, "y");
+    Author shared = twin.story().replica().history().authorsOf(USER).iterator().next();
+    scene.pass(1_000);
+    scene.c.crash(true);
+    scene.mend(scene.a, scene.b);
+    scene.pass(5_000);
+    assertThat(scene.read(scene.a)).isEmpty();
+
+    scene.partition();
+    scene.c.start();
+    scene.pass(5_000);
+
+    assertEverybodyHasOneOf("xy", "yx");
+    // The pledged letter keeps its id, and any other is made again under a new author.
+    assertThat(scene.isSaved(shared)).isEqualTo(thirdHasPledged);
+  }
+
+  private void connect(ClonedLaptop laptop, SimServer home) {
+    for (SimServer other : List.of(scene.a, scene.b, scene.c)) {
+      if (other != home) {
+        scene.world.network.cut(new SimNetwork.Cut(List.of(laptop.host), List.of(other.host)));
+      }
+    }
+    laptop.online();
   }
 
   private ClonedLaptop startOffline() {

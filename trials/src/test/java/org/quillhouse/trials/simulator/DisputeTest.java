@@ -12,7 +12,6 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
-import org.quillhouse.trials.simulator.world.EventQueue;
 
 /// R5: any two homes settle a dispute between themselves. That is safe only because no home ever
 /// objects to steps that three votes have saved, whatever has happened to its disk.
@@ -255,7 +254,6 @@ class DisputeTest {
     scene.pass(5_000);
     assertThat(List.of(a, b, c)).allMatch(this::hasSteps).map(scene::read).containsOnly("guilty");
   }
-
 
   private void offer(SimServer server, String words) {
     hostileClient.equivocate(STORY, server, EQUIVOCATOR, words);

@@ -191,7 +191,8 @@ class WriteQuorumTest {
     assertThat(savedText()).isEqualTo("exempt");
     assertThat(replica.unsaved(_ -> true)).containsExactly(bystander);
     assertThat(replica.quarantined()).containsExactly(ANA);
-    assertThat(replica.digest()).isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander) + CHECKSUM.of(ANA));
+    assertThat(replica.digest())
+        .isEqualTo(CHECKSUM.of(winner) + CHECKSUM.of(bystander) + CHECKSUM.of(ANA));
   }
 
   @Test

@@ -48,6 +48,10 @@ public final class ClonedLaptop {
   private final int firstCharacter;
   private final List<Act> acts = new ArrayList<>();
   private final Set<String> deleted = new HashSet<>();
+
+  /// Its own characters that it has had on screen since it last started.
+  private final Set<String> shown = new HashSet<>();
+
   private @Nullable SimProcess process;
   private @Nullable LaptopMachine machine;
   private @Nullable OpenStory open;
@@ -160,6 +164,7 @@ public final class ClonedLaptop {
       process = null;
       machine = null;
       open = null;
+      shown.clear();
       host.onDeath(powerCut);
       if (powerCut) {
         folder.cutPower();
@@ -182,7 +187,8 @@ public final class ClonedLaptop {
     }
   }
 
-  /// Checks that it has exactly the saved edits, and that none of its characters is there twice.
+  /// Checks that it has exactly the saved edits, that these have each character which it has shown
+  /// its user and not deleted, and that none of its characters is there twice.
   public void checkSettled() {
     Violation.unless(open != null && open.unsaved() == 0, () -> host + " has unsaved edits");
     Replica replica = story().replica();
@@ -192,14 +198,22 @@ public final class ClonedLaptop {
     reference.check(replica, host.name);
     for (int i = 0; i < typed; i++) {
       String character = Character.toString(firstCharacter + i);
+      long times = reference.timesInserted(character);
+      Violation.unless(times <= 1, () -> host + " has " + character + " in the story twice");
       Violation.unless(
-          reference.timesInserted(character) <= 1,
-          () -> host + " has " + character + " in the story twice");
+          times == 1 || !shown.contains(character) || deleted.contains(character),
+          () -> host + " has lost " + character);
     }
   }
 
   private void onOpened(OpenStory story) {
     open = story;
+    story
+        .replica()
+        .text()
+        .codePoints()
+        .filter(each -> firstCharacter <= each && each < firstCharacter + typed)
+        .forEach(each -> shown.add(Character.toString(each)));
     if (random.nextBoolean()) {
       story.watch((_, _, _) -> {});
     }
@@ -242,6 +256,7 @@ public final class ClonedLaptop {
       characters.add(Character.toString(firstCharacter + typed++));
     }
     record(story.insert(caret, String.join("", characters)), new Act(characters, ""));
+    shown.addAll(characters);
     caret += characters.size();
   }
 

@@ -47,6 +47,7 @@ public final class SimCluster {
 
   /// By shard, all that the placement store has ever granted.
   private final Map<Integer, List<Placement>> granted = new HashMap<>();
+
   private final Set<Placement> grantedToTheDead = new HashSet<>();
 
   private final Map<Integer, Consumer<Placement>> onNextGrant = new HashMap<>();
