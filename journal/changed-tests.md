@@ -131,6 +131,6 @@ The replacement has run with 16 laptops and a story of a million characters, and
 - `LaptopComparesNodesTest`: a silent standby has 9.6 s to be replaced, not 3.2, since laptops now
   [take turns](failover-costs.md).
 - `WriteQuorumTest`: two digests now include the quarantined author. They are still exact.
-- In seed 6011934 a node's request to join was granted after it had died, while another home was dead
-  too. That is two lost disks, which the injector had not meant. The faults are the same, but such a
-  run now calls the operator, and must then have lost nothing.
+- In seeds 6011934 and 7056892 a node was given a slot when it was already dead or its disk corrupt,
+  and another home died. That is two lost disks, which the injector had not meant. The faults are the
+  same, but such a run now calls the operator, and must then have lost nothing.

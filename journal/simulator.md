@@ -51,7 +51,7 @@ them the five seconds count from a later event. No check is waived. The summary 
 
 | Who waits | Exactly when | The five seconds count from |
 | --- | --- | --- |
-| A shard, for an operator | A home was silent when it was replaced, had never been complete, and another home's disk was lost before its successor was complete. Or a request to join was granted after its node had died, and a second home is dead too. Five seconds after the healing the shard still lacks two homes. | `cluster recover`, after which nothing saved may be missing |
+| A shard, for an operator | A disk was lost before a newcomer was complete. Either the newcomer was dead or its disk corrupt when it got its slot, or the home that it replaced was silent and had never been complete. Five seconds after the healing the shard still lacks two homes. | `cluster recover`, after which nothing saved may be missing |
 | A laptop, for an address | No list of members that reached it, and that it had time to store, names a living node. No seed has needed this yet, so `ReplacedNodesTest` stages it. | Being given one |
 | A clone, for a third home | Its story had a dead home at the healing. Three seconds later the story still lacks three in-sync homes, and a node has quarantined an author of which the clone has all that is saved, and more. | The shards having settled. It is offline until then. |
 

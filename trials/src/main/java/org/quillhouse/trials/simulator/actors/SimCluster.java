@@ -48,7 +48,7 @@ public final class SimCluster {
   /// By shard, all that the placement store has ever granted.
   private final Map<Integer, List<Placement>> granted = new HashMap<>();
 
-  private final Set<Placement> grantedToTheDead = new HashSet<>();
+  private final Set<Placement> grantedToALostDisk = new HashSet<>();
 
   private final Map<Integer, Consumer<Placement>> onNextGrant = new HashMap<>();
   private List<Member> members;
@@ -128,14 +128,15 @@ public final class SimCluster {
         .orElseThrow();
   }
 
-  /// Whether the newcomer had left for good by the time that it was given its slot.
-  public boolean wasGrantedToTheDead(Placement placement) {
-    return grantedToTheDead.contains(placement);
+  /// Whether the newcomer had left for good, or its disk was corrupt, when it was given its slot.
+  public boolean wasGrantedToALostDisk(Placement placement) {
+    return grantedToALostDisk.contains(placement);
   }
 
   void onGranted(Placement placement) {
-    if (server(placement.newest().name()).isGone()) {
-      grantedToTheDead.add(placement);
+    SimServer newcomer = server(placement.newest().name());
+    if (newcomer.isGone() || newcomer.diskIsCorrupt) {
+      grantedToALostDisk.add(placement);
     }
     granted.computeIfAbsent(placement.shard(), _ -> new ArrayList<>()).add(placement);
     Consumer<Placement> task = onNextGrant.remove(placement.shard());
