@@ -36,7 +36,8 @@ class FanOutTimerTest implements Clock {
       guest.timer.onUnsent();
       pass(1);
     }
-    type(50);
+    // A lull would put them in step without any flush.
+    typeWithoutALull(50);
 
     List<Long> waits = type(800);
 
@@ -101,13 +102,17 @@ class FanOutTimerTest implements Clock {
   /// Returns how long each key took to leave the last guest, shortest first.
   private List<Long> type(int keys) {
     int first = savedAtMillis.size();
+    typeWithoutALull(keys);
+    pass(100);
+    return IntStream.range(first, first + keys).mapToObj(this::lastWaitMillis).sorted().toList();
+  }
+
+  private void typeWithoutALull(int keys) {
     for (int key = 0; key < keys; key++) {
       savedAtMillis.add(nowMillis);
       homes.forEach(home -> home.learn(savedAtMillis.size()));
       pass(1);
     }
-    pass(100);
-    return IntStream.range(first, first + keys).mapToObj(this::lastWaitMillis).sorted().toList();
   }
 
   private long lastWaitMillis(int key) {
