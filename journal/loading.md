@@ -60,6 +60,32 @@ One run of `bench text --yardstick` on that machine. Rivals run cold, so compare
 | Size as one batch, kB | | 1,518 | 1,757 | |
 | Size as pages, kB | | 1,827 | 1,757 | 1,500, missed |
 
+## Run again, on a busy machine
+
+Naming a crowd once in a row of transactions (f44ae08d) left the sizes as they were: 1,518 kB as one
+batch, and 1,827 kB as pages. The times below are of bf623485, on a shared machine of 32 cores, in ms.
+The rivals ran minutes earlier, under another load, so these runs do not replace the idle one above.
+They do show that its replay and tally were met narrowly, and may be missed elsewhere.
+
+| Case | Load 26 | Its target | Load 54 | Its target |
+| --- | --: | --: | --: | --: |
+| Replay a trace | 23.8, missed | 13.3 | 19.2, missed | 18.8 |
+| Load | 110, missed | 78.5 | 166, missed | 91 |
+| Tally | 26.7, missed | 12.9 | 23.0, missed | 14.6 |
+| 100,000 authors in one gap | 317, missed | 200 | 397, missed | 200 |
+
+A run just before, with the generated story and no rivals, took 65 ms to load and 147 ms for the one
+gap. So the machine's state counts for more than the misses do. Profiles of both cases found nothing
+cheap to remove: no method has more than 7% of either.
+
+| Loading | Share, % | 100,000 authors in one gap | Share, % |
+| --- | --: | --- | --: |
+| Plain edits into the logs | 26 | Placing each in the tree | 25 |
+| Transactions of several edits, and other edits that need objects | 17 | Ordering the siblings | 22 |
+| Reading the columns | 12 | A new log for each author, and its edit | 22 |
+| The walk, and building the tree | 31 | Decoding | 17 |
+| Reading the text | 10 | Reading the text | 8 |
+
 ## One delete, one change
 
 A delete over 80,000 pieces once reached a watcher as 140,000 changes. `ChangeCoalescer` had already
