@@ -78,6 +78,10 @@ scripted test ([holes in the rules](holes-in-the-rules.md), [cloned laptops](clo
 All are fixed. The last two, seeds 3055631 and 3083476, were [a dispute that two homes could not
 settle](disputes.md).
 
+Shorter campaigns followed that change. Of 17,000 seeds before 0c401867 and 15,927 just after it, two
+failed: each lost two of a shard's disks, which the injector had not meant, and now calls the
+operator. At 8ac2f818, 11,441 fresh seeds passed, 5,441 of them chosen for having clones.
+
 ### Before pledges
 
 Seeds 50,000,000 to 50,101,999 **all passed** at commit 1f364de, and again with the same
