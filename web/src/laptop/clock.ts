@@ -15,13 +15,38 @@ export const systemClock: Clock = {
       const timer = setTimeout(task, Math.ceil(delayMillis));
       return () => clearTimeout(timer);
     }
-    // A background tab's timers run once a minute, but its messages are not held back.
-    const { port1, port2 } = new MessageChannel();
-    port1.onmessage = () => {
-      port1.close();
-      task();
-    };
-    port2.postMessage(undefined);
-    return () => port1.close();
+    return inNextTurn(task);
   },
 };
+
+/** The tasks for which a message is on its way, in order. One that was cancelled is undefined. */
+const posted: { task: (() => void) | undefined }[] = [];
+let channel: MessageChannel | undefined;
+
+/**
+ * A background tab's timers run once a minute, but its messages are not held back. A channel is
+ * slow to make, so tasks that follow each other share one. An open one keeps Node from exiting.
+ */
+function inNextTurn(task: () => void): () => void {
+  if (!channel) {
+    channel = new MessageChannel();
+    channel.port1.onmessage = runPosted;
+  }
+  const entry: (typeof posted)[number] = { task };
+  posted.push(entry);
+  channel.port2.postMessage(undefined);
+  return () => {
+    entry.task = undefined;
+  };
+}
+
+function runPosted(): void {
+  try {
+    posted.shift()?.task?.();
+  } finally {
+    if (posted.length === 0) {
+      channel?.port1.close();
+      channel = undefined;
+    }
+  }
+}

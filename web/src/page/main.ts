@@ -38,6 +38,8 @@ async function start(): Promise<void> {
   onNewToken((renewed) => renew(laptop, renewed));
   addEventListener("online", () => laptop.retryNow());
 
+  // While the story loads. Otherwise its text is first laid out in another font, and then again.
+  if (id !== undefined) document.fonts.load('1em "Source Serif 4 Variable"').catch(console.warn);
   if (id === undefined) showHome(laptop);
   else await showStory(laptop, await laptop.open(id));
 

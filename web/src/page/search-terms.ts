@@ -1,6 +1,7 @@
 import { stemmer } from "stemmer";
 
-const WORDS = new Intl.Segmenter(undefined, { granularity: "word" });
+/** Made on first use, since it would hold up the opening of every story. */
+let words: Intl.Segmenter | undefined;
 
 /** A word or an ideograph. On a whole story this is far quicker than the segmenter. */
 const QUICK_WORD =
@@ -23,7 +24,8 @@ export function termOf(word: string): string {
 
 /** `text` cut into its words and what lies between them. */
 export function segmentsOf(text: string): string[] {
-  return Array.from(WORDS.segment(text), ({ segment }) => segment);
+  words ??= new Intl.Segmenter(undefined, { granularity: "word" });
+  return Array.from(words.segment(text), ({ segment }) => segment);
 }
 
 export function termsOf(text: string): Set<string> {

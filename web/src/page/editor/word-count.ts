@@ -16,17 +16,35 @@ export const wordCount = StateField.define<number>({
 
 /** Chinese and Japanese have no spaces, so each character is a word, as word processors count. */
 export function wordsStartingIn(doc: Text, from: number, to: number): number {
-  const text = doc.sliceString(Math.max(0, from - 1), to);
   let words = 0;
-  let inWord = false;
-  for (let index = 0; index < text.length; index++) {
-    const code = text.charCodeAt(index);
-    const alone = code >= 0x3005 && isWordAlone(code);
-    const joins = !alone && code > 0x20 && code !== 0xa0 && !(code >= 0x3000 && isWideBreak(code));
-    if ((alone || (joins && !inWord)) && (index > 0 || from === 0)) words++;
-    inWord = joins;
+  let before = doc.sliceString(Math.max(0, from - 1), from);
+  for (const part of doc.iterRange(Math.min(from, doc.length), Math.min(to, doc.length))) {
+    words += wordsStartingAfter(before.charCodeAt(before.length - 1) || 0, part);
+    before = part || before;
   }
   return words;
+}
+
+const BREAK = 0;
+const LETTER = 1;
+const WORD_ALONE = 2;
+
+/** It adds and does not branch, since no processor can predict where words end. */
+function wordsStartingAfter(codeBefore: number, text: string): number {
+  let words = 0;
+  let last = kindOf(codeBefore);
+  for (let index = 0; index < text.length; index++) {
+    const kind = kindOf(text.charCodeAt(index));
+    words += (kind >> 1) | (kind & ~last & LETTER);
+    last = kind;
+  }
+  return words;
+}
+
+function kindOf(code: number): number {
+  if (code < 0xa0) return (0x20 - code) >>> 31;
+  if (isWordAlone(code)) return WORD_ALONE;
+  return code === 0xa0 || (code >= 0x3000 && isWideBreak(code)) ? BREAK : LETTER;
 }
 
 /** Kana and ideographs. The rare ideographs that take two units count as letters. */

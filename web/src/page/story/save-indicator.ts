@@ -30,7 +30,7 @@ export class SaveIndicator {
     this.#story = story;
     laptop.onStatus(() => this.refresh());
     story.onStatus(() => this.refresh());
-    setInterval(() => this.refresh(), 100);
+    setInterval(() => this.#tick(), 100);
     this.refresh();
   }
 
@@ -43,8 +43,14 @@ export class SaveIndicator {
     this.#show(this.#state(now));
 
     if (progress === undefined) this.#caughtUpAt = now;
-    else this.#bar.value = progress;
     this.#bar.toggleAttribute("hidden", now - this.#caughtUpAt < PROGRESS_DELAY_MILLIS);
+  }
+
+  /** The bar moves only here, since painting it after each chunk would slow the download. */
+  #tick(): void {
+    const { progress } = this.#story;
+    if (progress !== undefined) this.#bar.value = progress;
+    this.refresh();
   }
 
   #state(now: number): SaveState {

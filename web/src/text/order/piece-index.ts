@@ -11,45 +11,43 @@ export function blockEnd(step: number): number {
 
 /**
  * Finds the piece that holds a character. Each bucket of 8 slots (see `CharacterSlots`) lists the
- * pieces that start in it, highest first, and no piece is longer than a block of 64. So every
- * operation is O(1), however often a long paste has been cut, and seldom reads any piece but the
- * right one.
+ * pieces that start in it, and no piece is longer than a block of 64. So every operation is O(1),
+ * however often a long paste has been cut. The lists are in no order, so adding a piece reads no
+ * other, which would be a cache miss for most pieces of a story that is being opened.
  */
 export class PieceIndex {
-  /** By author's index and by bucket, the highest piece. */
+  /** By author's index and by bucket, the piece that was added last. */
   readonly #buckets: (Piece | undefined)[][] = [];
 
   /** The character must be here. */
   find(log: AuthorLog, step: number): Piece {
     const buckets = this.#bucketsOf(log);
-    let bucket = Math.min(bucketOf(log, step), buckets.length - 1);
-    let piece = buckets[bucket];
-    while (piece && piece.from > step) piece = piece.lower;
-    while (!piece && bucket > 0) piece = buckets[--bucket];
-    return piece as Piece;
+    for (let bucket = Math.min(bucketOf(log, step), buckets.length - 1); bucket >= 0; bucket--) {
+      for (let piece = buckets[bucket]; piece; piece = piece.nextInBucket) {
+        if (piece.from <= step && step < piece.to) return piece;
+      }
+    }
+    throw new Error("no piece holds the character");
   }
 
   add(piece: Piece): void {
     const buckets = this.#bucketsOf(piece.log);
     const bucket = bucketOf(piece.log, piece.from);
     while (buckets.length <= bucket) buckets.push(undefined);
-    const higher = this.#above(piece);
-    piece.lower = higher ? higher.lower : buckets[bucket];
-    if (higher) higher.lower = piece;
-    else buckets[bucket] = piece;
+    piece.nextInBucket = buckets[bucket];
+    buckets[bucket] = piece;
   }
 
   remove(piece: Piece): void {
-    const higher = this.#above(piece);
-    if (higher) higher.lower = piece.lower;
-    else this.#bucketsOf(piece.log)[bucketOf(piece.log, piece.from)] = piece.lower;
-  }
-
-  #above({ log, from }: Piece): Piece | undefined {
-    let higher: Piece | undefined;
-    let piece = this.#bucketsOf(log)[bucketOf(log, from)];
-    for (; piece && piece.from > from; piece = piece.lower) higher = piece;
-    return higher;
+    const buckets = this.#bucketsOf(piece.log);
+    const bucket = bucketOf(piece.log, piece.from);
+    let before = buckets[bucket] as Piece;
+    if (before === piece) {
+      buckets[bucket] = piece.nextInBucket;
+      return;
+    }
+    while (before.nextInBucket !== piece) before = before.nextInBucket as Piece;
+    before.nextInBucket = piece.nextInBucket;
   }
 
   #bucketsOf({ index }: AuthorLog): (Piece | undefined)[] {
