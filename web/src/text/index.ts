@@ -1,7 +1,7 @@
 /** The CRDT: the twin of the Java module `text`, with the same rules and the same bytes. */
 
 export { AuthorTable } from "./codec/author-table";
-export { decodeBatch, encodeBatch, packBatch } from "./codec/batch";
+export { decodeBatch, decodeRows, encodeBatch, packBatch } from "./codec/batch";
 export { ByteReader } from "./codec/byte-reader";
 export { ByteWriter } from "./codec/byte-writer";
 export { Author } from "./edit/author";
@@ -15,6 +15,7 @@ export {
   totalWeight,
   transactionEnd,
 } from "./edit/edit";
+export { EditRows } from "./edit/edit-rows";
 export type { Id, IdRange } from "./edit/id";
 export { MalformedError } from "./edit/preconditions";
 export { SECTIONS, type Section } from "./edit/section";

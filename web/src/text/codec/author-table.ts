@@ -14,6 +14,11 @@ export class AuthorTable {
     for (const author of authors) this.add(author);
   }
 
+  /** By number. It grows with the table. */
+  get authors(): readonly Author[] {
+    return this.#authors;
+  }
+
   get size(): number {
     return this.#authors.length;
   }

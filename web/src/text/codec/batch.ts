@@ -3,7 +3,8 @@
  * The row form is for live typing, and the packed form for pages.
  */
 import { deflateSync, inflateSync } from "fflate";
-import { BASE_WEIGHT, type Edit, totalWeight, weightOf } from "../edit/edit";
+import { BASE_WEIGHT, type Edit, totalWeight } from "../edit/edit";
+import type { EditRows } from "../edit/edit-rows";
 import { MalformedError } from "../edit/preconditions";
 import { AuthorTable } from "./author-table";
 import { ByteReader } from "./byte-reader";
@@ -60,6 +61,15 @@ export function decodeBatch(
   maxWeight: number,
   table = new AuthorTable(),
 ): Edit[] {
+  return decodeRows(bytes, maxWeight, table).edits();
+}
+
+/** As `decodeBatch`. The answer may refer to `bytes`. */
+export function decodeRows(
+  bytes: Uint8Array,
+  maxWeight: number,
+  table = new AuthorTable(),
+): EditRows {
   const input = new ByteReader(bytes);
   const form = input.readByte();
   if (form !== ROWS && form !== PACKED) throw new MalformedError(`batch format ${form} is unknown`);
@@ -80,19 +90,17 @@ function read(
   count: number,
   table: AuthorTable,
   maxWeight: number,
-): Edit[] {
+): EditRows {
   const authorsBefore = table.size;
   try {
-    const reader = new EditReader(columns, table);
-    const edits: Edit[] = [];
-    for (let weight = 0; edits.length < count; ) {
-      const edit = reader.read();
-      weight += weightOf(edit);
-      if (weight > maxWeight) throw tooHeavy(maxWeight);
-      edits.push(edit);
+    const reader = new EditReader(columns, table, count);
+    const { rows } = reader;
+    while (rows.length < count) {
+      reader.read();
+      if (rows.weight > maxWeight) throw tooHeavy(maxWeight);
     }
     for (const column of Object.values(columns)) column.expectEnd();
-    return edits;
+    return rows;
   } catch (cause) {
     table.truncate(authorsBefore);
     throw cause instanceof RangeError ? new MalformedError(cause.message, { cause }) : cause;

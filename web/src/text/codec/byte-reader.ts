@@ -1,15 +1,12 @@
 import { Author } from "../edit/author";
 import { MalformedError } from "../edit/preconditions";
+import { asciiText } from "../edit/unicode";
 
 const MAX_INT = 2 ** 31 - 1;
 const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 
 /** Without `ignoreBOM` a leading U+FEFF would be dropped, and the replicas would differ. */
 const UTF8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
-
-/** Up to this many bytes of ASCII are quicker to copy than to hand to the decoder. */
-const SHORT_BYTES = 32;
-const UNITS_BY_LENGTH = Array.from({ length: SHORT_BYTES + 1 }, (_, n) => Array<number>(n).fill(0));
 
 /**
  * Reads what a `ByteWriter` wrote, trusting none of it. Bad bytes get a `MalformedError`, and no
@@ -21,6 +18,11 @@ export class ByteReader {
 
   constructor(bytes: Uint8Array) {
     this.#bytes = bytes;
+  }
+
+  /** All of them, read or not. */
+  get bytes(): Uint8Array {
+    return this.#bytes;
   }
 
   readByte(): number {
@@ -76,22 +78,25 @@ export class ByteReader {
   }
 
   readUtf8(length: number): string {
+    const ascii = this.skipAscii(length);
+    if (ascii >= 0) return asciiText(this.#bytes, ascii, length);
     const from = this.#skip(length);
-    const units = UNITS_BY_LENGTH[length];
-    if (units) {
-      let bitsSeen = 0;
-      for (let i = 0; i < length; i++) {
-        const byte = this.#bytes[from + i] as number;
-        units[i] = byte;
-        bitsSeen |= byte;
-      }
-      if (bitsSeen < 0x80) return String.fromCharCode.apply(undefined, units);
-    }
     try {
       return UTF8.decode(this.#bytes.subarray(from, this.#at));
     } catch {
       throw new MalformedError("a string is not UTF-8");
     }
+  }
+
+  /** Steps over `length` bytes and returns their offset, if they are ASCII. If not, returns -1. */
+  skipAscii(length: number): number {
+    const bytes = this.#bytes;
+    const from = this.#skip(length);
+    let bitsSeen = 0;
+    for (let at = from; at < from + length; at++) bitsSeen |= bytes[at] as number;
+    if (bitsSeen < 0x80) return from;
+    this.#at = from;
+    return -1;
   }
 
   readAuthor(): Author {

@@ -7,7 +7,7 @@ import { codePointCount, fitsUtf8, offsetBy } from "./unicode";
 /** What any edit weighs before its text and its stamp are counted. */
 export const BASE_WEIGHT = 12;
 /** What a delete weighs beyond that, however long it is, since it is kept and sent as a range. */
-const DELETE_WEIGHT = 1;
+export const DELETE_WEIGHT = 1;
 export const MAX_SAW = 16;
 
 const MAX_SECONDS = 2 ** 40;
@@ -222,7 +222,11 @@ export function referencesOf(edit: Edit): Id[] {
 
 /** About the bytes that an edit costs to keep or send. Limits on batches are stated in it. */
 export function weightOf(edit: Edit): number {
-  return BASE_WEIGHT + (edit.stamp ? 4 + 4 * edit.stamp.saw.length : 0) + contentWeight(edit);
+  return BASE_WEIGHT + (edit.stamp ? stampWeight(edit.stamp.saw.length) : 0) + contentWeight(edit);
+}
+
+export function stampWeight(sawCount: number): number {
+  return 4 + 4 * sawCount;
 }
 
 export function totalWeight(edits: readonly Edit[]): number {
@@ -248,11 +252,21 @@ function checkedEnd(author: Author, number: number, length: number, stamp?: Caus
   checkArgument(0 <= number && number + length <= MAX_STEPS, "a step number is out of range");
   if (stamp) {
     const { epochSeconds, saw, transactionSteps } = stamp;
-    checkArgument(transactionSteps !== 1, "a transaction has fewer than two steps");
-    checkArgument(number + transactionSteps <= MAX_STEPS, "a transaction ends out of range");
-    checkArgument(0 <= epochSeconds && epochSeconds < MAX_SECONDS, "a time is out of range");
-    checkArgument(saw.length <= MAX_SAW, "a stamp names more than 16 bursts");
+    checkStamp(number, epochSeconds, saw.length, transactionSteps);
     for (const seen of saw) checkArgument(seen.author !== author, "a stamp names its own author");
   }
   return number + length;
+}
+
+/** @param number the step that it stamps */
+export function checkStamp(
+  number: number,
+  epochSeconds: number,
+  sawCount: number,
+  transactionSteps: number,
+): void {
+  checkArgument(transactionSteps !== 1, "a transaction has fewer than two steps");
+  checkArgument(number + transactionSteps <= MAX_STEPS, "a transaction ends out of range");
+  checkArgument(0 <= epochSeconds && epochSeconds < MAX_SECONDS, "a time is out of range");
+  checkArgument(sawCount <= MAX_SAW, "a stamp names more than 16 bursts");
 }

@@ -18,8 +18,12 @@ export interface IdRange {
 }
 
 export function id(author: Author, number: number): Id {
+  return { author, number: checkStep(number) };
+}
+
+export function checkStep(number: number): number {
   checkArgument(0 <= number && number < MAX_STEPS, "a step number is out of range");
-  return { author, number };
+  return number;
 }
 
 export function idRange(author: Author, from: number, to: number): IdRange {

@@ -2,6 +2,19 @@
 
 const SURROGATE = /[\ud800-\udfff]/;
 const UTF8 = new TextEncoder();
+const DECODER = new TextDecoder();
+
+/** Up to this many bytes of ASCII are quicker to copy than to hand to the decoder. */
+const SHORT_BYTES = 32;
+const UNITS_BY_LENGTH = Array.from({ length: SHORT_BYTES + 1 }, (_, n) => Array<number>(n).fill(0));
+
+/** The `length` bytes from `from` on, which must be ASCII. */
+export function asciiText(bytes: Uint8Array, from: number, length: number): string {
+  const units = UNITS_BY_LENGTH[length];
+  if (!units) return DECODER.decode(bytes.subarray(from, from + length));
+  for (let i = 0; i < length; i++) units[i] = bytes[from + i] as number;
+  return String.fromCharCode.apply(undefined, units);
+}
 
 /** @throws RangeError if `text` has a lone surrogate */
 export function codePointCount(text: string): number {

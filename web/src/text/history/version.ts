@@ -8,7 +8,10 @@ const UTF8 = new TextEncoder();
 export type Version = ReadonlyMap<Author, number>;
 
 /** Raises each count to the end of that author's `edits`. */
-export function raise(version: Map<Author, number>, edits: readonly Edit[]): Map<Author, number> {
+export function raise(
+  version: Map<Author, number>,
+  edits: readonly Pick<Edit, "author" | "end">[],
+): Map<Author, number> {
   for (const { author, end } of edits) {
     if (end > (version.get(author) ?? 0)) version.set(author, end);
   }
