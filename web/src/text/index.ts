@@ -8,7 +8,6 @@ export { Author } from "./edit/author";
 export {
   type Annotation,
   type Edit,
-  endsInsideTransaction,
   type Field,
   referencesOf,
   slice,

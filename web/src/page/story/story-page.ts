@@ -66,7 +66,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   guardUnsavedWork(laptop, story, notices);
   followIfArchived(story, notices);
 
-  await waitForFirstLoad(story);
+  await waitForFirstLoad(laptop, story);
   keepNamed(story, title);
   warnUntilFetched(story, notices);
   warnIfNew(story, readOnly, notices);
@@ -123,12 +123,15 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
 }
 
 /** Waits briefly for a story that is new to this laptop: it loads far faster with no editor on it. */
-function waitForFirstLoad(story: Story): Promise<void> {
+function waitForFirstLoad(laptop: Laptop, story: Story): Promise<void> {
   if (!story.isBlank || !navigator.onLine) return Promise.resolve();
   return new Promise((resolve) => {
     const check = () => story.live && resolve();
     story.onStatus(check);
-    setTimeout(() => story.progress === undefined && resolve(), FIRST_REPLY_MILLIS);
+    // A node that has to read a long story from its disk sends nothing of it for a second or so.
+    const isComing = () =>
+      story.progress !== undefined || (laptop.node !== undefined && !story.refusal);
+    setTimeout(() => isComing() || resolve(), FIRST_REPLY_MILLIS);
     setTimeout(resolve, FIRST_LOAD_MILLIS);
     check();
   });

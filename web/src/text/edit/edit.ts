@@ -172,16 +172,6 @@ export function transactionEnd({ number, end, stamp }: Edit): number {
   return Math.max(end, number + (stamp?.transactionSteps ?? 0));
 }
 
-/** Whether the last transaction that begins in `edits` goes on after them. */
-export function endsInsideTransaction(edits: readonly Edit[]): boolean {
-  const first = edits.findLast(({ stamp }) => stamp?.transactionSteps);
-  return (
-    first !== undefined &&
-    first.author === edits.at(-1)?.author &&
-    (edits.at(-1) as Edit).end < transactionEnd(first)
-  );
-}
-
 /** The number of the character that `edit`'s `step` deletes. */
 export function targetOf({ number, target, backward }: Delete, step: number): number {
   return backward ? target.to - 1 - (step - number) : target.from + (step - number);
