@@ -5,6 +5,8 @@ import {
   ByteReader,
   ByteWriter,
   decodeBatch,
+  decodeRows,
+  type EditRows,
   encodeBatch,
   MalformedError,
   packBatch,
@@ -106,5 +108,32 @@ test("a damaged batch is refused, or leaves a sound replica", () => {
       expect(replica.text().isWellFormed()).toBe(true);
     }),
     { numRuns: 10_000 },
+  );
+});
+
+test("the rows of a damaged batch are valid edits, and load as those apply", () => {
+  const rowsBatch = only("rows.hex");
+  const damage = fc.array(fc.tuple(fc.nat(170), fc.nat(255)), { minLength: 1, maxLength: 2 });
+  fc.assert(
+    fc.property(damage, (changes) => {
+      const damaged = rowsBatch.slice();
+      for (const [at, byte] of changes) damaged[at] = byte;
+      let rows: EditRows;
+      try {
+        rows = decodeRows(damaged, 1 << 20);
+      } catch (failure) {
+        expect(failure).toBeInstanceOf(MalformedError);
+        return;
+      }
+      const [loaded, applied] = [new Replica(), new Replica()];
+
+      const obstacle = rows
+        .edits()
+        .find((edit) => /missing|invalid/.test(applied.apply(edit).kind));
+
+      expect(loaded.load(rows)).toEqual(obstacle && applied.apply(obstacle));
+      expect(pages(loaded, Infinity)).toEqual(pages(applied, Infinity));
+    }),
+    { numRuns: 5_000 },
   );
 });

@@ -2,8 +2,10 @@ import fc from "fast-check";
 import { expect, test } from "vitest";
 import {
   type Author,
+  decodeRows,
   type Edit,
   type Id,
+  packBatch,
   Replica,
   SECTIONS,
   type SectionChange,
@@ -104,6 +106,38 @@ test("replicas that have the same edits show the text of the naive model, and th
       expect(new Set(replicas.map((each) => each.history.field("slug")?.value)).size).toBe(1);
     }),
     RUNS,
+  );
+});
+
+test("edits that are loaded as rows leave the history and the text that they would one by one", () => {
+  const lamports = ({ history: { causalIndex } }: Replica) =>
+    Array.from({ length: causalIndex.count }, (_, burst) => causalIndex.lamport(burst));
+  const repeatedAndLost = fc.array(fc.constantFrom(0, 1, 1, 1, 1, 1, 1, 1, 1, 2), {
+    maxLength: 200,
+    size: "max",
+  });
+  fc.assert(
+    fc.property(moves, fc.integer({ min: 1, max: 60 }), repeatedAndLost, (script, size, copies) => {
+      const { made } = play(script);
+      const [loaded, applied] = [new Replica(), new Replica()];
+
+      for (const round of [made.flatMap((edit, i) => Array(copies[i] ?? 1).fill(edit)), made]) {
+        for (let from = 0; from < round.length; from += size) {
+          const page: Edit[] = round.slice(from, from + size);
+          const rows = decodeRows(packBatch(page), Infinity);
+          const obstacle = page.find((edit) => applied.apply(edit).kind === "missing");
+          expect(rows.weight).toBe(totalWeight(page));
+          expect(loaded.load(rows)).toEqual(obstacle && applied.apply(obstacle));
+        }
+      }
+
+      expect(pages(loaded, Infinity)).toEqual(pages(applied, Infinity));
+      expect(loaded.history.weight).toBe(applied.history.weight);
+      expect(lamports(loaded)).toEqual(lamports(applied));
+      for (const section of SECTIONS) expect(loaded.textOf(section)).toBe(applied.textOf(section));
+      loaded.checkInvariants();
+    }),
+    { numRuns: RUNS.numRuns / 3 },
   );
 });
 

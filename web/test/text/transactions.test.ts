@@ -2,16 +2,25 @@ import fc from "fast-check";
 import { expect, test } from "vitest";
 import {
   Author,
+  decodeRows,
   type Edit,
-  endsInsideTransaction,
+  encodeBatch,
   Replica,
   raise,
   type SectionChange,
   TransactionAssembler,
 } from "../../src/text";
+import { transactionEnd } from "../../src/text/edit/edit";
 
 const ANA = Author.of("ana", "0000000000000001");
 const BEN = Author.of("ben", "0000000000000001");
+
+/** Whether the last transaction that begins in `edits` goes on after them. */
+function endsInsideTransaction(edits: readonly Edit[]): boolean {
+  const first = edits.findLast(({ stamp }) => stamp?.transactionSteps);
+  const last = edits.at(-1);
+  return !!first && first.author === last?.author && last.end < transactionEnd(first);
+}
 
 const action = fc.record({
   author: fc.constantFrom(ANA, BEN),
@@ -65,7 +74,9 @@ test("downloads that overlap and break off never show part of an action", () => 
         }
         const wasEmpty = assembler.isEmpty;
         const page = take(downloads[turn.download] as Map<Author, number>, turn.weight);
-        if (wasEmpty && !endsInsideTransaction(page)) expect(assembler.isEmpty).toBe(true);
+        const isWhole = !endsInsideTransaction(page);
+        expect(decodeRows(encodeBatch(page), Infinity).hasWholeTransactions).toBe(isWhole);
+        if (wasEmpty && isWhole) expect(assembler.isEmpty).toBe(true);
       }
 
       take(reader.history.version(), Infinity);
