@@ -1,8 +1,8 @@
 # Opening the big story in a browser
 
-In a crowd, a row of transactions now names other authors' bursts once and not in each stamp, and
-the browser touches less memory as it loads. The median first open fell from 1.9 s to 1.25, so
-**the target of 1 s is still missed by a quarter**, and 4b94e7e is still faster.
+In a crowd, a row of transactions names other authors' bursts once and not in each stamp, and the
+browser loads pages with no object for each edit. A first open still takes 1.07 to 1.78 s, so
+**the target of 1 s is missed**; from its own copy it was met in three runs of four.
 
 ## The problem
 
@@ -57,6 +57,36 @@ The open of 1,255 ms, from marks in the page:
 | Building the text, mounting the editor, painting | 183 |
 
 The profile is flat: no function has a tenth. There are half as many spans again as at 4b94e7e,
-since a stamp starts one. What is left to try is Java's way: pages that go into the history with no
-object for each edit, and a walk that joins spans. A fast path for short varints and larger chunks
+since a stamp starts one. A fast path for short varints and larger chunks
 of integers changed nothing that we could measure, and were not committed.
+
+## The second round
+
+- A batch is decoded into rows of integers, `EditRows`. While nobody watches the text, `RowLoader`
+  files a page's rows directly. It leaves to the usual path any edit that is not a delete or an
+  insert of ASCII, so **a story in another script gains nothing from it**.
+- The index of pieces keeps its buckets unsorted, and the lowest branches are built along with the
+  pieces. Each spares a pass of cache misses.
+- Slices share a `MessageChannel`, the progress bar moves ten times a second, the word count does
+  not branch, the text's font is asked for early, and the word segmenter is made on first use.
+- A node that first had to read the story from its disk answered after 1.1 s. By then the editor was
+  mounted, and the open took 11.6 s. A connected page that has had no refusal now waits its 4 s.
+
+They were timed only together, with the same command. The rows of E took turns on one machine.
+
+| Code | Machine | New to the browser, ms | From its own copy, ms | Key to paint p99, ms | Worst in a merge, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before (59634689) | E | 1,880 | 1,337 | 29 | 61 |
+| **After** | E | 1,235, 1,068 | 913, 871 | 27, 32 | 91, 62 |
+| **After** | F | 1,778, 1,175 | 1,307, 864 | 29, 29 | 82, 102 |
+
+The last run missed the merge's 100 ms. On E, two more runs before and one after had not ended in
+150 s, where a run takes 62. Their logs were lost, and we do not know why. So the comparison rests
+on one run before, which was slower than the first round's runs of nearly the same code. On a busy
+machine, in six pairs of opens side by side, the page's CPU time fell by 9 to 30% in four, and rose
+by 4 and 10% in two that met a stall of the machine.
+
+In one profile of a first open, decoding took 125 ms (52 of them to inflate), filing 137, ordering
+333,000 pieces 189, and mounting 76. About 150 ms pass before the first chunk. In Node, the old
+loader took 456 ms cold and 190 warm, so much of the cost is the compiler and the heap warming up.
+Not tried: decoding in a worker, more than two chunks in flight, and making pieces only when read.

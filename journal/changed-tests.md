@@ -134,3 +134,5 @@ The replacement has run with 16 laptops and a story of a million characters, and
 - In seeds 6011934 and 7056892 a node was given a slot when it was already dead or its disk corrupt,
   and another home died. That is two lost disks, which the injector had not meant. The faults are the
   same, but such a run now calls the operator, and must then have lost nothing.
+- `transactions.test.ts` now has its own `endsInsideTransaction`, which the client no longer uses, and
+  also checks that `EditRows.hasWholeTransactions` agrees with it. No assertion was weakened.
