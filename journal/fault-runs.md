@@ -250,6 +250,33 @@ and no read, sign-off or feed page was wrong. **It failed all the same**, for th
   verdict. The findings under SAME_TEXT, EXACT_DELETES and NO_SILENT_LOSS that it printed are of those
   laptops. The run now replaces the hot story in time.
 
+**Do the nodes shed load only because the laptops take their processors?** We still do not know, but
+lowering the laptops' priority does not stop it. These are calm rounds with 30 nodes and 4,200
+laptops, on a machine of 32 cores that ran nothing else. 4b94e7e cannot [shed load](saturation.md),
+and its runs alternated with those of c1901fa1. In the runs marked \*, the machine's host took
+processor time from it.
+
+| Commit | Laptops' `nice` | Round, s | Save p50, ms | Save p99, ms | Refusals | Nodes, cores | Laptops, cores |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| 4b94e7e | 0 | 20 | 307\*, 1,163\*, 104 | 1,841\*, 3,416\*, 758 | 0, 0, 0 | 8 to 9 | 12 to 13 |
+| c1901fa1 | 0 | 20 | 2,356\*, 708, 540 | 6,210\*, 2,446, 2,154 | 41,903\*, 23,746, 18,624 | 9 to 10 | 12 to 14 |
+| 449b0649 | 10 | 10 | 1,603, 1,735, 1,299 | 3,368, 3,900, 3,337 | 6,924, 7,075, 6,821 | 13.3 | 14.1 to 14.3 |
+
+Of the nodes' cores, the JIT compilers took 2 to 3 at 4b94e7e and 4 to 4.6 at c1901fa1. In the
+runs that the host left alone, the commit that sheds was the slower one.
+
+The last row is `./quillhouse faults --hot-characters 100000 --faults none,rack-loss`, with every
+thread of the `laptops` processes reniced once they were at work. No core was idle, the load average
+was 250 to 310, and the host took about half a core. The row has no control at `nice` 0 with the same
+commit and length of round, so it does not show what the priority changed. Nor did the nodes have
+processors of their own: the laptops' 1,850 threads still got 14 cores. And once a node has asked
+for any gap, a laptop reports "the desk is busy" whenever an answer is 500 ms late by its own clock,
+so a starved laptop can add to the count.
+
+Every promise held in those three runs. In `rack-loss` the median save took 1.2 s, there were 6,782,
+5,680 and 2,020 refusals, and copies matched after 2.2, 1.8 and 1.4 s. That does not clear the miss
+of 14.7 s above, which had a larger hot story and laptops at the usual priority.
+
 ## On separate machines, with real power cuts
 
 30 servers with TLS, and 4,200 laptops on 15 more machines. Each of those had its own stories, a hot

@@ -54,21 +54,29 @@ load of 40 on 32 cores.
 
 ## The attack round
 
-`./quillhouse faults --nodes 6 --laptops 60 --seconds 8 --faults none,attack,none`, on a shared
-machine whose load fell from 87 to 52 on 32 cores meanwhile. No honest laptop or read was refused,
-and no node died.
+The aim was that others' saves stay as fast as before while one user attacks. **It is met at the
+median and missed in the tail**: the p99 is 2.4 to 3.1 times that of the calm round before, and the
+slowest save took 277 ms against 24. No honest laptop or read was refused, and every promise held.
 
-| Round | Honest saves | p50, ms | p99, ms |
-| --- | --: | --: | --: |
-| Calm, before | 663 | 14 | 186 |
-| Attack | 6,627 | 6 | 69 |
-| Calm, after | 684 | 2 | 11 |
+These are three runs of
+`./quillhouse faults --nodes 6 --laptops 60 --seconds 8 --faults none,none,attack,none` at 449b0649,
+on a machine of 32 cores that ran nothing else.
 
-The calm rounds differ by more than the attack does, so this does not show that saves stay as fast,
-and we think that their tail does not. In two earlier runs the attack round had a p99 of 146 and
-128 ms, against 17 to 55 when calm; with TLS on three nodes it had 224 ms, against 31 and 35. One
-cause is known: a message is never interrupted, and one offer of 9,000 authors held keys up for
-about 0.2 s. The charge for time bounds how often that can happen, and not how long it takes.
+| Round | Honest saves | p50, ms | p99, ms | Slowest, ms |
+| --- | --: | --: | --: | --: |
+| Warm-up | 676, 686, 692 | 5, 6, 5 | 29, 31, 27 | 39, 37, 37 |
+| Calm, before | 651, 653, 653 | 4, 5, 4 | 18, 20, 20 | 20, 24, 24 |
+| Attack | 7,377, 7,603, 5,743 | 4, 5, 4 | 49, 61, 48 | 152, 222, 277 |
+| Calm, after | 643, 637, 723 | 3, 3, 3 | 12, 11, 12 | 16, 14, 16 |
+
+The nodes were still warming up, so the calm round after is faster than the one before. Against it,
+the attack adds 1 to 2 ms to the median, and the p99 is 4 to 5.5 times as long. The attack round
+takes the attacks in turn and its figures cover them all, so the worst attack alone may cost more.
+It also has ten times as many saves from which to draw its slowest.
+
+One cause is known: a message is never interrupted, and in an earlier run one offer of 9,000 authors
+held keys up for about 0.2 s. The charge for time bounds how often that can happen, and not how long
+it takes.
 
 ## Honest use
 
