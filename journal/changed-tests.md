@@ -124,15 +124,34 @@ The replacement has run with 16 laptops and a story of a million characters, and
 | `FanOutTimerTest` (565bf57e) | **Too weak**: it passed with every flush ignored, since a lull after its warm-up put the nodes in step. The lull is gone, the limits are the same, and it now fails without flushes. Which home leads is decided by the test's own stand-in, so it does not check that. |
 | The golden `Report` and `Votes` (d9fe50b9), and a shard's marks (59634689) | Sound. They match the codecs and [protocol.md](../docs/protocol.md). |
 
-## Not yet read by a second person
+## The review of two lost disks
 
-- `LaptopMergesKeysTest`: the busy node that must not be left for being slow now answers pings. It
-  used to ignore them, and such a node is now left, as a new test shows.
-- `LaptopComparesNodesTest`: a silent standby has 9.6 s to be replaced, not 3.2, since laptops now
-  [take turns](failover-costs.md).
-- `WriteQuorumTest`: two digests now include the quarantined author. They are still exact.
-- In seeds 6011934 and 7056892 a node was given a slot when it was already dead or its disk corrupt,
-  and another home died. That is two lost disks, which the injector had not meant. The faults are the
-  same, but such a run now calls the operator, and must then have lost nothing.
-- `transactions.test.ts` now has its own `endsInsideTransaction`, which the client no longer uses, and
-  also checks that `EditRows.hasWholeTransactions` agrees with it. No assertion was weakened.
+| Change | Verdict |
+| --- | --- |
+| The simulator calls the operator when a slot went to a lost disk (28693909, 162dc592) | The diagnosis is right, and no check of the text is waived. But it is **looser** about recovery: see below. |
+| `LaptopComparesNodesTest` gives a silent standby 9.6 s to be replaced, not 3.2 (e212a992, 47922ef4) | **Looser**, because the laptop is slower on purpose: it waits up to 6 s for [its turn](failover-costs.md). A second failure in that time finds no standby. It is stricter about which node is dialled. |
+| `LaptopMergesKeysTest`'s busy node answers pings (e212a992) | Sound. The limits are the same. A busy node that ignores pings is now left on purpose, and both clients test that. |
+| `WriteQuorumTest`'s digests include a quarantined author (0c401867) | As strict: still exact. |
+| `transactions.test.ts` has its own `endsInsideTransaction` (c9ab1a57) | Stricter. It is the client's old function, and `hasWholeTransactions` must now agree with it. |
+| The saturation round waits for a gap of over 1 ms (52f95e3d) | Stricter. A node that was only batching used to count as shedding load. |
+| The hot story keeps 200 s of typing in reserve, or 700 s for five long rounds (be6c578d) | The oracles are the same, and typing should now last through those rounds. But it is **looser** in size. By arithmetic, they replace a story of over about 650,000 characters, so they never start on a larger one. |
+
+Both seeds were replayed at 8ac2f818, and each does lose two of one placement's three homes.
+
+| Seed | The newcomer | The other home | Complete copies left |
+| --- | --- | --- | --- |
+| 6011934, shard 7 | n3a dies at 0.38 s, and gets its slot at 0.43 s. | n1b died at 0.28 s. | n2c, and n0a, which was replaced |
+| 7056892, shard 9 | n0a's disk is corrupt from 0.60 s. It gets its slot at 1.07 s, and is wiped at 1.48 s. | n4b dies at 1.41 s. | n5c, and n3a, which was replaced |
+
+The new condition needs two different homes with lost disks, so a run that loses one disk cannot meet
+it. A home that only restarts stays complete, and does not count. These things are looser:
+
+- **The system was not changed.** In both seeds only one of the lost disks held the shard. Two complete
+  copies were alive, and it still needed an operator. [Promise 2](../docs/promises.md) allows that.
+- The injector still goes past its own limit, and the run is excused afterwards. It would have been as
+  strict to count a request to join against the shard, and to stage this case in a scripted test.
+- A shard stays on the operator's list even if it recovers by itself. So a later stall of that shard in
+  the same run, with another cause, would be repaired and not reported.
+- The five seconds start again for every shard.
+
+Such runs count against the cap of one seed in 500. No scripted test stages either case.
