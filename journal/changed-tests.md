@@ -150,8 +150,8 @@ it. A home that only restarts stays complete, and does not count. These things a
   copies were alive, and it still needed an operator. [Promise 2](../docs/promises.md) allows that.
 - The injector still goes past its own limit, and the run is excused afterwards. It would have been as
   strict to count a request to join against the shard, and to stage this case in a scripted test.
-- A shard stays on the operator's list even if it recovers by itself. So a later stall of that shard in
-  the same run, with another cause, would be repaired and not reported.
+- A shard stayed on the operator's list even if it recovered by itself, which could have hidden a later
+  stall with another cause. It now leaves the list.
 - The five seconds start again for every shard.
 
 Such runs count against the cap of one seed in 500. No scripted test stages either case.

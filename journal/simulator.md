@@ -80,7 +80,8 @@ settle](disputes.md).
 
 Shorter campaigns followed that change. Of 17,000 seeds before 0c401867 and 15,927 just after it, two
 failed: each lost two of a shard's disks, which the injector had not meant, and now calls the
-operator. At 8ac2f818, 11,441 fresh seeds passed, 5,441 of them chosen for having clones.
+operator. At 8ac2f818, 11,441 fresh seeds passed, 5,441 of them chosen for having clones. At
+ba92ee55, seeds 8,000,000 to 8,025,999 passed.
 
 ### Before pledges
 

@@ -3,7 +3,6 @@ package org.quillhouse.trials.faults.check;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.faults.history.HistoryEntry;
@@ -14,7 +13,6 @@ import org.quillhouse.trials.faults.history.RecordedEdit;
 /// It counts the edits of laptops that were online and free to fail over, and were not killed
 /// before the acknowledgement.
 final class RoundLatencies {
-  private static final String CALM = "none";
   private static final String ATTACK = "attack";
 
   private static final class Round {
@@ -102,20 +100,7 @@ final class RoundLatencies {
               round.readsAnswered + "/" + round.reads,
               round.convergence == null ? "-" : matched(round.convergence)));
     }
-    latenciesIn(ATTACK)
-        .ifPresent(attacked ->
-            table.append(
-                "Honest saves under attack: %s. In the calm round: %s.%n"
-                    .formatted(attacked, latenciesIn(CALM).orElse("there was none"))));
     return table.toString();
-  }
-
-  private Optional<String> latenciesIn(String fault) {
-    return rounds.values().stream()
-        .filter(round -> round.fault.equals(fault))
-        .findFirst()
-        .map(Round::sortedLatencies)
-        .map(waits -> "p50 %s ms, p99 %s ms".formatted(millis(waits, 0.5), millis(waits, 0.99)));
   }
 
   private static String matched(ConvergenceCheck.Outcome convergence) {
