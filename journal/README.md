@@ -80,7 +80,7 @@ The [words](#words) that the entries share are at the end.
 | [Overload](overload.md) | A waiting read rechecks one author, not all. That ended a 20 s standstill with 1,500 typists. |
 | [Saturation](saturation.md) | A busy node asks for a gap between offers, and keys merge. At four times its capacity it saves them all, or refuses them within 2 s. One run moved too many laptops. |
 | [Backlogs](backlogs.md) | Offline edits come in by slices. Other typists' targets are still missed. |
-| [Opening in a browser](browser-opening.md) | A row of transactions names a crowd once, and pages load as rows of integers. A first open takes 1.2 s, which misses 1 s. |
+| [Opening in a browser](browser-opening.md) | A row of transactions names a crowd once, and pages load as rows of integers. A first open meets 1 s on one machine, and misses it on two. |
 | [Loading](loading.md) | The walk joins a typist's stamped spans, and is 40% faster. Load time and size on the wire are missed. |
 | [Opening](opening.md) | A download is put in order once, at its end. One open is three times faster; 600 at once miss their 3 s. |
 

@@ -1,8 +1,8 @@
 # Opening the big story in a browser
 
 In a crowd, a row of transactions names other authors' bursts once and not in each stamp, and the
-browser loads pages with no object for each edit. A first open still takes 1.07 to 1.78 s, so
-**the target of 1 s is missed**; from its own copy it was met in three runs of four.
+browser loads pages with no object for each edit. A first open takes 0.93 to 0.99 s on one
+machine, which just meets the target of 1 s, and 1.07 to 1.78 s on two others, which **misses** it.
 
 ## The problem
 
@@ -90,3 +90,10 @@ In one profile of a first open, decoding took 125 ms (52 of them to inflate), fi
 333,000 pieces 189, and mounting 76. About 150 ms pass before the first chunk. In Node, the old
 loader took 456 ms cold and 190 warm, so much of the cost is the compiler and the heap warming up.
 Not tried: decoding in a worker, more than two chunks in flight, and making pieces only when read.
+
+## On a quiet machine
+
+At ff23640c, three runs at full size on another machine of 32 cores met every target. A first open
+took 931, 987 and 980 ms, and one from the browser's own copy 867, 902 and 893 ms. Nothing was run in
+turn with them, so the difference from the runs above is probably the machine's. Those runs are in
+[trials/results/browser-opening](../trials/results/browser-opening), as `rows-*`.
