@@ -136,21 +136,9 @@ class InterruptedMovesTest {
       SimServer newcomer = scene.spareBeside(scene.a);
       // Or the rival's newcomer would give way, and so end the matter.
       scene.spareBeside(scene.c).crash(false);
-      joinWhileBTakesARival(scene, newcomer);
-      scene.partition(List.of(scene.a, newcomer, scene.c));
-      if (!saveAheadOfTheShard(scene, newcomer, scene.c)) {
+      if (!leaveWordsOnlyOnTheNewcomer(scene, newcomer, restarts)) {
         return false;
       }
-      // Its connections close, so it cannot count as a source any more.
-      scene.c.crash(false);
-      scene.pass(100);
-      if (restarts) {
-        scene.restartWith(newcomer, newcomer.durableState().copy());
-      }
-
-      // Only the newcomer has the words now, and it hears one old home under each placement.
-      scene.partition();
-      scene.pass(5_000);
 
       assertThat(scene.read(scene.b)).isEqualTo(ScriptedCluster.NOT_NOW);
       assertThat(nodeOf(newcomer).placementOf(STORY).hasHome(newcomer.name())).isTrue();
@@ -167,24 +155,35 @@ class InterruptedMovesTest {
   void aLiveRivalGivesWayToANewcomerThatHasBeenInSyncForJustOneStory(boolean restarts) {
     inEachSceneThatCanBeStaged(scene -> {
       SimServer newcomer = scene.spareBeside(scene.a);
-      joinWhileBTakesARival(scene, newcomer);
-      scene.partition(List.of(scene.a, newcomer, scene.c));
-      if (!saveAheadOfTheShard(scene, newcomer, scene.c)) {
+      if (!leaveWordsOnlyOnTheNewcomer(scene, newcomer, restarts)) {
         return false;
       }
-      scene.c.crash(false);
-      scene.pass(100);
-      if (restarts) {
-        scene.restartWith(newcomer, newcomer.durableState().copy());
-      }
-
-      scene.partition();
-      scene.pass(5_000);
 
       assertThat(nodeOf(scene.b).placementOf(STORY).hasHome(newcomer.name())).isTrue();
       assertThat(scene.read(scene.b)).isEqualTo("not guilty");
       return true;
     });
+  }
+
+  /// @return whether the scene could be staged
+  private static boolean leaveWordsOnlyOnTheNewcomer(
+      ScriptedCluster scene, SimServer newcomer, boolean restarts) {
+    joinWhileBTakesARival(scene, newcomer);
+    scene.partition(List.of(scene.a, newcomer, scene.c));
+    if (!saveAheadOfTheShard(scene, newcomer, scene.c)) {
+      return false;
+    }
+    // Its connections close, so it cannot count as a source any more.
+    scene.c.crash(false);
+    scene.pass(100);
+    if (restarts) {
+      scene.restartWith(newcomer, newcomer.durableState().copy());
+    }
+
+    // Only the newcomer has the words now, and it hears one old home under each placement.
+    scene.partition();
+    scene.pass(5_000);
+    return true;
   }
 
   /// Only the newcomer that was given up has the words. Its successor cannot know that.
