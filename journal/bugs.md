@@ -1,7 +1,30 @@
 # Bugs, and what found them
 
 We record every bug in code that had been committed or was thought finished, with its cause and with
-what found it. They are in the order of finding, and a seed replays only on the code of its day.
+what found it. Those that were found at commit dde8ae29 or later have an entry each, listed by area.
+The README's known issues say which are still open.
+
+## Replication
+
+## Damaged and old disks
+
+## ZooKeeper and membership
+
+## Callers and quotas
+
+## The wire, scripts and backups
+
+## The editor
+
+## The client libraries
+
+## The five seconds
+
+## Search
+
+## Earlier bugs
+
+These are in the order of finding, and a seed replays only on the code of its day.
 
 | What went wrong | Why | Found by |
 | --- | --- | --- |
