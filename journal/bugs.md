@@ -6,6 +6,8 @@ The README's known issues say which are still open.
 
 ## Replication
 
+- [A large paste left a gap in a snapshot](bug-gap-in-a-snapshot.md)
+
 ## Damaged and old disks
 
 ## ZooKeeper and membership

@@ -1,5 +1,7 @@
 package org.quillhouse.sync.node.replica;
 
+import static org.quillhouse.text.edit.Preconditions.checkState;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -7,7 +9,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.KnownSteps;
+import org.quillhouse.text.edit.Prerequisites;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
@@ -16,6 +23,9 @@ import org.quillhouse.text.history.Version;
 ///
 /// The pages are both the snapshot on disk and what a newcomer is sent. So taking a snapshot and
 /// serving an open cost one tail at most, however long the story, and can run between keystrokes.
+///
+/// Each page applies after those before it. A snapshot replaces the log, so steps in a gap between
+/// two pages would be on no part of the disk.
 public final class SnapshotPages {
   public static final int PAGE_WEIGHT = 64 << 10;
 
@@ -25,16 +35,44 @@ public final class SnapshotPages {
   private static final int REACH_BYTES_PER_AUTHOR = 8;
 
   /// @param reach how far the page takes each of its authors
+  /// @param needs what must come before it, until it is added
   /// @param weights of each user's edits in it, until it is added
-  public record Page(byte[] batch, Version reach, int weight, Map<String, Integer> weights) {
+  public record Page(
+      byte[] batch, Version reach, Version needs, int weight, Map<String, Integer> weights) {
     public static Page of(byte[] batch, List<Edit> edits) {
       var weights = new HashMap<String, Integer>();
       edits.forEach(edit -> weights.merge(edit.author().user(), edit.weight(), Integer::sum));
-      return new Page(batch, Version.EMPTY.with(edits), EditLists.weight(edits), weights);
+      return new Page(
+          batch, Version.EMPTY.with(edits), needsOf(edits), EditLists.weight(edits), weights);
     }
 
     static Page pack(List<Edit> edits) {
       return of(Batch.pack(edits), edits);
+    }
+
+    private static Version needsOf(List<Edit> edits) {
+      var needs = new HashMap<Author, Integer>();
+      var counts = new HashMap<Author, Integer>();
+      var known =
+          new KnownSteps() {
+            @Override
+            public int count(Author author) {
+              return counts.getOrDefault(author, 0);
+            }
+
+            @Override
+            public boolean areCharacters(Author author, int from, int to) {
+              return true;
+            }
+          };
+      for (Edit edit : edits) {
+        while (Prerequisites.check(edit, known) instanceof ApplyResult.Missing(Id step)) {
+          needs.put(step.author(), step.number() + 1);
+          counts.put(step.author(), step.number() + 1);
+        }
+        counts.merge(edit.author(), edit.end(), Math::max);
+      }
+      return Version.of(needs);
     }
   }
 
@@ -68,9 +106,15 @@ public final class SnapshotPages {
     return sealed.covers(saved.version());
   }
 
+  /// Whether the pages hold all that `page` builds on.
+  public boolean mayBeFollowedBy(Page page) {
+    return sealed.covers(page.needs());
+  }
+
   public void add(Page page) {
+    checkState(mayBeFollowedBy(page), "a page would leave a gap in the snapshot");
     Version reach = saved.sharingAuthors(page.reach());
-    pages.add(new Page(page.batch(), reach, page.weight(), Map.of()));
+    pages.add(new Page(page.batch(), reach, Version.EMPTY, page.weight(), Map.of()));
     long bytes = page.batch().length + REACH_BYTES_PER_AUTHOR * reach.stream().count();
     page.weights().forEach((user, weight) -> usage.addPacked(user, bytes * weight / page.weight()));
     sealed = sealed.union(reach);
