@@ -22,6 +22,9 @@ The README's known issues say which are still open.
 
 ## The five seconds
 
+- [A page on a slow line never caught up](bug-a-page-on-a-slow-line-never-caught-up.md)
+- [A paste on a slow line was sent five to eight times](bug-a-paste-on-a-slow-line-was-sent-many-times.md)
+
 ## Search
 
 ## Earlier bugs

@@ -13,12 +13,20 @@ export interface Connection {
 export interface Receiver {
   /** The node has accepted the connection. A page learns that only once its WebSocket is open. */
   onPickedUp?(): void;
+  /** Bytes came that did not complete a message. On a slow line a large one can take seconds. */
+  onPartOfMessage?(): void;
   onMessage(message: Uint8Array): void;
   /** The connection has ended, or could not be made. */
   onClosed(): void;
 }
 
-/** `Socket` is the browser's `WebSocket`, or one like it for Node. */
+/** A part begins with this, which is no reply's kind, and a flag that says whether more follow. */
+const PART = 0;
+
+/**
+ * `Socket` is the browser's `WebSocket`, or one like it for Node. That tells nothing of a message
+ * until all of it has come, so the node is asked to cut large replies into parts.
+ */
 export function webSockets(Socket: typeof WebSocket): Network {
   return (url, receiver) => {
     const early: Uint8Array<ArrayBuffer>[] = [];
@@ -28,14 +36,22 @@ export function webSockets(Socket: typeof WebSocket): Network {
       if (!closed) receiver.onClosed();
       closed = true;
     };
+    const parts: Uint8Array[] = [];
+    const hear = (message: Uint8Array) => {
+      if (message[0] !== PART) return receiver.onMessage(message);
+      parts.push(message.subarray(2));
+      if (message[1]) receiver.onPartOfMessage?.();
+      else receiver.onMessage(join(parts.splice(0)));
+    };
     try {
-      socket = new Socket(new URL(Protocol.SOCKET_PATH, url.replace(/^http/, "ws")));
+      const address = new URL(Protocol.SOCKET_PATH, url.replace(/^http/, "ws"));
+      socket = new Socket(address, Protocol.PARTS_SUBPROTOCOL);
       socket.binaryType = "arraybuffer";
       socket.onopen = () => {
         if (!closed) receiver.onPickedUp?.();
         for (const message of early.splice(0)) socket?.send(message);
       };
-      socket.onmessage = ({ data }) => closed || receiver.onMessage(new Uint8Array(data));
+      socket.onmessage = ({ data }) => closed || hear(new Uint8Array(data));
       socket.onerror = end;
       socket.onclose = end;
     } catch {
@@ -53,4 +69,14 @@ export function webSockets(Socket: typeof WebSocket): Network {
       },
     };
   };
+}
+
+function join(parts: readonly Uint8Array[]): Uint8Array {
+  const whole = new Uint8Array(parts.reduce((sum, { length }) => sum + length, 0));
+  let at = 0;
+  for (const part of parts) {
+    whole.set(part, at);
+    at += part.length;
+  }
+  return whole;
 }

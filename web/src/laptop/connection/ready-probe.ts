@@ -19,6 +19,7 @@ export function probingFirst(network: Network): Network {
     const dial = () =>
       network(url, {
         onPickedUp: () => receiver.onPickedUp?.(),
+        onPartOfMessage: () => receiver.onPartOfMessage?.(),
         onMessage(message) {
           unanswered = 0;
           receiver.onMessage(message);

@@ -9,6 +9,8 @@ export const Protocol = {
   /** The versions that this editor speaks. `Formats.java` has the nodes'. */
   VERSIONS: { oldest: 1, newest: 1 },
   SOCKET_PATH: "/sync",
+  /** The WebSocket subprotocol that asks for large replies in parts. */
+  PARTS_SUBPROTOCOL: "quillhouse-parts",
   /** The most for one offer, so that no offer holds up other people's keys. */
   OFFER_WEIGHT: 16 << 10,
   /** How much a laptop may have offered on one subscription and not yet seen acknowledged. */
@@ -27,7 +29,7 @@ export const Protocol = {
   HEARTBEAT_MILLIS: 400,
   /** The same from a Watch until the next Open, while the connection is only a standby. */
   STANDBY_HEARTBEAT_MILLIS: 1_200,
-  /** The slowest network that a transfer is given time for: 1 Mbit/s. */
+  /** The slowest network that a transfer is given time for, until it proves slower: 1 Mbit/s. */
   SLOWEST_BYTES_PER_MILLI: 125,
 } as const;
 

@@ -1,9 +1,11 @@
-import { randomUUID } from "node:crypto";
+import { randomBytes, randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import fc from "fast-check";
 import { beforeEach, expect, inject, onTestFinished, test, vi } from "vitest";
-import type { Clock, Story } from "../../../src/laptop";
+import { WebSocket } from "ws";
+import { type Clock, type Network, type Story, webSockets } from "../../../src/laptop";
 import { systemClock } from "../../../src/laptop/clock";
+import { probingFirst } from "../../../src/laptop/connection/ready-probe";
 import { Cluster } from "../../browser/support/cluster";
 import { JavaLaptop } from "../../browser/support/java-laptop";
 import { Line, Machine, unsignedToken } from "../support/machine";
@@ -47,6 +49,25 @@ async function typingBehindLoadBalancer(real = systemClock) {
   clock.release();
   return typed;
 }
+
+test("a tab hears of a large reply part by part, so that a slow line does not look dead", async () => {
+  const writer = await (await machineOf("ben").tab()).open(id);
+  writer.type(randomBytes(30_000).toString("base64"));
+  await saved(writer);
+  const sockets = probingFirst(webSockets(WebSocket as unknown as typeof globalThis.WebSocket));
+  let parts = 0;
+  const network: Network = (url, receiver) =>
+    sockets(url, {
+      onPartOfMessage: () => parts++,
+      onMessage: (message) => receiver.onMessage(message),
+      onClosed: () => receiver.onClosed(),
+    });
+
+  const reader = await (await machineOf("ana").tab(undefined, { network })).open(id);
+
+  await until(() => expect(reader.story.text()).toBe(writer.shown));
+  expect(parts).toBeGreaterThan(10);
+});
 
 test("a TypeScript laptop and a Java laptop that type at once end with the same story", async () => {
   const java = new JavaLaptop(cluster);

@@ -112,7 +112,11 @@ public final class Tls {
   }
 
   public SslHandler forClient() {
-    return clients.newHandler(BUFFERS, clientHandshakes);
+    SslHandler handler = clients.newHandler(BUFFERS, clientHandshakes);
+    // A client can read nothing of a record until all of it has come. At 128 kbit/s the usual 16 KB
+    // take a second, which a laptop could not tell from silence.
+    handler.setWrapDataSize(4 << 10);
+    return handler;
   }
 
   public SslHandler fromNode() {

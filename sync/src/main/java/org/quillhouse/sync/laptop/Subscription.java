@@ -149,6 +149,11 @@ final class Subscription implements NodeConnection.Stream {
     return editsTable != null && whyClosed() == null;
   }
 
+  @Override
+  public boolean isCatchingUp() {
+    return editsTable == null && whyClosed() == null;
+  }
+
   /// Why the node will send nothing of this story, or null if it will.
   @Nullable String whyClosed() {
     return archived == null || archived.readable() ? null : describe(archived);
@@ -476,6 +481,7 @@ final class Subscription implements NodeConnection.Stream {
   private void onAnswered(Offer offer) {
     inFlightWeight -= offer.weight();
     inFlightBytes -= offer.bytes();
+    connection.onOfferAnswered(offer.bytes(), offer.sentAtMillis());
     if (offer.equals(opening)) {
       opening = null;
     }

@@ -5,6 +5,13 @@ public final class Protocol {
   /// Where a node takes a laptop's WebSocket.
   public static final String SOCKET_PATH = "/sync";
 
+  /// The WebSocket subprotocol by which a client asks for large replies in parts. A browser needs
+  /// it, since it is told nothing of a WebSocket message until all of that has come.
+  public static final String PARTS_SUBPROTOCOL = "quillhouse-parts";
+
+  /// The most of a reply that one part holds: an eighth of a second at 128 kbit/s.
+  public static final int PART_BYTES = 2 << 10;
+
   /// The largest message from a laptop.
   public static final int MAX_REQUEST_BYTES = 1 << 20;
 
@@ -43,7 +50,7 @@ public final class Protocol {
   /// A node hangs up on a laptop that has been silent for this long.
   public static final int LAPTOP_SILENCE_MILLIS = 120_000;
 
-  /// The slowest network that a transfer is given time for: 1 Mbit/s.
+  /// The slowest network that a transfer is given time for, until it proves slower: 1 Mbit/s.
   public static final int SLOWEST_BYTES_PER_MILLI = 125;
 
   private Protocol() {}
