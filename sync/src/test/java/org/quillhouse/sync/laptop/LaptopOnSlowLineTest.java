@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,7 +65,7 @@ class LaptopOnSlowLineTest {
     assertThat(story.unsaved()).isZero();
     assertThat(fixture.links()).containsExactly("a1");
 
-    nodes.get(fixture.calls.getFirst()).silentUntilMillis = Long.MAX_VALUE;
+    Objects.requireNonNull(nodes.get(fixture.calls.getFirst())).silentUntilMillis = Long.MAX_VALUE;
     pass(1_300);
 
     assertThat(fixture.links()).startsWith("a1", "b2");
