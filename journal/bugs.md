@@ -16,6 +16,13 @@ The README's known issues say which are still open.
 
 ## The wire, scripts and backups
 
+- [An item that was killed under embargo went out](bug-killed-item-went-out.md)
+- [An item that went out was called "withdrawn before it went out"](bug-item-that-went-out-called-withdrawn.md)
+- [The release after a late hold had a lower revision than older words](bug-release-after-late-hold-ignored.md)
+- [One sign-off stopped the feed for good](bug-one-sign-off-stopped-the-feed.md)
+- [Sending a sign-off again broke a new embargo](bug-retry-broke-a-new-embargo.md)
+- [A customer's made-up cursors slowed every key](bug-made-up-cursors-slowed-every-key.md)
+
 ## The editor
 
 ## The client libraries

@@ -155,3 +155,10 @@ it. A home that only restarts stays complete, and does not count. These things a
 - The five seconds start again for every shard.
 
 Such runs count against the cap of one seed in 500. No scripted test stages either case.
+
+## Withdrawing across branches
+
+| Change | Verdict |
+| --- | --- |
+| WHOLE_FEED does not require an embargoed sign-off if a hold, a kill, a correction or a higher revision of its item was asked for under that embargo. It used to require [the bug](bug-killed-item-went-out.md). | Awaits a second reader. |
+| `SignOffListingTest` gives a record its `takenAt` in place of `withdraws`. | Awaits a second reader. |

@@ -97,7 +97,7 @@ headline on the feed, and let the killed release go out.
 
 The first fix (ad224ea) refused such a request, as the review had suggested. The review's own script
 showed that to be wrong: its client did not look at the answer, so the release went out unkilled.
-Now the kill is taken. The node's clock decides `withdraws`, which is left out of the sign-off's id,
+Now the kill is taken. The node's clock decides, by a time that is left out of the sign-off's id,
 so retries still make one sign-off. A hold or a kill repeats the headline only from five minutes
 after the embargo, since that is how far `signedAt` may be ahead.
 

@@ -344,6 +344,59 @@ test("the dialog stays open until it can say what became of a sign-off", async (
   await dialogOf(ana).waitFor({ state: "detached" });
 });
 
+/** Ana signs off, and gets no answer. Her request reaches a node only if `arrives`. */
+async function leftInDoubt(arrives: boolean): Promise<[Tab, Tab]> {
+  const [ana, ben] = await Promise.all([
+    editorWith("Acme will buy Zenith.", { serviceWorkers: "block" }),
+    arrive("ben", 1),
+  ]);
+  await ben.shows("Acme will buy Zenith.");
+  await ana.page.route("**/sign-offs", async (route) => {
+    const request = route.request();
+    if (request.method() !== "POST") return route.continue();
+    if (arrives) {
+      const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+      await fetch(request.url(), { method: "POST", headers, body: request.postData() });
+    }
+    await route.abort();
+  });
+  await ana.button("Sign off…").click();
+  await ana.button("Send to the wire").click();
+  await ana.page.getByText("sending again is safe").waitFor();
+  await ana.page.unrouteAll({ behavior: "ignoreErrors" });
+  return [ana, ben];
+}
+
+test("sending again does not break an embargo that was set meanwhile", async () => {
+  const [ana, ben] = await leftInDoubt(false);
+  await ben.page.getByLabel("Embargo").fill("2099-01-06T09:30");
+  await expect.poll(() => ana.page.locator("input[name=embargo]").inputValue()).not.toBe("");
+
+  await ana.button("Send to the wire").click();
+
+  await ana.page.getByText(/The embargo has changed.*earlier try may still go out/).waitFor();
+  expect(await onTheWire()).toEqual([]);
+});
+
+test("sending again does not double a colleague's release", async () => {
+  const [ana, ben] = await leftInDoubt(false);
+  await ben.button("Wire").click();
+  await release(ben);
+
+  await ana.button("Send to the wire").click();
+
+  await ana.page.getByText(/ben has sent version 1/).waitFor();
+  expect(await onTheWire()).toMatchObject([{ by: "ben" }]);
+});
+
+test("sending again does not take the try that got through for a colleague's", async () => {
+  const [ana] = await leftInDoubt(true);
+
+  await send(ana);
+
+  expect(await onTheWire()).toMatchObject([{ by: "ana" }]);
+});
+
 test("a headline or a note that is forged as a field is neither shown nor sent", async () => {
   const ana = await editorWith("The jury is out.");
   const script = await new Machine(tokenOf("dev"), cluster.node(1).url).tab();

@@ -144,7 +144,11 @@ export class SignOffPane implements Pane {
         stillOut &&
         element("p", {}, `Version ${stillOut.revision} is out meanwhile.`),
       element("div", { class: "card-actions" }, ...(this.#maySign ? this.#itemActions(item) : [])),
-      element("ul", { class: "versions" }, ...signOffs.toReversed().map((it) => this.#version(it))),
+      element(
+        "ul",
+        { class: "versions" },
+        ...signOffs.toReversed().map((it) => this.#version(it, item)),
+      ),
     );
   }
 
@@ -163,7 +167,7 @@ export class SignOffPane implements Pane {
     ];
   }
 
-  #version(signOff: SignOff): HTMLElement {
+  #version(signOff: SignOff, { tooLate }: ItemHistory): HTMLElement {
     const { kind, revision, by, signedAt, words, reason, withdrawn, conflictsWith } = signOff;
     return element(
       "li",
@@ -178,6 +182,8 @@ export class SignOffPane implements Pane {
       words !== null && button({ class: "tool" }, () => this.#read(signOff), "Read"),
       reason !== "" && element("p", { class: "why", dir: "auto" }, ...withInvisibleBadges(reason)),
       withdrawn && element("p", { class: "remark" }, "Withdrawn before it went out"),
+      tooLate.includes(signOff.id) &&
+        element("p", { class: "warning" }, "Not withdrawn in time: clients may have this version."),
       conflictsWith.length > 0 &&
         element(
           "p",

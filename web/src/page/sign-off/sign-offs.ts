@@ -17,6 +17,7 @@ export interface Approval {
   kind: Kind;
   signedAt: string;
   follows: string | undefined;
+  revision?: number | undefined;
   words: Words | undefined;
   reason: string;
 }
@@ -47,6 +48,8 @@ export interface Item {
   latest: string;
   state: WireState;
   until: string | null;
+  /** The sign-offs that were stopped as their embargo ended, and that clients may have had. */
+  tooLate: string[];
 }
 
 export interface Listing {

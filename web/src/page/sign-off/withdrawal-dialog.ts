@@ -4,7 +4,13 @@ import { count, moment } from "../format";
 import { stateTags } from "../wire-state";
 import { withInvisibleBadges } from "./invisible-badges";
 import { reasonField, sendForm } from "./send-form";
-import { extentOf, type ItemHistory, type SignOffHistory, titleOf } from "./sign-off-history";
+import {
+  extentOf,
+  type ItemHistory,
+  nextRevision,
+  type SignOffHistory,
+  titleOf,
+} from "./sign-off-history";
 import { warning } from "./warning";
 
 const WORDING = {
@@ -47,10 +53,11 @@ export function askToWithdraw(
         const wanted = new Set([item, ...(every.checked ? others : [])].map(({ uri }) => uri));
         return items
           .filter((it) => wanted.has(it.uri) && needsIt(it))
-          .map(({ latest }) => ({
+          .map((it) => ({
             kind,
             signedAt,
-            follows: latest,
+            follows: it.latest,
+            revision: nextRevision(it),
             words: undefined,
             reason: reason.value.toWellFormed(),
           }));

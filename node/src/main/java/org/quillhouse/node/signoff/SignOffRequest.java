@@ -1,5 +1,8 @@
 package org.quillhouse.node.signoff;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -20,12 +23,19 @@ import tools.jackson.databind.ObjectReader;
 
 /// An editor's request for a sign-off, and the checks that turn it into a [SignOffRecord]. Each
 /// throws a [HttpProblem].
+///
+/// @param revision if it is to be more than one above that of the sign-off that it follows. A node
+///   cannot choose that, since two attempts at one request might then differ.
 public record SignOffRequest(
     @Nullable SignOffKind kind,
     @Nullable Instant signedAt,
     @Nullable String follows,
     @Nullable SignedText words,
-    @Nullable String reason) {
+    @Nullable String reason,
+    @Nullable Integer revision) {
+  /// Far more than the longest headline and note. It keeps a volume of the feed within 2 MB.
+  private static final int MAX_RECORD_BYTES = 64 << 10;
+
   private static final int MAX_REASON_LENGTH = 2_000;
 
   /// How far the time in a new sign-off may be from this node's.
@@ -35,6 +45,18 @@ public record SignOffRequest(
       Json.MAPPER
           .readerFor(SignOffRequest.class)
           .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+
+  @JsonCreator
+  public SignOffRequest {}
+
+  public SignOffRequest(
+      SignOffKind kind,
+      Instant signedAt,
+      @Nullable String follows,
+      @Nullable SignedText words,
+      @Nullable String reason) {
+    this(kind, signedAt, follows, words, reason, null);
+  }
 
   static SignOffRequest parse(byte[] body) {
     try {
@@ -59,6 +81,7 @@ public record SignOffRequest(
         && signOff.by().equals(user)
         && signOff.kind() == kind
         && Objects.equals(signOff.follows(), follows)
+        && (revision == null || follows == null || signOff.revision() == revision)
         && signOff.reason().equals(Objects.requireNonNullElse(reason, ""))
         && Objects.equals(signOff.words(), words == null ? null : words.shortened());
   }
@@ -90,21 +113,41 @@ public record SignOffRequest(
             kind,
             follows,
             earlier == null ? null : earlier.first(),
-            earlier == null ? 1 : earlier.revision() + 1,
+            earlier == null ? 1 : revisionAfter(earlier, kind, signOffs, now),
             words == null || proof == null ? null : words.shortened(),
             proof == null
                 ? labels(Objects.requireNonNull(earlier), signedAt, signOffs)
                 : proof.fields(),
             reason,
             proof == null ? null : proof.excerpt(),
-            (earlier != null && earlier.isEmbargoedAt(now)) ? true : null);
+            earlier == null ? null : now);
     if (signOff.fields().containsKey("embargo") && signOff.embargo().isEmpty()) {
       throw new HttpProblem(422, "The story's embargo is not a time such as 2031-05-01T06:00:00Z.");
     }
-    if (!Edit.SignOff.isValid(signOff.encode())) {
+    String statement = signOff.encode();
+    // A hold or a kill repeats some fields with a reason of its own, and must never be too long.
+    if (!Edit.SignOff.isValid(statement)
+        || (kind.hasWords() && statement.getBytes(UTF_8).length > MAX_RECORD_BYTES)) {
       throw new HttpProblem(422, "The fields and the reason are too long, or are not Unicode.");
     }
     return signOff;
+  }
+
+  /// Customers keep the highest revision. After sign-offs have crossed, the one that decides the
+  /// item's state, such as a late hold, may not have that, and the words that follow it must.
+  private int revisionAfter(
+      SignOffRecord earlier, SignOffKind kind, SignOffs signOffs, Instant now) {
+    int next = signOffs.lastRevisionOf(earlier) + 1;
+    int asked = Objects.requireNonNullElse(revision, earlier.revision() + 1);
+    boolean wouldBeIgnored =
+        asked < next && kind.hasWords() && signOffs.itemOf(earlier, now).latest().equals(follows);
+    if (wouldBeIgnored || asked > next || asked <= earlier.revision()) {
+      throw new HttpProblem(
+          422,
+          "This item has reached revision %d. Look at it, and ask for revision %d."
+              .formatted(next - 1, next));
+    }
+    return asked;
   }
 
   private SignOffRecord followed(SignOffKind kind, SignOffs signOffs) {
@@ -129,7 +172,7 @@ public record SignOffRequest(
     if (earlier.isEmbargoedAt(signedAt.minus(LEEWAY))) {
       return new TreeMap<>();
     }
-    if (signOffs.isWithdrawn(earlier)) {
+    if (signOffs.isWithdrawn(earlier.id())) {
       throw new HttpProblem(422, "That sign-off never went out. Follow the one that replaced it.");
     }
     var labels = new TreeMap<>(earlier.fields());

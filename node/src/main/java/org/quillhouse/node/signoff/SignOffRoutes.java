@@ -9,6 +9,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
@@ -44,6 +45,7 @@ public final class SignOffRoutes {
   private final SignOffStore store;
   private final ArchivedStories archived;
   private final Feed feed;
+  private final CursorSignatures cursors;
   private final SignedTextStore textStore;
   private final InstantSource clock;
   private final TextRenderer renderer;
@@ -63,7 +65,9 @@ public final class SignOffRoutes {
       Node node,
       TextRenderer renderer,
       ArchivedStories archived,
+      ClusterSecret secret,
       InstantSource clock) {
+    this.cursors = new CursorSignatures(secret);
     this.archived = archived;
     this.store = new CoreSignOffStore(core, node);
     this.feed = new Feed(store);
@@ -183,9 +187,11 @@ public final class SignOffRoutes {
         switch (given) {
           case "" -> Feed.beginning(now);
           case "recent" -> feed.recent(now);
-          default -> FeedCursor.parse(given);
+          default -> cursors.check(given);
         };
-    return ApiResponse.json(feed.after(cursor, now));
+    Feed.Page page = feed.after(cursor, now);
+    return ApiResponse.json(
+        new Feed.Page(page.items(), cursors.sign(page.cursor()), page.more(), page.delayed()));
   }
 
   /// Answers with one sign-off and its words, in the given `form`.
@@ -228,8 +234,9 @@ public final class SignOffRoutes {
     if (Objects.requireNonNull(request.pass()).role().includes(UserRole.EDITOR)) {
       return signOff;
     }
-    if (signOffs.isWithdrawn(signOff)) {
-      throw new HttpProblem(410, "This sign-off was withdrawn while under embargo.");
+    String id = request.name("id");
+    if (signOffs.isKeptBack(id)) {
+      throw withdrawn();
     }
     Instant now = clock.instant();
     if (signOff.isEmbargoedAt(now.plus(ClockSkew.DIFFER_BY_AT_MOST))) {
@@ -239,6 +246,13 @@ public final class SignOffRoutes {
       Thread.sleep(ClockSkew.DIFFER_BY_AT_MOST);
       return signOffFor(request);
     }
+    if (!feed.letOut(signOff.story(), signOffs, List.of(id), now).isOut(id)) {
+      throw withdrawn();
+    }
     return signOff;
+  }
+
+  private static HttpProblem withdrawn() {
+    return new HttpProblem(410, "This sign-off was withdrawn while under embargo.");
   }
 }

@@ -101,7 +101,7 @@ class SignOffListingTest {
         fields,
         "",
         null,
-        (earlier != null && earlier.isEmbargoedAt(now)) ? true : null);
+        earlier == null ? null : now);
   }
 
   private static SignOffs signOffsOf(List<SignOffRecord> saved) {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -252,6 +253,21 @@ final class SignOffTest {
     assertThat(desk.poll(other).toString()).contains(kill).doesNotContain("BANK RAISES");
     assertThat(desk.fetch(other, "bank", id, "text").status()).isEqualTo(410);
     assertThat(desk.fetch(other, "bank", kill, "ninjs").body()).doesNotContain("BANK RAISES");
+  }
+
+  @Test
+  void aCursorThatNoNodeMadeLoadsNoStories() {
+    String given = json(desk.get(one, "/api/wire", desk.wireToken)).get("cursor").asString();
+    // Volume 0, read as far as 1970, and owed a sign-off of the story "x".
+    String madeUp =
+        Base64.getUrlEncoder().encodeToString(new byte[] {2, 0, 0, 0, 0, 1, 1, 'x', 0, 0});
+
+    assertThat(desk.get(other, "/api/wire?cursor=" + given, desk.wireToken).status())
+        .isEqualTo(200);
+    for (String signature : List.of("", given.replaceFirst("[^.]*", ""))) {
+      assertThat(desk.get(other, "/api/wire?cursor=" + madeUp + signature, desk.wireToken).status())
+          .isEqualTo(409);
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.text.edit.Edit;
@@ -58,7 +59,50 @@ public final class Feed {
     store.announce(signOff.story());
   }
 
+  /// Whatever these call withdrawn is certain never to go out.
   public SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
+    // A read is not atomic, so it may have a kill and lack a mark that was saved just before. One
+    // that begins after the kill was seen has that mark.
+    var earlier = new SignOffs(List.of());
+    SignOffs signOffs = read(story);
+    while (signOffs.withdrawsMoreThan(earlier)) {
+      earlier = signOffs;
+      signOffs = read(story);
+    }
+    return signOffs;
+  }
+
+  /// Decides whether customers get these sign-offs, and returns the story's as they then stand.
+  /// Only one that [SignOffs#isOut] may be given to a customer.
+  ///
+  /// A kill may be on its way as an embargo ends. So this writes that a sign-off is due, reads
+  /// again, and lets it out only if it is still not stopped. Either that read finds the kill, or
+  /// whoever has seen the kill finds the mark (R10). No clock or dead node can make both miss.
+  public SignOffs letOut(String story, SignOffs known, List<String> ids, Instant now)
+      throws InterruptedException, CoreBusyException {
+    List<String> due = undecided(known, ids, now);
+    if (due.isEmpty()) {
+      return known;
+    }
+    mark(story, due.stream().filter(id -> !known.isDue(id)).toList(), SignOffs.Mark.DUE);
+    mark(story, undecided(read(story), due, now), SignOffs.Mark.OUT);
+    return read(story);
+  }
+
+  private static List<String> undecided(SignOffs signOffs, List<String> ids, Instant now) {
+    return ids.stream()
+        .distinct()
+        .filter(id -> !signOffs.isOut(id) && !signOffs.isKeptBack(id))
+        .filter(id -> signOffs.find(id).filter(it -> !it.isEmbargoedAt(now)).isPresent())
+        .toList();
+  }
+
+  private void mark(String story, List<String> ids, SignOffs.Mark mark)
+      throws InterruptedException, CoreBusyException {
+    store.enterAll(SignOffs.storedAs(story), ids.stream().map(mark::about).toList());
+  }
+
+  SignOffs read(String story) throws InterruptedException, CoreBusyException {
     List<Edit.SignOff> edits = store.read(SignOffs.storedAs(story));
     if (edits.size() < MANY_SIGN_OFFS) {
       return new SignOffs(edits);
@@ -109,8 +153,9 @@ public final class Feed {
                 new FeedCursor.Entry(note.story(), note.due().id(), FeedCursor.Entry.FROM_SCHEDULE))
             .toList();
 
-    var page = new FeedPage(this, now);
-    List.of(cursor.delayed(), filed, noted).forEach(page::prefetch);
+    var page =
+        new FeedPage(
+            this, now, Stream.of(cursor.delayed(), filed, noted).flatMap(List::stream).toList());
     page.add(cursor.delayed());
     int filedRead = page.add(filed);
     int notedRead = page.add(noted);

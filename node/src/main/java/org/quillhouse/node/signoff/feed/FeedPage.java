@@ -1,16 +1,19 @@
 package org.quillhouse.node.signoff.feed;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.ReentrantLock;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 
@@ -23,12 +26,21 @@ final class FeedPage {
   private final Feed feed;
   private final Instant now;
   private final Map<String, Future<SignOffs>> stories = new HashMap<>();
+  private final ReentrantLock finishing = new ReentrantLock();
   private final List<SignOffs.Summary> items = new ArrayList<>();
   private final List<FeedCursor.Entry> delayed = new ArrayList<>();
 
-  FeedPage(Feed feed, Instant now) {
+  /// Begins to look up `entries`, which are all that may be added.
+  FeedPage(Feed feed, Instant now, List<FeedCursor.Entry> entries) {
     this.feed = feed;
     this.now = now;
+    entries.stream()
+        .collect(groupingBy(FeedCursor.Entry::story))
+        .forEach((story, its) -> {
+          var reading = new FutureTask<>(() -> lookUp(story, its));
+          stories.put(story, reading);
+          Thread.startVirtualThread(reading);
+        });
   }
 
   /// Adds entries in order, and returns how many: fewer than all only if the cursor can carry no
@@ -49,14 +61,8 @@ final class FeedPage {
     return entries.size();
   }
 
-  /// Begins to read the sign-offs that these entries will need.
-  void prefetch(List<FeedCursor.Entry> entries) {
-    entries.forEach(entry -> stories.computeIfAbsent(entry.story(), this::beginReading));
-  }
-
   List<SignOffs.Summary> items() {
     return items.stream()
-        .filter(item -> !item.withdrawn())
         .distinct()
         .sorted(comparingInt(SignOffs.Summary::revision).thenComparing(SignOffs.Summary::signedAt))
         .toList();
@@ -68,26 +74,39 @@ final class FeedPage {
 
   private Optional<SignOffs.Summary> find(FeedCursor.Entry entry)
       throws InterruptedException, CoreBusyException {
-    // One from the embargo schedule that its story lacks is still ahead in the feed log, or was
-    // never filed.
-    if (signOffsOf(entry.story()).find(entry.id()).isEmpty()
-        && entry.volume() != FeedCursor.Entry.FROM_SCHEDULE) {
-      feed.finish(entry);
-      stories.remove(entry.story());
-    }
     SignOffs signOffs = signOffsOf(entry.story());
-    Optional<SignOffRecord> found = signOffs.find(entry.id());
-    if (found.filter(it -> it.isEmbargoedAt(now)).isPresent()) {
-      // It may have been delayed by a node whose clock is ahead. The embargo schedule will bring it
-      // again.
-      return Optional.empty();
+    // One under embargo may have been delayed by a node whose clock is ahead. The embargo schedule
+    // will bring it again.
+    return signOffs
+        .find(entry.id())
+        .filter(it -> !it.isEmbargoedAt(now) && signOffs.isOut(entry.id()))
+        .map(signOffs::summaryOf);
+  }
+
+  /// Finishes all of a story's entries before it decides on any, since one may be another's kill.
+  private SignOffs lookUp(String story, List<FeedCursor.Entry> entries)
+      throws InterruptedException, CoreBusyException {
+    SignOffs signOffs = feed.read(story);
+    for (FeedCursor.Entry entry : entries) {
+      // One from the embargo schedule that its story lacks is still ahead in the feed log, or was
+      // never filed.
+      if (signOffs.find(entry.id()).isEmpty() && entry.volume() != FeedCursor.Entry.FROM_SCHEDULE) {
+        // One at a time, or a page's own writes could fill each other's volume.
+        finishing.lock();
+        try {
+          feed.finish(entry);
+        } finally {
+          finishing.unlock();
+        }
+        signOffs = feed.read(story);
+      }
     }
-    return found.map(signOffs::summaryOf);
+    return feed.letOut(story, signOffs, entries.stream().map(FeedCursor.Entry::id).toList(), now);
   }
 
   private SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
     try {
-      return stories.computeIfAbsent(story, this::beginReading).get();
+      return Objects.requireNonNull(stories.get(story)).get();
     } catch (ExecutionException e) {
       switch (e.getCause()) {
         case HttpProblem problem -> throw problem;
@@ -95,11 +114,5 @@ final class FeedPage {
         case null, default -> throw new IllegalStateException("could not read sign-offs", e);
       }
     }
-  }
-
-  private Future<SignOffs> beginReading(String story) {
-    var reading = new FutureTask<>(() -> feed.signOffsOf(story));
-    Thread.startVirtualThread(reading);
-    return reading;
   }
 }

@@ -13,15 +13,15 @@ import tools.jackson.databind.ObjectReader;
 
 /// A sign-off, as it is kept among its story's [SignOffs] and in the feed.
 ///
-/// But for `withdraws`, it depends on the request, on its user and on saved edits, and never on the
+/// But for `takenAt`, it depends on the request, on its user and on saved edits, and never on the
 /// node that took it. So all retries have one [#id], however many copies are saved.
 ///
 /// @param follows the id of the sign-off that this one updates, corrects, holds, kills or releases
 /// @param origin of the chain of sign-offs that this one belongs to, unless it is the first
-/// @param revision its place in that chain, from 1
+/// @param revision higher than that of the one that it follows, and 1 for the first
 /// @param excerpt where its words stood in the story, unless they were all of it
-/// @param withdraws true if the node that took it found the one that it follows still under
-///   embargo, and otherwise null. That is the node's finding, so no `signedAt` can change it.
+/// @param takenAt the time of the node that took it, unless it is the first. That decides whether
+///   it came under an embargo, so no `signedAt` can change that.
 public record SignOffRecord(
     int format,
     String story,
@@ -35,7 +35,7 @@ public record SignOffRecord(
     SortedMap<String, String> fields,
     String reason,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ExcerptAnchors excerpt,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean withdraws) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant takenAt) {
   public static final int FORMAT = 1;
   private static final int ID_DIGITS = 32;
   private static final ObjectReader READER =
@@ -64,6 +64,13 @@ public record SignOffRecord(
             format, story, by, signedAt, kind, follows, origin, revision, words, fields, reason,
             excerpt, null);
     return SignedText.sha256Of(asRequested.encode()).substring(0, ID_DIGITS);
+  }
+
+  /// Of two attempts at one request, the one that a node took first.
+  SignOffRecord orEarlier(SignOffRecord other) {
+    return other.takenAt != null && (takenAt == null || other.takenAt.isBefore(takenAt))
+        ? other
+        : this;
   }
 
   public Origin first() {

@@ -17,10 +17,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.SignOffRequest;
+import org.quillhouse.node.signoff.VersionedText;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
@@ -29,6 +31,9 @@ import org.quillhouse.text.history.History;
 /// writes, a writer that stalls, and clocks that disagree. `SignOffTest` runs it on a real cluster.
 class FeedTest {
   private static final Instant NOON = Instant.parse("2031-05-01T12:00:00Z");
+
+  private static final Instant EMBARGO = NOON.plusSeconds(60);
+  private static final SignedText WORDS = new SignedText("AA", 0, 1, "00");
 
   private interface Interlude {
     void happen() throws InterruptedException, CoreBusyException;
@@ -65,6 +70,7 @@ class FeedTest {
   private final Map<String, List<Edit.SignOff>> stories = new ConcurrentHashMap<>();
   private final Set<String> unreadable = new HashSet<>();
   private int servers;
+  private int requests;
   private FeedCursor cursor = Feed.beginning(NOON);
 
   @ParameterizedTest
@@ -257,6 +263,139 @@ class FeedTest {
     assertThat(poll(NOON.plusSeconds(61))).hasSize(2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"KILL", "HOLD", "CORRECTION", "UPDATE"})
+  void whatFollowsOneOfTwoUpdatesThatCrossedUnderEmbargoWithdrawsBoth(SignOffKind kind)
+      throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord one = publish(next(SignOffKind.UPDATE, first, EMBARGO));
+    SignOffRecord other = publish(next(SignOffKind.UPDATE, first, EMBARGO));
+
+    SignOffRecord last = publish(next(kind, one, EMBARGO));
+
+    assertThat(pollIds(EMBARGO)).containsExactly(last.id());
+    assertThat(withdrawn()).containsExactlyInAnyOrder(first.id(), one.id(), other.id());
+    assertThat(rates().withRelatives(List.of(last.id()))).contains(other.id());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KILL", "HOLD", "CORRECTION"})
+  void anUpdateThatCrossedAKillAHoldOrACorrectionUnderEmbargoIsWithdrawn(SignOffKind kind)
+      throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord rival = publish(next(kind, first, EMBARGO));
+    publish(next(SignOffKind.UPDATE, first, EMBARGO));
+
+    assertThat(pollIds(EMBARGO)).containsExactly(rival.id());
+    assertThat(rates().items(EMBARGO).getFirst().latest()).isEqualTo(rival.id());
+  }
+
+  @Test
+  void anUpdateThatEndsTheEmbargoDoesNotEscapeAKillThatItCrossed() throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord kill = publish(next(SignOffKind.KILL, first, null));
+    publish(next(SignOffKind.UPDATE, first, null));
+
+    assertThat(pollIds(EMBARGO)).containsExactly(kill.id());
+  }
+
+  @Test
+  void oneReleaseLiftsTwoHoldsThatCrossed() throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord one = publish(next(SignOffKind.HOLD, first, null));
+    SignOffRecord other = publish(next(SignOffKind.HOLD, first, null));
+
+    SignOffRecord lift = publish(next(SignOffKind.RELEASE, one, EMBARGO));
+
+    assertThat(pollIds(EMBARGO)).containsExactlyInAnyOrder(one.id(), other.id(), lift.id());
+    assertThat(rates().items(EMBARGO).getFirst().latest()).isEqualTo(lift.id());
+  }
+
+  @Test
+  void whatWentOutWhileItsKillWasOnItsWayIsNotCalledWithdrawn() throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord kill = next(SignOffKind.KILL, first, null);
+    assertThat(pollIds(EMBARGO)).containsExactly(first.id());
+
+    publish(kill);
+
+    assertThat(withdrawn()).isEmpty();
+    assertThat(rates().items(EMBARGO).getFirst().tooLate()).containsExactly(first.id());
+    cursor = Feed.beginning(EMBARGO);
+    assertThat(pollIds(EMBARGO)).containsExactly(first.id(), kill.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void whereverAKillCutsIntoAPollTheCustomerGetsNothingThatWasCalledWithdrawn(int write)
+      throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    var told = new CopyOnWriteArrayList<String>();
+    var polled = new Server();
+    polled.beforeWrite.put(
+        write,
+        () -> {
+          publish(next(SignOffKind.KILL, first, null));
+          told.addAll(withdrawn());
+        });
+
+    List<SignOffs.Summary> listed = polled.feed.after(cursor, EMBARGO).items();
+
+    assertThat(told).hasSize(1 - write);
+    assertThat(listed).hasSize(write);
+  }
+
+  /// As in a backup that was taken between a kill's two writes.
+  @Test
+  void aKillThatOnlyTheFeedLogHasStopsTheItemBeforeIt() throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord kill = next(SignOffKind.KILL, first, null);
+    var dying = new Server();
+    dying.beforeWrite.put(1, FeedTest::die);
+    assertThatThrownBy(() -> dying.feed.publish(kill)).isInstanceOf(HttpProblem.class);
+
+    assertThat(pollIds(EMBARGO)).containsExactly(kill.id());
+  }
+
+  @Test
+  void theWordsThatLiftALateHoldHaveTheHighestRevision() throws Exception {
+    SignOffRecord first = publish(release("rates", null));
+    publish(next(SignOffKind.UPDATE, publish(next(SignOffKind.UPDATE, first, null)), null));
+    SignOffRecord hold = publish(next(SignOffKind.HOLD, first, null));
+    assertThat(hold.revision()).isEqualTo(2);
+
+    assertThatThrownBy(() -> next(SignOffKind.RELEASE, hold, null))
+        .hasMessageContaining("ask for revision 4");
+    var asked = new SignOffRequest(SignOffKind.RELEASE, NOON, hold.id(), WORDS, "", 4);
+    SignOffRecord lift = publish(asked.check("rates", "eve", rates(), proofOf(Map.of()), NOON));
+
+    assertThat(lift.revision()).isEqualTo(4);
+    assertThat(rates().items(NOON).getFirst().latest()).isEqualTo(lift.id());
+  }
+
+  @Test
+  void aSignOffOfTheLargestSizeIsFiledOnceAndStopsNobody() throws Exception {
+    SignOffRecord heavy = release("heavy", null);
+    heavy.fields().put("slug", "");
+    heavy.fields().put("slug", "x".repeat((256 << 10) - heavy.encode().length()));
+    var server = new Server();
+    server.beforeWrite.put(2, FeedTest::die);
+
+    server.feed.publish(heavy);
+    publish(release("light", null));
+
+    assertThat(poll(NOON)).containsExactlyInAnyOrder("heavy", "light");
+  }
+
+  @Test
+  void fieldsOfMoreThan64KilobytesAreRefused() {
+    var request = new SignOffRequest(SignOffKind.RELEASE, NOON, null, WORDS, "");
+    var proof = proofOf(Map.of("byline", "\1".repeat(16_000)));
+
+    assertThatThrownBy(() -> request.check("rates", "eve", rates(), proof, NOON))
+        .hasMessageContaining("too long");
+  }
+
   @Test
   void onlyWhatANodeWroteCountsAsASignOff() {
     var history = new History();
@@ -281,6 +420,42 @@ class FeedTest {
             "words":{"version":"AA","from":0,"to":1,"sha256":"00"},\
             "fields":{"embargo":"2031-05-01T12:00:00Z"},"reason":""}\
             """);
+  }
+
+  private SignOffRecord publish(SignOffRecord signOff)
+      throws InterruptedException, CoreBusyException {
+    new Server().feed.publish(signOff);
+    return signOff;
+  }
+
+  /// What a node makes of a request just after noon.
+  private SignOffRecord next(SignOffKind kind, SignOffRecord earlier, @Nullable Instant embargo)
+      throws InterruptedException, CoreBusyException {
+    Instant now = NOON.plusMillis(++requests);
+    var proof = proofOf(embargo == null ? Map.of() : Map.of("embargo", embargo.toString()));
+    return new SignOffRequest(kind, now, earlier.id(), kind.hasWords() ? WORDS : null, "")
+        .check("rates", "eve", rates(), kind.hasWords() ? proof : null, now);
+  }
+
+  private static VersionedText.Range proofOf(Map<String, String> fields) {
+    return new VersionedText.Range(new TreeMap<>(fields), "x", null);
+  }
+
+  private SignOffs rates() throws InterruptedException, CoreBusyException {
+    return new Server().feed.signOffsOf("rates");
+  }
+
+  private List<String> withdrawn() throws InterruptedException, CoreBusyException {
+    return rates().summaries().stream()
+        .filter(SignOffs.Summary::withdrawn)
+        .map(SignOffs.Summary::id)
+        .toList();
+  }
+
+  private List<String> pollIds(Instant now) throws InterruptedException, CoreBusyException {
+    Feed.Page page = new Server().feed.after(cursor, now);
+    cursor = FeedCursor.parse(page.cursor());
+    return page.items().stream().map(SignOffs.Summary::id).toList();
   }
 
   private void fillAVolume() throws InterruptedException, CoreBusyException {

@@ -227,6 +227,9 @@ final class FeedCheck {
   private void checkNoneMissed(String name, FeedConsumer consumer) {
     Map<Poll, List<JsonNode>> missed = new LinkedHashMap<>();
     signOffs.forEach((id, signOff) -> {
+      if (mayBeWithdrawn(signOff)) {
+        return;
+      }
       long dueMicros =
           Math.max(signOff.requiredMicros, embargoMicros(signOff) + CLOCKS_DIFFER_MICROS);
       long receivedMicros = consumer.receivedMicros.getOrDefault(id, RecordedEdit.NEVER);
@@ -250,6 +253,30 @@ final class FeedCheck {
                     items.getFirst()));
       }
     });
+  }
+
+  /// The load follows no embargoed sign-off, but it may go on from the one before. A hold, a kill,
+  /// a correction or a higher revision that it asks for there, under that embargo, withdraws it.
+  private boolean mayBeWithdrawn(SignOff signOff) {
+    JsonNode embargo = signOff.statement.path("fields").path("embargo");
+    if (!embargo.isString()) {
+      return false;
+    }
+    Instant end = Instant.parse(embargo.asString()).plus(CLOCKS_DIFFER_MICROS, ChronoUnit.MICROS);
+    var line = new HashSet<SignOff>();
+    for (SignOff it = signOff; it != null; it = signOffs.get(text(it, "follows"))) {
+      line.add(it);
+    }
+    return signOffs.values().stream()
+        .filter(rival -> text(rival, "uri").equals(text(signOff, "uri")) && !line.contains(rival))
+        .filter(rival -> Instant.parse(text(rival, "signedAt")).isBefore(end))
+        .anyMatch(
+            rival -> !rival.statement.path("words").isObject() || rank(rival) > rank(signOff));
+  }
+
+  private static int rank(SignOff signOff) {
+    return 2 * signOff.statement.path("revision").asInt(0)
+        + (text(signOff, "kind").equals("correction") ? 1 : 0);
   }
 
   private long embargoMicros(SignOff signOff) {

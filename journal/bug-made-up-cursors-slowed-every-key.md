@@ -1,0 +1,13 @@
+# A customer's made-up cursors slowed every key
+
+**How it showed.** A `wire` token polled with cursors that each named 150 stories as delayed. A
+key's median save went from under 52 ms to between 0.6 and 2 s.
+
+**Cause.** A node believed the cursor, and loaded each story on three homes.
+
+**Fix.** Cursors are signed with a key from the cluster's secret. Any other gets 409 before anything
+is read.
+
+**Test.** `SignOffTest.aCursorThatNoNodeMadeLoadsNoStories`.
+
+**Cost.** A cursor is 17 characters longer.
