@@ -14,6 +14,16 @@ The README's known issues say which are still open.
 
 ## Callers and quotas
 
+- [A stranger's body became the start of another user's request](bug-body-taken-for-a-request.md)
+- [An address that nobody had verified could sign in](bug-unverified-address-signed-in.md)
+- [Pipelined requests of tiny headers killed a node](bug-pipelined-headers-kill-a-node.md)
+- [Closed connections used up a quota for good](bug-closed-connections-leak-a-quota.md)
+- [Bodies sent a byte at a time used up a node's direct memory](bug-slow-bodies-keep-their-buffers.md)
+- [Abandoned PUTs killed a node](bug-abandoned-puts-kill-a-node.md)
+- [A forged vote made a user's PUTs to a story loop](bug-forged-turn-stops-puts.md)
+- [A stranger kept everybody from the editor and from signing in](bug-strangers-block-page-and-sign-in.md)
+- [A flood through the balancer closed honest new connections](bug-honest-new-connection-closed.md)
+
 ## The wire, scripts and backups
 
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)

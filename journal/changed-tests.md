@@ -99,7 +99,8 @@ oldest of whoever has most. A request that borrows one of the attacker's can be 
 read, which is no fault of the node. But a *new* connection counts under its address until its first
 request is read, and here the attacker's new ones have the same address, as they would behind a
 balancer. So an honest connection can be closed too. That is within the limits of promise 17, and
-clients try again. In 99 requests each over shared, kept and new connections, none failed.
+clients try again. In 99 requests each over shared, kept and new connections, none failed. This has
+since been [reproduced and fixed](bug-honest-new-connection-closed.md).
 
 ## States, versions and the hot story
 

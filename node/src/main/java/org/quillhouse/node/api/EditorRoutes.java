@@ -63,6 +63,7 @@ public final class EditorRoutes {
     boolean immutable = path.startsWith("assets/");
     ApiResponse response =
         ApiResponse.of(type, body)
+            .shared()
             .with("Cache-Control", immutable ? "public, max-age=31536000, immutable" : "no-cache")
             .with("Content-Security-Policy", policy)
             .with("Referrer-Policy", "no-referrer");

@@ -11,17 +11,19 @@ import org.quillhouse.node.config.Json;
 /// An answer. Unless a header says otherwise, nobody may cache it.
 ///
 /// @param gzipped the same body, compressed beforehand, for clients that accept that
+/// @param isShared whether every caller gets the same arrays, so that a slow one costs no memory
 public record ApiResponse(
     int status,
     String contentType,
     byte[] body,
     Map<String, String> headers,
-    byte @Nullable [] gzipped) {
+    byte @Nullable [] gzipped,
+    boolean isShared) {
   private static final Pattern ACCEPTS_GZIP =
       Pattern.compile("(?i)\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
 
   public static ApiResponse of(String contentType, byte[] body) {
-    return new ApiResponse(200, contentType, body, Map.of(), null);
+    return new ApiResponse(200, contentType, body, Map.of(), null, false);
   }
 
   public static ApiResponse text(String text) {
@@ -39,11 +41,16 @@ public record ApiResponse(
   public ApiResponse with(String header, String value) {
     var more = new LinkedHashMap<>(headers);
     more.put(header, value);
-    return new ApiResponse(status, contentType, body, more, gzipped);
+    return new ApiResponse(status, contentType, body, more, gzipped, isShared);
+  }
+
+  /// For an answer that the node keeps anyway.
+  public ApiResponse shared() {
+    return new ApiResponse(status, contentType, body, headers, gzipped, true);
   }
 
   public ApiResponse orGzipped(byte[] compressed) {
-    return new ApiResponse(status, contentType, body, headers, compressed)
+    return new ApiResponse(status, contentType, body, headers, compressed, isShared)
         .with("Vary", "Accept-Encoding");
   }
 
@@ -51,7 +58,7 @@ public record ApiResponse(
   ApiResponse encodedFor(String accepted) {
     return gzipped == null || !ACCEPTS_GZIP.matcher(accepted).find()
         ? this
-        : new ApiResponse(status, contentType, gzipped, headers, null)
+        : new ApiResponse(status, contentType, gzipped, headers, null, isShared)
             .with("Content-Encoding", "gzip");
   }
 }

@@ -35,7 +35,11 @@ public final class ConcurrencyLimit {
 
   public <T> T serve(ApiRequest request, Work<T> work)
       throws InterruptedException, CoreBusyException {
-    String user = request.user();
+    return serve(request.user(), work);
+  }
+
+  /// @param user or whoever else is to have one share
+  public <T> T serve(String user, Work<T> work) throws InterruptedException, CoreBusyException {
     CountDownLatch turn = join(user);
     try {
       if (!turn.await(WAIT_MILLIS, TimeUnit.MILLISECONDS)) {

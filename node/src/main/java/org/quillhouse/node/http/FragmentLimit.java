@@ -3,7 +3,6 @@ package org.quillhouse.node.http;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.util.ReferenceCountUtil;
 import org.quillhouse.node.net.DropReason;
@@ -18,12 +17,8 @@ final class FragmentLimit extends ChannelInboundHandlerAdapter {
   /// A turn reads 64 KB of a socket, so parts that average 256 bytes never come to this.
   private static final int MAX_PARTS_A_TURN = 256;
 
-  /// Netty copies the whole body again for every 1,024 parts. These hold 6 MB at 384 bytes each.
-  private static final int MAX_PARTS_A_BODY = 16_384;
-
   private final ClientChannel client;
   private int parts;
-  private int partsOfBody;
 
   FragmentLimit(ClientChannel client) {
     this.client = client;
@@ -34,12 +29,7 @@ final class FragmentLimit extends ChannelInboundHandlerAdapter {
     if (decoded instanceof HttpContent || decoded instanceof ContinuationWebSocketFrame) {
       parts++;
     }
-    if (decoded instanceof HttpContent) {
-      partsOfBody++;
-    } else if (decoded instanceof HttpRequest && partsOfBody <= MAX_PARTS_A_BODY) {
-      partsOfBody = 0;
-    }
-    if (parts > MAX_PARTS_A_TURN || partsOfBody > MAX_PARTS_A_BODY) {
+    if (parts > MAX_PARTS_A_TURN) {
       ReferenceCountUtil.release(decoded);
       client.drop(DropReason.MALFORMED);
     } else {

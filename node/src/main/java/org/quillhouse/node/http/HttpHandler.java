@@ -1,19 +1,18 @@
 package org.quillhouse.node.http;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.PrematureChannelClosureException;
-import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -23,25 +22,36 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quillhouse.node.net.DropReason;
 import org.quillhouse.node.net.client.ClientChannel;
-import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.node.net.client.QuotaCharge;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 
-/// The requests of one connection, answered one at a time and in order. Called on the connection's
-/// I/O loop.
-final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+/// The requests of one connection, answered one at a time and in order. Each counts against its
+/// user until its handler has ended, also if the caller has hung up. Called on the connection's I/O
+/// loop.
+final class HttpHandler extends SimpleChannelInboundHandler<BodyAggregator.Event> {
   private static final int MAX_PIPELINED = 32;
   private static final int SLICE_BYTES = 1 << 20;
 
+  /// All that a caller who does not read a shared answer makes the node hold.
+  private static final int SHARED_SLICE_BYTES = 8 << 10;
+
+  /// How an answer is to be sent. It is kept apart from the request, which must not outlive its
+  /// handler.
+  private record Delivery(String user, boolean withBody, boolean keepAlive) {}
+
   /// @param instant whether the answer needs no thread of its own, and so no limit can refuse it
+  /// @param release gives back what the request counts for
   private record Exchange(
-      String user, Supplier<ApiResponse> answer, boolean instant, boolean keepAlive) {}
+      Supplier<ApiResponse> answer, boolean instant, Delivery delivery, Runnable release) {}
 
   private final Router router;
   private final ClientChannel client;
-
-  /// The first is being answered.
-  private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(1);
+  private final ArrayDeque<Exchange> waiting = new ArrayDeque<>(1);
+  private boolean isAnswering;
+  private boolean owesContinue;
+  private boolean hasHadLast;
 
   HttpHandler(Router router, ClientChannel client) {
     this.router = router;
@@ -49,58 +59,73 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    Throwable fault = request.decoderResult().cause();
-    if (fault instanceof PrematureChannelClosureException) {
-      context.close();
-    } else if (fault instanceof TooLongFrameException) {
-      refuse(context, new HttpProblem(431, "The request's line or headers are too long."));
-    } else if (fault != null) {
-      refuse(context, HttpProblem.badRequest("This is not an HTTP request."));
-    } else if (new QueryStringDecoder(request.uri()).rawPath().equals(Protocol.SOCKET_PATH)) {
-      upgrade(context, request);
-    } else if (Cors.isPreflight(request)) {
-      enqueue(
-          context,
-          new Exchange(Quotas.NOBODY, Cors::permission, true, HttpUtil.isKeepAlive(request)));
-    } else {
-      String target = request.uri();
-      String accepted = request.headers().get(HttpHeaderNames.ACCEPT_ENCODING, "");
-      byte[] body = ByteBufUtil.getBytes(request.content());
-      var raw =
-          new RawRequest(
-              request.method().name(),
-              target,
-              request.headers(),
-              body,
-              context.channel()::isActive);
-      enqueue(
-          context,
-          new Exchange(
-              router
-                  .passOf(raw.authorization(), target)
-                  .map(Authenticator.Pass::user)
-                  .orElse(Quotas.NOBODY),
-              () -> Cors.allowing(target, router.answer(raw)).encodedFor(accepted),
-              target.equals(Router.READY_PATH),
-              HttpUtil.isKeepAlive(request)));
+  protected void channelRead0(ChannelHandlerContext context, BodyAggregator.Event event) {
+    if (hasHadLast) {
+      return;
+    }
+    owesContinue = event instanceof BodyAggregator.AwaitsContinue;
+    switch (event) {
+      case BodyAggregator.AwaitsContinue _ -> sendContinueIfDue();
+      case BodyAggregator.Refused(HttpProblem problem) -> refuse(context, problem);
+      case BodyAggregator.Whole request -> onRequest(context, request);
     }
   }
 
   @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    waiting.forEach(exchange -> exchange.release().run());
+    waiting.clear();
+  }
+
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof HttpProblem problem) {
-      refuse(context, problem);
-    } else {
-      client.onError(cause);
+    client.onError(cause);
+  }
+
+  private void onRequest(ChannelHandlerContext context, BodyAggregator.Whole request) {
+    HttpRequest head = request.head();
+    String target = head.uri();
+    if (new QueryStringDecoder(target).rawPath().equals(Protocol.SOCKET_PATH)) {
+      upgrade(context, request);
+      return;
     }
+    QuotaCharge charge = client.tryHoldRequest(request.heldBytes(), !isAnswering);
+    if (charge == null) {
+      refuse(context, HttpProblem.notNow("Not now: " + Limit.UNFINISHED_BYTES.refusal() + "."));
+      return;
+    }
+    var delivery =
+        new Delivery(
+            request.user(), !head.method().equals(HttpMethod.HEAD), HttpUtil.isKeepAlive(head));
+    if (Cors.isPreflight(head)) {
+      enqueue(context, new Exchange(Cors::permission, true, delivery, charge::release));
+      return;
+    }
+    String accepted = head.headers().get(HttpHeaderNames.ACCEPT_ENCODING, "");
+    var raw =
+        new RawRequest(
+            head.method().name(),
+            target,
+            head.headers(),
+            request.body(),
+            request.from(),
+            context.channel()::isActive);
+    enqueue(
+        context,
+        new Exchange(
+            () -> Cors.allowing(target, router.answer(raw)).encodedFor(accepted),
+            target.equals(Router.READY_PATH),
+            delivery,
+            charge::release));
   }
 
   // Any Origin is welcome: a page fails over to other nodes, and carries its token in a message.
-  private void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
-    HttpHeaders headers = request.headers();
-    if (!exchanges.isEmpty()
-        || !request.method().equals(HttpMethod.GET)
+  private void upgrade(ChannelHandlerContext context, BodyAggregator.Whole request) {
+    HttpRequest head = request.head();
+    HttpHeaders headers = head.headers();
+    if (isAnswering
+        || !head.method().equals(HttpMethod.GET)
+        || request.body().length > 0
         || !headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
         || !headers.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
         || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false)
@@ -110,40 +135,58 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       refuse(context, HttpProblem.notNow("This node has as many laptops as it can take."));
     } else {
       context.pipeline().remove(this).remove(BodyAggregator.class);
-      client.becomeWebSocket(request);
+      var upgrade = new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
+      upgrade.headers().set(headers);
+      client.becomeWebSocket(upgrade);
     }
   }
 
   private void refuse(ChannelHandlerContext context, HttpProblem problem) {
-    enqueue(context, new Exchange(Quotas.NOBODY, problem::response, true, false));
+    var last = new Delivery(Quotas.NOBODY, true, false);
+    enqueue(context, new Exchange(problem::response, true, last, () -> {}));
   }
 
   private void enqueue(ChannelHandlerContext context, Exchange exchange) {
-    if (exchanges.size() >= MAX_PIPELINED) {
+    hasHadLast = !exchange.delivery().keepAlive();
+    waiting.add(exchange);
+    if (waiting.size() >= MAX_PIPELINED) {
       client.drop(DropReason.NOT_READING);
       return;
     }
     client.onRequest();
-    exchanges.add(exchange);
-    if (exchanges.size() == 1) {
-      begin(context, exchange);
+    if (!isAnswering) {
+      begin(context, waiting.remove());
     }
   }
 
   private void begin(ChannelHandlerContext context, Exchange exchange) {
-    client.identify(exchange.user());
+    isAnswering = true;
+    Delivery delivery = exchange.delivery();
+    Runnable release = exchange.release();
     Consumer<ApiResponse> reply =
-        response -> context.executor().execute(() -> send(context, response, exchange.keepAlive()));
+        response -> {
+          release.run();
+          context.executor().execute(() -> send(context, response, delivery));
+        };
     if (exchange.instant()) {
       reply.accept(exchange.answer().get());
     } else {
-      router.begin(exchange.user(), exchange.answer(), reply);
+      router.begin(delivery.user(), exchange.answer(), reply);
     }
   }
 
-  private void send(ChannelHandlerContext context, ApiResponse wanted, boolean keepAlive) {
+  /// Not while an earlier request is being answered, or it would land inside that answer.
+  private void sendContinueIfDue() {
+    if (owesContinue && !isAnswering) {
+      owesContinue = false;
+      var goOn = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
+      client.write(goOn, 0, () -> {});
+    }
+  }
+
+  private void send(ChannelHandlerContext context, ApiResponse wanted, Delivery delivery) {
     ApiResponse response =
-        client.tryHoldAnswer(wanted.body().length)
+        wanted.isShared() || client.tryHoldAnswer(delivery.user(), wanted.body().length)
             ? wanted
             : HttpProblem.notNow("Too many earlier answers are still waiting to be read.")
                 .response();
@@ -155,23 +198,27 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         .set("Content-Length", response.body().length)
         .set("Cache-Control", "no-store")
         .set("X-Content-Type-Options", "nosniff")
-        .set("Connection", keepAlive ? "keep-alive" : "close");
+        .set("Connection", delivery.keepAlive() ? "keep-alive" : "close");
     response.headers().forEach(message.headers()::set);
     context.channel().write(message);
-    sendBody(response.body(), 0, () -> onSent(context, keepAlive));
+    int from = delivery.withBody() ? 0 : response.body().length;
+    sendBody(context, response, from, () -> onSent(context, delivery.keepAlive()));
   }
 
   /// A slice at a time, since the socket takes its own copy of whatever it is given.
-  private void sendBody(byte[] body, int from, Runnable whenSent) {
-    int rest = body.length - from;
-    var slice = Unpooled.wrappedBuffer(body, from, Math.min(rest, SLICE_BYTES));
-    if (rest <= SLICE_BYTES) {
-      client.write(new DefaultLastHttpContent(slice), body.length, whenSent);
+  private void sendBody(
+      ChannelHandlerContext context, ApiResponse response, int from, Runnable whenSent) {
+    byte[] body = response.body();
+    int length =
+        Math.min(body.length - from, response.isShared() ? SHARED_SLICE_BYTES : SLICE_BYTES);
+    var slice = Unpooled.wrappedBuffer(body, from, length);
+    long heldBytes = response.isShared() ? length : body.length;
+    if (from + length == body.length) {
+      client.write(new DefaultLastHttpContent(slice), heldBytes, whenSent);
     } else {
+      Runnable rest = () -> sendBody(context, response, from + length, whenSent);
       client.write(
-          new DefaultHttpContent(slice),
-          body.length,
-          () -> sendBody(body, from + SLICE_BYTES, whenSent));
+          new DefaultHttpContent(slice), heldBytes, () -> context.executor().execute(rest));
     }
   }
 
@@ -179,13 +226,12 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     client.releaseAnswer();
     if (!keepAlive) {
       client.finish();
-      return;
-    }
-    exchanges.remove();
-    if (exchanges.isEmpty()) {
+    } else if (waiting.isEmpty()) {
+      isAnswering = false;
+      sendContinueIfDue();
       client.onAnswered();
     } else {
-      begin(context, exchanges.getFirst());
+      begin(context, waiting.remove());
     }
   }
 }

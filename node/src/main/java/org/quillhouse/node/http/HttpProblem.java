@@ -39,6 +39,6 @@ public final class HttpProblem extends RuntimeException {
           case 503 -> Map.of("Retry-After", "1");
           default -> Map.of();
         };
-    return new ApiResponse(status, "application/problem+json", body, headers, null);
+    return new ApiResponse(status, "application/problem+json", body, headers, null, false);
   }
 }

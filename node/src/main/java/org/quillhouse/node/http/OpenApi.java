@@ -52,7 +52,7 @@ public final class OpenApi {
         complete(operation, route);
         paths.withObjectProperty(route.pattern()).set(method, operation);
       }
-      known = ApiResponse.json(document);
+      known = ApiResponse.json(document).shared();
       answer = known;
     }
     return known;

@@ -47,6 +47,7 @@ final class PutLog {
 
   private final Map<String, List<String>> parts = new HashMap<>();
   private final Set<Vote> votes = new HashSet<>();
+  private final Map<Integer, Set<Integer>> roundsByTurn = new HashMap<>();
   private int turn;
 
   PutLog(History history, String user) {
@@ -54,6 +55,10 @@ final class PutLog {
       if (change.name().equals(PutAttempt.FIELD) && change.author().user().equals(user)) {
         note(change.value());
       }
+    }
+    // No put skips a turn or a round. A forged vote that did could leave no number for the next.
+    while (hasVotes(turn + 1, 1)) {
+      turn++;
     }
   }
 
@@ -107,13 +112,22 @@ final class PutLog {
       parts.computeIfAbsent(part.group(1), _ -> new ArrayList<>()).add(part.group(2));
     } else if (vote.matches()) {
       int its = Integer.parseInt(vote.group(1));
-      votes.add(new Vote(its, Integer.parseInt(vote.group(2)), vote.group(3)));
-      turn = Math.max(turn, its);
+      int round = Integer.parseInt(vote.group(2));
+      votes.add(new Vote(its, round, vote.group(3)));
+      roundsByTurn.computeIfAbsent(its, _ -> new HashSet<>()).add(round);
     }
   }
 
   private int lastRound() {
-    return votes.stream().filter(it -> it.turn() == turn).mapToInt(Vote::round).max().orElse(0);
+    int round = 0;
+    while (hasVotes(turn, round + 1)) {
+      round++;
+    }
+    return round;
+  }
+
+  private boolean hasVotes(int inTurn, int round) {
+    return roundsByTurn.getOrDefault(inTurn, Set.of()).contains(round);
   }
 
   private SortedSet<String> plansIn(int round) {

@@ -26,6 +26,7 @@ import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.Nonce;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
+import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
 import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
@@ -93,14 +94,19 @@ final class OidcProvider {
   }
 
   Person finish(URI redirect, String code, String verifier) throws IOException, GeneralException {
-    IDTokenClaimsSet claims = redeem(redirect, code, new CodeVerifier(verifier));
+    return personIn(redeem(redirect, code, new CodeVerifier(verifier)), file);
+  }
+
+  /// Who a valid ID token says that the caller is.
+  static Person personIn(ClaimsSet claims, OidcProviderFile file) {
     String user = claims.getStringClaim(file.userClaim());
     // Names in brackets are the cluster's own.
     if (user == null || !Tokens.isValidUser(user) || user.startsWith("(")) {
       throw new HttpProblem(403, file.name() + " gave no usable " + file.userClaim() + " for you.");
     }
+    // A provider that says nothing may let its users type any address. Some say it in a string.
     if (file.userClaim().equals("email")
-        && Boolean.FALSE.equals(claims.getBooleanClaim("email_verified"))) {
+        && !"true".equals(String.valueOf(claims.getClaim("email_verified")))) {
       throw new HttpProblem(403, file.name() + " has not verified your address.");
     }
     String onlyGroup = claims.getStringClaim(file.groupsClaim());

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
-import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.token.Tokens;
@@ -23,9 +22,6 @@ import org.slf4j.LoggerFactory;
 /// only a few at a time get as far as the provider.
 public final class SignInRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(SignInRoutes.class);
-
-  /// Those who sign in have no token yet, so they count as one user, who has half of these.
-  private static final int MAX_UNDER_WAY = 32;
 
   private record Offer(@Nullable String name) {}
 
@@ -43,7 +39,7 @@ public final class SignInRoutes {
 
   private final Path path;
   private final Tokens tokens;
-  private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(MAX_UNDER_WAY);
+  private final SignInLimit limit = new SignInLimit();
   private volatile @Nullable OidcProvider known;
 
   public SignInRoutes(Path path, Tokens tokens) {
@@ -56,13 +52,13 @@ public final class SignInRoutes {
         Route.open(
             "/sign-in/provider",
             _ -> ApiResponse.json(new Offer(Files.exists(path) ? file().name() : null))),
-        new Route("POST", "/sign-in/begin", null, concurrencyLimit.serving(this::begin)),
-        new Route("POST", "/sign-in/finish", null, concurrencyLimit.serving(this::finish)));
+        new Route("POST", "/sign-in/begin", null, limit.serving(this::begin)),
+        new Route("POST", "/sign-in/finish", null, limit.serving(this::finish)));
   }
 
   /// Under way or waiting. Any thread may ask.
   public int requests() {
-    return concurrencyLimit.inFlight();
+    return limit.inFlight();
   }
 
   private ApiResponse begin(ApiRequest request) {

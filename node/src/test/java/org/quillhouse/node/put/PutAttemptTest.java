@@ -141,6 +141,24 @@ class PutAttemptTest {
   }
 
   @Test
+  void aForgedVoteWithTheLastNumberDoesNotStopLaterPuts() {
+    for (String forged : List.of("vote 999999999 1 7", "vote 1 999999999 7")) {
+      saved = new Replica();
+      contents.clear();
+      for (String value : List.of(forged, "vote 999999999 2 7")) {
+        saved.setField(new Author("robot", 1), PutAttempt.FIELD, value, 0);
+      }
+
+      var put = new Try();
+      for (int steps = 0; steps < 1_000 && !put.done; steps++) {
+        put.advance();
+      }
+
+      assertThat(saved.text()).isEqualTo(WANTED);
+    }
+  }
+
+  @Test
   void memoryIsAskedForBeforeASmallPlanIsInflated() {
     var text = new Replica().insert(new Author("robot", 7), 0, "x".repeat(8_000_000), 0);
     choose(Base64.getEncoder().encodeToString(Batch.pack(List.of(text))));

@@ -13,7 +13,8 @@ public enum Limit {
   KEPT_BYTES("this user is opening too much at once"),
   HELD_BYTES("too many of this user's edits are waiting for others that have not come"),
   QUEUED_BYTES("too much is waiting for this user to read it"),
-  UNFINISHED_BYTES("too many of this user's messages are half sent"),
+  UNFINISHED_BYTES("too many of this user's messages are half sent or unanswered"),
+  INTAKE_BYTES("too many of this user's messages are waiting to be handled"),
   REQUESTS("this user has too many requests under way"),
   WINDOWS_PER_STORY("this user has the story open in too many windows"),
   WEIGHT_PER_SECOND("this user is sending faster than a node allows"),
@@ -51,7 +52,7 @@ public enum Limit {
       case CONNECTIONS -> 16_384;
       case LINKS -> heapBytes / (8 << 10);
       case STORY_BYTES -> heapBytes / 2;
-      case KEPT_BYTES -> heapBytes / 8;
+      case KEPT_BYTES, INTAKE_BYTES -> heapBytes / 8;
       case HELD_BYTES, UNFINISHED_BYTES -> 32L << 20;
       case QUEUED_BYTES -> 128L << 20;
       case REQUESTS -> 8_192;

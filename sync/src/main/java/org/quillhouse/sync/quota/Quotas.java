@@ -32,7 +32,14 @@ public final class Quotas {
       long value = settings.getOrDefault(limit, limit.defaultFor(heapBytes));
       values.put(limit, value);
       switch (limit) {
-        case CONNECTIONS, LINKS, KEPT_BYTES, HELD_BYTES, QUEUED_BYTES, UNFINISHED_BYTES, REQUESTS ->
+        case CONNECTIONS,
+            LINKS,
+            KEPT_BYTES,
+            HELD_BYTES,
+            QUEUED_BYTES,
+            UNFINISHED_BYTES,
+            INTAKE_BYTES,
+            REQUESTS ->
             quotas.put(limit, new Quota(value));
         case STORY_BYTES -> quotas.put(limit, new Quota(value, storiesBytes));
         case WINDOWS_PER_STORY,

@@ -7,6 +7,7 @@ import org.quillhouse.node.net.UnauthenticatedPool;
 /// What the public port allows, or one [IoLoop]'s share of it. [ClientChannel] has the limits on
 /// one connection's bytes.
 ///
+/// @param unauthenticated before their first request, and as many again after it
 /// @param unsentBytes for all I/O loops together, since one user's readers may all be on one
 /// @param unauthenticatedMillis for a handshake, a request or a Hello to arrive
 /// @param frameMillis for any later frame to arrive
