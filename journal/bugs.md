@@ -37,6 +37,14 @@ The README's known issues say which are still open.
 
 ## The client libraries
 
+- [A browser's compaction dropped part of a download](bug-compaction-dropped-a-download.md)
+- [The TypeScript check for forks was quadratic](bug-fork-check-was-quadratic.md)
+- [The npm client took an edit that no node would](bug-npm-client-took-too-large-an-edit.md)
+- [The npm client's `saved` rejected an edit that was then saved](bug-saved-rejected-after-renew.md)
+- [A tab did not notice that its storage was emptied](bug-emptied-storage-went-unnoticed.md)
+- [A browser clone's large paste was made again as two transactions](bug-clones-paste-was-split.md)
+- [A clone with two tabs was told "saved" of words that never were](bug-clones-other-tab-said-saved.md)
+
 ## The five seconds
 
 - [A page on a slow line never caught up](bug-a-page-on-a-slow-line-never-caught-up.md)

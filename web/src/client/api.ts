@@ -49,7 +49,11 @@ export interface Story {
   text(): string;
   insert(at: number, text: string): void;
   delete(from: number, to: number): void;
-  /** Makes one edit of all that `make` does, so that no copy ever shows a part of it. */
+  /**
+   * Makes one edit of all that `make` does, so that no copy ever shows a part of it. One edit inserts
+   * at most 4,000,000 characters and changes at most 300,000 separately typed pieces. The call that
+   * would go past that throws a `RangeError` and changes nothing. Those before it stand.
+   */
   transact(make: () => void): void;
   /** The same story, with the text and positions of its headline or its note to editors. */
   section(name: "headline" | "note"): Story;

@@ -275,8 +275,9 @@ export class Laptop {
     }
   }
 
-  #onWrittenElsewhere(story: string): void {
-    void this.#localStories.get(story)?.stored.read();
+  #onWrittenElsewhere(story: string | undefined): void {
+    for (const id of story === undefined ? this.#localStories.keys() : [story])
+      void this.#localStories.get(id)?.stored.read();
     this.#listeners.tell();
   }
 

@@ -1,4 +1,6 @@
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
+import { firstDifference, Rebase } from "../../src/laptop/rebase";
+import { Author, Replica } from "../../src/text";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
@@ -13,4 +15,54 @@ test("an action may change 300,000 separately typed pieces, and no more", async 
 
   expect(story.excessOf(deleting("Verdict: not "))).toBeUndefined();
   expect(story.excessOf(deleting("Verdict: not g"))).toContain("300,000");
+});
+
+test("a script's edit that no node would take is refused before anything changes", async () => {
+  const { story } = await (await new LaptopFixture().tab(new Machine(undefined, "a1"))).open("x");
+  const full = () => "x".repeat(4_000_000);
+  story.transact(() => {
+    for (let piece = 0; piece < 300_000; piece++) story.insert(0, "y");
+    expect(() => story.insert(0, "z")).toThrow("300,000");
+  });
+  story.insert(0, "z");
+
+  expect(() => story.delete(0, story.length)).toThrow("300,000");
+  expect(() =>
+    story.transact(() => {
+      story.insert(0, "!");
+      story.section("note").insert(0, full());
+    }),
+  ).toThrow("4,000,000");
+
+  expect([story.length, story.section("note").length]).toEqual([300_002, 0]);
+});
+
+const [CLONE, SUCCESSOR] = ["1", "2"].map((digit) => Author.of("ana", digit.repeat(16))) as [
+  Author,
+  Author,
+];
+
+test("a clone's large paste over a selection is made again as one transaction", () => {
+  const replica = new Replica();
+  replica.insert(Author.of("ben", "0".repeat(16)), 0, "guilty", 0);
+  replica.transact(CLONE, 0, () => {
+    replica.delete(CLONE, 0, 6, 0);
+    replica.insert(CLONE, 0, "x".repeat(400_000), 0);
+  });
+
+  new Rebase(replica, { author: CLONE, number: 0 }, new Map([[CLONE, 0]]), SUCCESSOR, 0);
+
+  const [first] = replica.history.lacking((by) => (by === SUCCESSOR ? 0 : Infinity), Infinity);
+  expect(first?.stamp?.transactionSteps).toBe(400_006);
+});
+
+test("comparing one edit with a long backlog looks at that edit alone", () => {
+  const replica = new Replica();
+  const first = replica.insert(CLONE, 0, "a", 0);
+  for (let key = 0; key < 1_000; key++) replica.insert(CLONE, 0, "b", key * 10);
+  const looks = vi.spyOn(replica.history.logs.of(CLONE).characters, "text");
+
+  expect(firstDifference(first, replica.history)).toBeUndefined();
+
+  expect(looks).toHaveBeenCalledOnce();
 });

@@ -3,7 +3,7 @@ import fc from "fast-check";
 import { expect, test, vi } from "vitest";
 import { type Editor, Machine, type Tab, unsignedToken } from "./support/machine";
 
-const until = (check: () => void) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
+const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
 const stored = ({ story }: Editor) => until(() => expect(story.unstored).toBe(0));
 const FULL = new DOMException("", "QuotaExceededError");
 
@@ -139,6 +139,21 @@ test("storage that is emptied under an open tab gets the whole story back", asyn
 
   const { story } = await afterReload(machine);
   expect([story.text(), story.unsaved]).toEqual(["Taxes rise", 10]);
+});
+
+test("a tab puts its story back into emptied storage without waiting for a key", async () => {
+  const machine = new Machine();
+  const editor = await afterReload(machine);
+  editor.type("Written on a train.");
+  await stored(editor);
+
+  await new Promise((done) => {
+    indexedDB.deleteDatabase(`quillhouse/${machine.storageName}`).onsuccess = done;
+  });
+
+  const { laptop } = await machine.offlineTab();
+  await until(async () => expect(await laptop.stories()).toMatchObject([{ unsaved: 19 }]));
+  expect((await laptop.open("budget")).text()).toBe("Written on a train.");
 });
 
 test("an afternoon's keystrokes are compacted, while another tab follows and types", async () => {

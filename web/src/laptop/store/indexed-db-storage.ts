@@ -20,6 +20,7 @@ export class IndexedDbStorage implements Storage {
   readonly #channel: BroadcastChannel;
   #database: Promise<IDBDatabase> | undefined;
   #isClosed = false;
+  #onTakenAway = () => {};
 
   constructor(user: string) {
     this.#name = `quillhouse/${user}`;
@@ -81,7 +82,8 @@ export class IndexedDbStorage implements Storage {
     });
   }
 
-  watch(listener: (story: string) => void): void {
+  watch(listener: (story?: string) => void): void {
+    this.#onTakenAway = listener;
     this.#channel.onmessage = ({ data }) => listener(data);
   }
 
@@ -140,8 +142,12 @@ export class IndexedDbStorage implements Storage {
       opening.onerror = () =>
         reject(opening.error?.name === "VersionError" ? new Error(NEWER_FORMAT) : opening.error);
       opening.onsuccess = () => {
-        opening.result.onversionchange = () => this.#disconnect();
-        opening.result.onclose = () => this.#disconnect();
+        const onTakenAway = () => {
+          this.#disconnect();
+          this.#onTakenAway();
+        };
+        opening.result.onversionchange = onTakenAway;
+        opening.result.onclose = onTakenAway;
         resolve(opening.result);
       };
     });

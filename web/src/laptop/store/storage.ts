@@ -29,6 +29,8 @@ export interface LogHeader extends StorySummary {
   compactedBelow: number;
   /** How many steps of each local author are stored, and how many acknowledged. */
   tallies: StepCounts;
+  /** How many steps of each of the user's authors the log has, typed here or sent by a node. */
+  userSteps?: Record<string, number>;
   /** A tab that finds this raised has edits that the user has given up, and must not store them. */
   timesSetAside?: number;
 }
@@ -59,8 +61,11 @@ export interface Storage {
     revise: (header: LogHeader | undefined) => Revision | undefined,
   ): Promise<void>;
   headers(which: "all" | "unsaved"): Promise<LogHeader[]>;
-  /** Has `listener` told of the stories that other tabs write to. A tab that crashes may not tell. */
-  watch(listener: (story: string) => void): void;
+  /**
+   * Has `listener` told of the stories that other tabs write to. A tab that crashes may not tell.
+   * With no story, any may have changed, as when the browser empties the storage.
+   */
+  watch(listener: (story?: string) => void): void;
   /** The nodes last heard of, for a start when the page's own node is down. */
   members(): Promise<Member[]>;
   rememberMembers(members: readonly Member[]): Promise<void>;

@@ -1,4 +1,5 @@
 import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 import { beforeEach, expect, inject, test, vi } from "vitest";
 import { Cluster } from "../../browser/support/cluster";
 import { type Editor, Line, Machine, type Tab } from "../support/machine";
@@ -90,6 +91,64 @@ test("a clone that only watched goes on under an author of its own", async () =>
 
   expect(await savedText()).toBe("not guilty!");
   expect(new Set(clone.story.stretches(0, 11).map(({ typed }) => typed.author)).size).toBe(2);
+});
+
+/** Holds up a tab's reads or writes. Returns what lets them go on. */
+function pause({ storage }: Tab, what: "beforeRead" | "beforeWrite"): () => void {
+  let resume = () => {};
+  const paused = new Promise<void>((resolve) => {
+    resume = resolve;
+  });
+  storage[what] = () => paused;
+  return resume;
+}
+
+test("a clone is not told by its other tab that its twin's words are its own", async () => {
+  const laptop = machine();
+  const [typing, beside] = [await laptop.offlineTab(), await laptop.tab()];
+  const [clone, reader] = [await openAsClone(typing), await beside.open(id)];
+  await saved(reader);
+  const resume = pause(beside, "beforeWrite");
+  await twinSaves("guilty as charged");
+  await until(() => expect(reader.shown).toBe("guilty as charged"));
+  beside.line.cut();
+  beside.line.mend();
+  await until(() => expect(reader.story.live).toBe(true));
+
+  clone.type("exempt");
+  await until(() => expect(clone.story.unstored).toBe(0));
+  // Long enough for the other tab to read that, and then to write what it was acknowledged.
+  await sleep(200);
+  resume();
+  await sleep(500);
+  typing.line.mend();
+  await saved(clone);
+
+  expect(["guilty as chargedexempt", "exemptguilty as charged"]).toContain(await savedText());
+});
+
+test("a clone's keys are not called stored while the log has its twin's under their ids", async () => {
+  const laptop = machine();
+  const [typing, beside] = [await laptop.offlineTab(), await laptop.tab()];
+  const clone = await openAsClone(typing);
+  const resume = pause(typing, "beforeRead");
+  await twinSaves("guilty as charged");
+  const reader = await beside.open(id);
+  await until(() => expect(reader.shown).toBe("guilty as charged"));
+  await beside.laptop.stop();
+
+  clone.type("exempt");
+  // Long enough for a write, if it did not wait for the read.
+  await sleep(200);
+  const wasStored = clone.story.unstored === 0;
+  if (!wasStored) resume();
+  await until(() => expect(clone.story.unstored).toBe(0));
+  const crashing = typing.crash();
+  resume();
+  await crashing;
+  await saved(await (await laptop.tab()).open(id));
+
+  expect(["guilty as chargedexempt", "exemptguilty as charged"]).toContain(await savedText());
 });
 
 test("the words of a closed tab, and a later tab's among them, are saved once", async () => {
