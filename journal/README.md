@@ -42,7 +42,7 @@ The [words](#words) that the entries share are at the end.
 | [Holes in the rules](holes-in-the-rules.md) | Gaps in the first rules for saving, catching up and moving, and how each was closed. Some rare cases still need an operator. |
 | [Two homes settle a dispute](disputes.md) | One objection drops a forger's unpledged steps. Making that safe closed a stale read that no seed had found. |
 | [Stale votes](stale-words.md) | What a peer said ends with its connection. This closed two wrong answers that 102,000 seeds had missed. |
-| [Copied folders](copied-folders.md) | A restored folder is recognised by its inodes, and waits for both other homes. |
+| [Copied folders](copied-folders.md) | A restored folder is recognised by its inodes, and waits for both other homes. So does a node after a reboot. |
 | [Cloned laptops](cloned-laptops.md) | A laptop whose ids went to a clone makes its edits again under new ones. |
 | [Cut-off nodes](cut-off-nodes.md) | A node is ready only while it hears another rack. Laptops behind a balancer escape in 0.24 s. |
 | [Restarting a rack](restarting.md) | Faster TLS, wider repair and a start-up cache. Five seconds hold on four cores, though mostly because the check changed. |

@@ -10,6 +10,16 @@ The README's known issues say which are still open.
 
 ## Damaged and old disks
 
+- [A store with a hole stopped its node at every start](bug-a-store-with-a-hole-stopped-its-node.md)
+- [One flipped bit in the log gave old text](bug-a-damaged-log-gave-old-text.md)
+- [A bad sector stopped its node again and again](bug-a-bad-sector-stopped-its-node.md)
+- [A story that did not load stopped its node at every start](bug-an-unreadable-story-stopped-its-node.md)
+- [A start that ran out of files made an intact folder a copy](bug-a-failed-start-broke-the-seal.md)
+- [A disk whose reads hung went unnoticed](bug-reads-that-hang-went-unnoticed.md)
+- [A restored snapshot gave old text](bug-a-restored-snapshot-gave-old-text.md)
+- [Two restored homes lost saved edits in silence](bug-two-restored-homes-lost-edits-in-silence.md)
+- [A machine that was reverted with its memory went unnoticed](bug-a-machine-reverted-with-its-memory.md)
+
 ## ZooKeeper and membership
 
 ## Callers and quotas

@@ -163,3 +163,10 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | --- | --- |
 | WHOLE_FEED does not require an embargoed sign-off if a hold, a kill, a correction or a higher revision of its item was asked for under that embargo. It used to require [the bug](bug-killed-item-went-out.md). | Awaits a second reader. |
 | `SignOffListingTest` gives a record its `takenAt` in place of `withdraws`. | Awaits a second reader. |
+
+## Old disks
+
+| Change | Verdict |
+| --- | --- |
+| In `power-cut`, the two racks must first answer 503, and the run then gives `--trust-copy`. [A node now waits after a new mount](bug-a-restored-snapshot-gave-old-text.md). They must still show all that was saved, without the third. | Awaits a second reader. |
+| The simulator restores a snapshot with a reboot at any time, in half of the cases that were copied folders. | Awaits a second reader. |

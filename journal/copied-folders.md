@@ -2,7 +2,8 @@
 
 A node tells a copy of its data folder from the original by inode numbers and change times, and a
 copy catches up with *both* other homes before it votes or answers (R16). Snapshots of a whole
-device cannot be seen that way, so a setting treats every start as a copy.
+device cannot be seen that way, so [a node also waits after a reboot](bug-a-restored-snapshot-gave-old-text.md).
+Below, "the setting" is `restoresSnapshots` at `live`, which treats every start so.
 
 ## The problem
 

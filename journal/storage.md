@@ -55,6 +55,11 @@ explicitly.
 
 ## Damage
 
+This was the first design, and it missed [lost writes](bug-a-damaged-log-gave-old-text.md),
+[holes](bug-a-store-with-a-hole-stopped-its-node.md), [bad sectors](bug-a-bad-sector-stopped-its-node.md)
+and [stories that do not load](bug-an-unreadable-story-stopped-its-node.md).
+[The operations guide](../docs/operations.md#a-damaged-disk) says what a node does now.
+
 | What | What the node does | Why |
 | --- | --- | --- |
 | A bad record in the log | Keeps what came before it | See below. |

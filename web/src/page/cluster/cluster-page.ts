@@ -235,6 +235,6 @@ function troubleOf(node: NodeStatus): string {
   if (node.zooKeeperMismatch) return node.zooKeeperMismatch;
   if (!ready) return "cut off from the other racks";
   if (cannotReach.length > 0) return `cannot reach ${names(cannotReach)}`;
-  if (waitsAsCopy > 0) return "copied folder: waits for both other homes";
+  if (waitsAsCopy > 0) return "reboot or copied folder: waits for both other homes";
   return fitFor < homeOf ? "copying" : "";
 }

@@ -7,6 +7,7 @@ import org.quillhouse.cli.common.DurationConverter;
 import org.quillhouse.cli.common.NodeSpec;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.membership.zookeeper.ZooKeeperFolder;
 import org.quillhouse.sync.Member;
@@ -53,10 +54,14 @@ final class InitCommand implements Runnable {
 
   @Option(
       names = "--restores-snapshots",
+      paramLabel = "WHEN",
+      arity = "0..1",
+      fallbackValue = "live",
       description =
-          "Disks or machines may be restored from snapshots, so each start of a node waits for"
-              + " both other homes of each shard.")
-  boolean restoresSnapshots;
+          "When a disk may be put back from a snapshot: never, offline (the default) or live. A"
+              + " node then waits for both other homes of each shard: never, after a reboot or a"
+              + " new mount, or at every start.")
+  SnapshotRestores restoresSnapshots = SnapshotRestores.OFFLINE;
 
   @Option(
       names = "--shards",
@@ -90,7 +95,7 @@ final class InitCommand implements Runnable {
       List<Member> founders,
       Shards shards,
       Duration replaceAfter,
-      boolean restoresSnapshots) {
+      SnapshotRestores restoresSnapshots) {
     // The disks are made side by side, and SLF4J complains if it is set up in the middle of that.
     LoggerFactory.getILoggerFactory();
     folder.found(

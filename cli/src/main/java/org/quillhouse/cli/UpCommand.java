@@ -24,6 +24,7 @@ import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
@@ -75,7 +76,8 @@ final class UpCommand implements Callable<Integer> {
     if (!folder.isFounded()) {
       wanted.forEach(member -> checkIsFree(NodeAddress.of(member.url())));
       System.err.printf("Making a cluster of %d nodes in %s%n", wanted.size(), folder.path());
-      InitCommand.found(folder, wanted, Shards.DEFAULT, InitCommand.REPLACE_AFTER, false);
+      InitCommand.found(
+          folder, wanted, Shards.DEFAULT, InitCommand.REPLACE_AFTER, SnapshotRestores.OFFLINE);
       examples.markDue();
     }
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();

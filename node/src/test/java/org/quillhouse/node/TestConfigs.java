@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 
@@ -28,7 +29,7 @@ public final class TestConfigs {
                     "n" + i, "r" + i, new NodeAddress("127.0.0." + i, freePorts(i)).url(tls)))
             .toList();
     var folder = new ClusterFolder(dir);
-    folder.found(members, Shards.DEFAULT, Duration.ofMinutes(1), false, _ -> {});
+    folder.found(members, Shards.DEFAULT, Duration.ofMinutes(1), SnapshotRestores.OFFLINE, _ -> {});
     return folder.clusterFile().nodes().stream()
         .map(node -> NodeConfig.read(Path.of(node.config())))
         .toList();

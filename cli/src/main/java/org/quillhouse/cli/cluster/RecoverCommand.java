@@ -32,8 +32,8 @@ final class RecoverCommand implements Callable<Integer> {
       paramLabel = "NODE",
       arity = "1..*",
       description =
-          "Instead, gives your word that these nodes' copied data folders are up to date, so that"
-              + " they do not wait for a home that is down. If one is old, reads may be too.")
+          "Instead, gives your word that these nodes' data folders are up to date, after a copy or"
+              + " a reboot, so that they do not wait for a home that is down. If one is old, reads may be too.")
   List<String> trusted = List.of();
 
   @Override

@@ -21,6 +21,7 @@ public record ClusterStatus(
   ///
   /// @param incompatibleWith the running nodes with which it has no protocol in common
   /// @param zooKeeperMismatch why it cannot use what is in ZooKeeper, or empty
+  /// @param damage what is or was wrong with its disk, or empty
   public record NodeLine(
       String name,
       String rack,
@@ -37,6 +38,7 @@ public record ClusterStatus(
       List<String> cannotReach,
       List<String> incompatibleWith,
       String zooKeeperMismatch,
+      String damage,
       List<NodeStatus.Bucket> saves) {}
 
   public record RackLine(String name, long up, long nodes) {}
@@ -96,6 +98,7 @@ public record ClusterStatus(
     lines.add("");
     racks.forEach(r -> lines.add("Rack %s: %d of %d nodes up.".formatted(r.name, r.up, r.nodes)));
     lines.addAll(shardLines());
+    lines.addAll(adviceOnWaiting());
     if (isSplitByProtocol()) {
       lines.add(
           "Some nodes have NO PROTOCOL IN COMMON. Upgrade the older, or roll back the newer.");
@@ -104,6 +107,18 @@ public record ClusterStatus(
       lines.add("Some nodes CANNOT READ ZOOKEEPER'S DATA, so no shard can move to them.");
     }
     return lines.stream().map(String::stripTrailing).collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  private List<String> adviceOnWaiting() {
+    List<String> waiting =
+        nodes.stream().filter(node -> node.waitsAsCopy() > 0).map(NodeLine::name).toList();
+    if (waiting.isEmpty()) {
+      return List.of();
+    }
+    return List.of(
+        "A node that may have an old disk waits until both other homes are up and have lost nothing.",
+        "To go on without them, name those that you KNOW were not put back from a snapshot or a backup:",
+        "  quillhouse cluster recover --dir DIR --trust-copy " + String.join(" ", waiting));
   }
 
   private boolean isSplitByProtocol() {
@@ -124,12 +139,16 @@ public record ClusterStatus(
     if (!node.zooKeeperMismatch().isEmpty()) {
       remarks.add(node.zooKeeperMismatch());
     }
+    if (!node.damage().isEmpty()) {
+      remarks.add(node.damage());
+    }
     if (!node.cannotReach().isEmpty()) {
       remarks.add("cannot reach " + String.join(", ", node.cannotReach()));
     }
     if (node.waitsAsCopy() > 0) {
       remarks.add(
-          "copied folder: waits for both other homes of %d shards".formatted(node.waitsAsCopy()));
+          "reboot or copied folder: waits for both other homes of %d shards"
+              .formatted(node.waitsAsCopy()));
     }
     return String.join("; ", remarks);
   }
@@ -190,6 +209,7 @@ public record ClusterStatus(
                 .toList(),
         incompatible,
         view == null ? "" : view.zooKeeperMismatch(),
+        view == null ? "" : view.damage(),
         view == null ? List.of() : view.saves());
   }
 

@@ -24,6 +24,7 @@ public final class HealthRoutes {
   private final NodeClient others;
   private final Supplier<List<NodeStatus.Bucket>> saveTimes;
   private final Supplier<String> zooKeeperMismatch;
+  private final Supplier<String> storeDamage;
   private final Readiness readiness;
 
   public HealthRoutes(
@@ -32,13 +33,15 @@ public final class HealthRoutes {
       Node node,
       NodeClient others,
       Supplier<List<NodeStatus.Bucket>> saveTimes,
-      Supplier<String> zooKeeperMismatch) {
+      Supplier<String> zooKeeperMismatch,
+      Supplier<String> storeDamage) {
     this.name = name;
     this.core = core;
     this.node = node;
     this.others = others;
     this.saveTimes = saveTimes;
     this.zooKeeperMismatch = zooKeeperMismatch;
+    this.storeDamage = storeDamage;
     readiness = new Readiness(core, node::canServe);
     core.execute(readiness::keepSampling);
   }
@@ -62,7 +65,8 @@ public final class HealthRoutes {
       throw HttpProblem.notNow("This node is not taking laptops.");
     }
     List<NodeStatus.Bucket> saves = saveTimes.get();
-    return core.ask(() -> NodeStatus.of(name, node, zooKeeperMismatch.get(), saves));
+    String damage = storeDamage.get();
+    return core.ask(() -> NodeStatus.of(name, node, zooKeeperMismatch.get(), damage, saves));
   }
 
   /// A node that the core cannot reach is not waited for.

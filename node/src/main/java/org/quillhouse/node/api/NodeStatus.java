@@ -16,6 +16,7 @@ import org.quillhouse.sync.node.env.Meter;
 /// @param unreachable the members that do not answer this node in time
 /// @param incompatible those of them that speak none of its `protocols`
 /// @param zooKeeperMismatch why it cannot use what is in ZooKeeper, or empty
+/// @param damage what is or was wrong with its disk, or empty
 /// @param shards all of them in order, or none until the node has read its disk
 public record NodeStatus(
     String node,
@@ -28,13 +29,14 @@ public record NodeStatus(
     List<String> unreachable,
     List<String> incompatible,
     String zooKeeperMismatch,
+    String damage,
     List<Shard> shards,
     List<Bucket> saves) {
 
   /// One shard's placement, and this node's own part in it. The names are those of the JSON.
   ///
   /// @param fit whether this node is a home with a complete replica
-  /// @param copied whether it waits for both other homes, since its data folder is a copy (R16)
+  /// @param copied whether it waits for both other homes, since its data folder may be old (R16)
   /// @param vouches whether it is in sync, and so votes and reports (R11)
   public record Shard(
       int shard,
@@ -60,7 +62,8 @@ public record NodeStatus(
   }
 
   /// Called on the core's thread.
-  static NodeStatus of(String name, Node node, String zooKeeperMismatch, List<Bucket> saves) {
+  static NodeStatus of(
+      String name, Node node, String zooKeeperMismatch, String storeDamage, List<Bucket> saves) {
     List<Member> members = List.copyOf(node.members());
     return new NodeStatus(
         name,
@@ -76,6 +79,7 @@ public record NodeStatus(
             .toList(),
         members.stream().map(Member::name).filter(node::isIncompatible).toList(),
         zooKeeperMismatch,
+        damageOf(node, storeDamage),
         node.shards().stream()
             .map(status ->
                 new Shard(
@@ -88,5 +92,12 @@ public record NodeStatus(
                     status.stored()))
             .toList(),
         saves);
+  }
+
+  private static String damageOf(Node node, String storeDamage) {
+    long unreadable = node.meter(Meter.STORIES_UNREADABLE);
+    return unreadable == 0
+        ? storeDamage
+        : "damaged stories wait for two other homes to have them: " + unreadable;
   }
 }

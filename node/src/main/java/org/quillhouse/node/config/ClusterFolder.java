@@ -82,7 +82,7 @@ public final class ClusterFolder {
       List<Member> founders,
       Shards shards,
       Duration replaceAfter,
-      boolean restoresSnapshots,
+      SnapshotRestores restoresSnapshots,
       Consumer<NodeConfig> prepareData) {
     if (isFounded() || Files.exists(dir.resolve("nodes"))) {
       throw new SetupException(dir + " already holds a cluster, or part of one; use a new folder");

@@ -24,7 +24,7 @@ public record ConfigFile(
     String secret,
     @Nullable Tls tls,
     long replaceAfterSeconds,
-    boolean restoresSnapshots,
+    SnapshotRestores restoresSnapshots,
     Map<String, Long> limits,
     List<Member> keepers,
     List<Member> members,
@@ -90,6 +90,7 @@ public record ConfigFile(
     require(
         tls == null || (tls.certificate() != null && tls.key() != null && tls.ca() != null),
         "tls needs a certificate, a key and a ca");
+    require(restoresSnapshots != null, "restoresSnapshots is null");
     require(replaceAfterSeconds > 0, "replaceAfterSeconds must be positive");
     checkMembers(keepers);
     checkMembers(members);

@@ -22,9 +22,7 @@ import org.quillhouse.sync.quota.Limit;
 /// @param tls null if traffic is plaintext
 /// @param signIn the file that describes the OpenID Connect provider, if there is one
 /// @param replaceAfter how long a node may be dead before its shards are given to others
-/// @param restoresSnapshots whether this machine's disk may be put back from a snapshot of the
-///   device, which the node cannot see. It then treats its data folder as a copy (R16) at every
-///   start.
+/// @param restoresSnapshots when this machine's disk may be put back from a snapshot (R16)
 /// @param limits overrides of the default limits
 public record NodeConfig(
     String clusterId,
@@ -39,7 +37,7 @@ public record NodeConfig(
     @Nullable TlsFiles tls,
     Path signIn,
     Duration replaceAfter,
-    boolean restoresSnapshots,
+    SnapshotRestores restoresSnapshots,
     Map<Limit, Long> limits) {
 
   public static NodeConfig read(Path file) {

@@ -1,5 +1,7 @@
 package org.quillhouse.node.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,8 +24,8 @@ import org.quillhouse.node.config.DurableFiles;
 /// - A tool such as rsync skips those two if they are unchanged, and puts back only the logs. It
 ///   then sets their mtime, which the owner's own appends leave equal to their ctime.
 ///
-/// A snapshot of the whole device keeps all of this, so whoever restores one deletes `seal`. Only
-/// the process that holds the data folder's lock may call these methods.
+/// A snapshot of the whole device keeps all of this, and is left to [MountIdentity]. Only the
+/// process that holds the data folder's lock may call these methods.
 public final class FolderCopyDetector {
   private static final String FILE = "seal";
   private static final String ANCHOR = "seal-anchor-";
@@ -40,20 +42,20 @@ public final class FolderCopyDetector {
     this.logNames = Pattern.compile(logNames);
   }
 
-  /// Whether the folder is the original. Call it before anything has touched the logs. If in doubt,
-  /// it returns false.
-  public boolean isIntact() {
-    try {
-      String sealed = Files.readString(folder.resolve(FILE));
-      for (Path anchor : anchors()) {
-        if (sealed.equals(describe(anchor))) {
-          return !hasLogRestoredSince(changeTime(anchor));
-        }
-      }
-      return false;
-    } catch (IOException _) {
+  /// Whether the folder is the original. Call it before anything has touched the logs.
+  ///
+  /// @throws IOException if it cannot look, which is no evidence of a copy
+  public boolean isIntact() throws IOException {
+    String sealed = new String(FileTrees.readUnlessDamaged(folder.resolve(FILE)), UTF_8);
+    if (sealed.isEmpty()) {
       return false;
     }
+    for (Path anchor : anchors()) {
+      if (sealed.equals(describe(anchor))) {
+        return !hasLogRestoredSince(changeTime(anchor));
+      }
+    }
+    return false;
   }
 
   /// Invalidates the seal, so that every start treats the folder as a copy until [#renew].

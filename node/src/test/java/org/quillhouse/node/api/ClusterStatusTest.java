@@ -39,6 +39,7 @@ final class ClusterStatusTest {
         List.of(),
         List.of(),
         zooKeeperMismatch,
+        "",
         List.of(shard),
         List.of());
   }

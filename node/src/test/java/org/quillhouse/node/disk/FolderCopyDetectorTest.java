@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,6 +87,16 @@ final class FolderCopyDetectorTest {
     assertThat(copyDetector.isIntact()).isTrue();
     copyDetector.renew();
     assertThat(filesIn(folder)).hasSize(3);
+  }
+
+  /// As when the process has too many open files, which a test cannot stage.
+  @Test
+  void aSealThatCannotBeOpenedIsNoSignOfACopy() throws IOException {
+    Path seal = folder.resolve("seal");
+    Files.delete(seal);
+    Files.createSymbolicLink(seal, seal);
+
+    assertThatThrownBy(copyDetector::isIntact).isInstanceOf(IOException.class);
   }
 
   private static FolderCopyDetector sealOf(Path folder) {

@@ -15,6 +15,7 @@ import org.quillhouse.sync.node.replica.HeapReservation;
 import org.quillhouse.sync.node.replica.LoadedReplica;
 import org.quillhouse.sync.node.replica.SnapshotPages;
 import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.node.replica.UnreadableStoryException;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.ShardDigests;
 import org.quillhouse.sync.node.story.HostedStory;
@@ -113,9 +114,15 @@ public final class Backups {
     var entries = new ArrayList<Disk.Entry>();
     cursor.forEachRemaining(entries::add);
     var reservation = new HeapReservation(heapBudget);
-    Optional<LoadedReplica> loaded =
-        LoadedReplica.read(entries.iterator(), context.checksum(), reservation, 0);
-    reservation.release();
+    Optional<LoadedReplica> loaded;
+    try {
+      loaded = LoadedReplica.read(entries.iterator(), context.checksum(), reservation, 0);
+    } catch (UnreadableStoryException _) {
+      // The read that follows has the story copied again.
+      return List.of();
+    } finally {
+      reservation.release();
+    }
     return loaded.isPresent() && loaded.get().replica().digest() == digest
         ? DiskLayout.batches(entries.iterator())
         : List.of();

@@ -83,7 +83,11 @@ final class RepairQueue {
     while (!waiting.isEmpty() && underWay < waiting.element().request().atOnce) {
       Job job = waiting.remove();
       underWay++;
-      whileWanted(job, () -> stories.with(job.story(), story -> copy(job, story)));
+      whileWanted(
+          job,
+          () ->
+              stories.withIfReadable(
+                  job.story(), story -> copy(job, story), () -> finish(job, false)));
     }
   }
 

@@ -35,7 +35,7 @@ final class SignOffWriter {
   void enter(String story, String statement, Consumer<Boolean> asker) {
     if (context.isReady()) {
       var answer = new PendingAnswer<>(context, asker, false);
-      stories.with(story, loaded -> add(loaded, statement, answer));
+      stories.with(story, answer::isPending, loaded -> add(loaded, statement, answer));
     } else {
       asker.accept(false);
     }

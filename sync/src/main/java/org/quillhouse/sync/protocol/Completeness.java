@@ -15,5 +15,8 @@ public enum Completeness {
   RESTORED,
   /// All that the node has ever voted for, but not what was saved before it joined: it was replaced
   /// while it was still copying.
-  OWN_VOTES
+  OWN_VOTES,
+  /// What [#COMPLETE] promises, unless the disk was put back from a snapshot while its machine was
+  /// off. Nothing says that it was (R16).
+  UNVERIFIED
 }

@@ -127,6 +127,32 @@ final class CopiedFolderTest {
     }
   }
 
+  /// A test cannot reboot, so it changes the node's record of the boot in which it last ran.
+  @Test
+  void afterARebootANodeWaitsForBothOtherHomesOrTheCommandThatStatusNames() throws Exception {
+    try (var cluster = LocalCluster.brief(3).start()) {
+      Node rebooted = cluster.node("n1");
+      Node down = cluster.node("n2");
+      file(cluster, rebooted, "ana", "Guilty.");
+      awaitThreeCopies(cluster);
+
+      cluster.kill(List.of(down, rebooted));
+      Files.writeString(rebooted.data().resolve("store/mount"), "an earlier boot");
+      start(cluster, rebooted);
+      assertNotNow(cluster, rebooted);
+      assertThat(status(cluster)).contains("cluster recover --dir DIR --trust-copy n1\n");
+
+      operate(cluster, "recover", "--trust-copy", "n1");
+      assertThat(LaptopUsers.savedText(cluster, rebooted, STORY)).isEqualTo("Guilty.");
+
+      cluster.kill(rebooted);
+      Files.delete(rebooted.data().resolve("store/CURRENT"));
+      start(cluster, rebooted, down);
+      awaitThreeCopies(cluster);
+      assertThat(status(cluster)).containsPattern("n1 .*was damaged, and is kept in damaged-1");
+    }
+  }
+
   private void file(LocalCluster cluster, Node node, String user, String words) throws Exception {
     LaptopUsers.firstAnswer(cluster, node, STORY);
     try (var users = new LaptopUsers(cluster, dir.resolve(user))) {

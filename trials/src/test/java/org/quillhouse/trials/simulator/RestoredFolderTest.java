@@ -94,7 +94,7 @@ class RestoredFolderTest {
     assertThat(scene.read(scene.b)).isEqualTo("not guilty");
   }
 
-  /// This is outside the promises, and why there is `restoresSnapshots`, which makes it a copy.
+  /// With `restoresSnapshots` at `never`, or after a machine was reverted with its memory.
   @Test
   void aSnapshotOfTheDeviceGivesAnOldReadButLosesNothing() {
     scene.restartWith(scene.c, backup);

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.membership.zookeeper.ZxidReport.Part;
 import org.quillhouse.sync.Member;
@@ -62,7 +63,7 @@ public final class ZooKeeperSupervisor implements Runnable {
     this.lastZxid = lastZxid;
     this.neighbours = neighbours;
     this.folder = new ZooKeeperFolder(config);
-    this.copied = config.restoresSnapshots();
+    this.copied = config.restoresSnapshots() == SnapshotRestores.LIVE;
     this.zxidReport = reporting(Part.NONE, ZxidReport.LOST);
   }
 

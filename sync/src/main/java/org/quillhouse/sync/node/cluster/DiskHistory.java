@@ -45,16 +45,30 @@ public final class DiskHistory {
   /// Call it right after the new incarnation is begun, so that one write records both.
   void restore(NodeMetadata metadata) {
     history.addAll(metadata.earlierIncarnations());
-    history.add(metadata.progress());
+    add(metadata.progress());
+  }
+
+  /// Call it just before a running node begins a new incarnation.
+  void endIncarnation() {
+    // A write that is under way may yet be told to peers.
+    add(new DiskProgress(commit.incarnation(), Long.MAX_VALUE));
+  }
+
+  private void add(DiskProgress ended) {
+    history.add(ended);
     if (history.size() > MAX_INCARNATIONS) {
       history.removeFirst();
     }
     write();
   }
 
-  boolean includes(DiskProgress remembered) {
-    return remembered.incarnation() == commit.incarnation()
-        || remembered.compareTo(history.getFirst()) <= 0
+  /// A peer remembers more of this very incarnation than it was `told` only if the machine has been
+  /// reverted with its memory. The disk's own count would not show that once it had caught up.
+  boolean includes(DiskProgress remembered, DiskProgress told) {
+    if (remembered.incarnation() == commit.incarnation()) {
+      return remembered.compareTo(told) <= 0;
+    }
+    return remembered.compareTo(history.getFirst()) <= 0
         || history.stream()
             .anyMatch(past ->
                 past.incarnation() == remembered.incarnation()

@@ -7,12 +7,12 @@ package org.quillhouse.sync.node.cluster;
 /// empty disk, or joins ──> PARTIAL, RETURNING or RECOVERING ── copies from two sources ──┐
 ///                                                                                        v
 /// copied folder ──> RESTORED ──> CATCHING_UP ── catches up with the other homes ──> IN_SYNC
-///                                     ^
+/// reboot ──> UNVERIFIED ──────────────^
 /// restart ────────────────────────────┘
 /// ```
 ///
 /// A replica goes back to [#PARTIAL] if its disk turns out to be rolled back, or the node leaves
-/// the shard. The last three states have a mark on disk, so they are *complete*.
+/// the shard. The last four states have a mark on disk, so they are *complete*.
 enum ReplicaState {
   /// It may lack anything. As a home, it must copy from two sources that have lost nothing.
   PARTIAL,
@@ -25,8 +25,12 @@ enum ReplicaState {
   RECOVERING,
 
   /// It was complete at some unknown time, since the data folder is a copy (R16). It must catch up
-  /// with both other homes, however long one of them is silent.
+  /// with both other homes, however long one of them is silent, and neither may be restored too.
   RESTORED,
+
+  /// It is probably current, but a snapshot of the disk would look the same (R16). It must catch up
+  /// with both other homes too, but may rely on any that has a mark.
+  UNVERIFIED,
 
   /// It has all that this node has voted for, and has yet to fetch what it missed while down.
   CATCHING_UP,
@@ -37,8 +41,13 @@ enum ReplicaState {
   boolean isComplete() {
     return switch (this) {
       case PARTIAL, RETURNING, RECOVERING -> false;
-      case RESTORED, CATCHING_UP, IN_SYNC -> true;
+      case RESTORED, UNVERIFIED, CATCHING_UP, IN_SYNC -> true;
     };
+  }
+
+  /// Whether it has a mark, and may nonetheless lack edits that this node voted for.
+  boolean mayBeOld() {
+    return this == RESTORED || this == UNVERIFIED;
   }
 
   boolean mayBecome(ReplicaState next) {
@@ -47,9 +56,9 @@ enum ReplicaState {
           case PARTIAL -> true;
           case RETURNING -> this == PARTIAL;
           case RECOVERING -> !isComplete();
-          case RESTORED -> this == CATCHING_UP;
-          case CATCHING_UP -> this == RESTORED;
-          case IN_SYNC -> this != RESTORED;
+          case RESTORED, UNVERIFIED -> this == CATCHING_UP || mayBeOld();
+          case CATCHING_UP -> mayBeOld();
+          case IN_SYNC -> !mayBeOld();
         };
   }
 }

@@ -56,12 +56,15 @@ public final class ShardTable {
           new Shard(
               latest, metadata, digests.get(index), context, commit, placementStore, cluster));
     }
-    if (metadata.copiedFolder()) {
-      shards.forEach(Shard::onFolderCopied);
-      if (!metadata.progress().equals(DiskProgress.NONE)) {
+    if (metadata.copiedFolder() || metadata.unverifiedFolder()) {
+      // The folders that `init` and `restore` write are all meant to be copied to their machines.
+      boolean hasRun = !metadata.progress().equals(DiskProgress.NONE);
+      shards.forEach(shard -> shard.onFolderMayBeOld(hasRun && metadata.copiedFolder()));
+      if (hasRun) {
         noteLostDisk();
       }
       commit.add(new Disk.Delete(DiskLayout.fact(Fact.COPIED_FOLDER)));
+      commit.add(new Disk.Delete(DiskLayout.fact(Fact.UNVERIFIED_FOLDER)));
     }
   }
 
@@ -135,7 +138,7 @@ public final class ShardTable {
   /// its mark, which rests on two sources. Otherwise a peer that connects late could void it just
   /// when another home has lost its disk.
   public void checkDisk(String peer, DiskProgress remembered) {
-    if (diskHistory.includes(remembered)) {
+    if (diskHistory.includes(remembered, cluster.peer(peer).toldProgress())) {
       return;
     }
     long lost = remembered.incarnation();
@@ -150,11 +153,24 @@ public final class ShardTable {
       cluster.owner().closeNodes();
       voided.forEach(shard -> shard.onDiskFoundRolledBack(lost));
     }
-    if (lost > commit.incarnation()) {
-      // The clock has gone back as well, and the next start must not look like a rollback again.
+    if (lost >= commit.incarnation()) {
+      // The clock has gone back as well, or the machine has with its memory. What this node does
+      // from now on must not look like a part of what was lost.
       commit.beginIncarnation(DiskHistory.nextAfter(lost, context), () -> {});
     }
     diskHistory.accountFor(lost);
+  }
+
+  /// A story is being taken off this disk, which is to its shard what a lost disk is. So the node
+  /// goes on as a new incarnation, and nobody counts its earlier votes any more (R15).
+  public void onStoryLost(Shard shard) {
+    rollbacksBeingRecorded++;
+    noteLostDisk();
+    cluster.owner().closeNodes();
+    shard.onStoryLost();
+    diskHistory.endIncarnation();
+    commit.beginIncarnation(
+        DiskHistory.nextAfter(commit.incarnation(), context), () -> rollbacksBeingRecorded--);
   }
 
   private void noteLostDisk() {

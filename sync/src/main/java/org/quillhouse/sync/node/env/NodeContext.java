@@ -33,6 +33,7 @@ public final class NodeContext {
   private final RandomGenerator random;
   private final Disk disk;
   private final Meters meters = new Meters();
+  private final PendingReads pendingReads = new PendingReads();
   private State state = State.STARTING;
   private volatile Consumer<String> storyStateListener = _ -> {};
 
@@ -85,6 +86,10 @@ public final class NodeContext {
     return meters;
   }
 
+  public PendingReads pendingReads() {
+    return pendingReads;
+  }
+
   /// How much later than usual a peer's answer may be, because this node is overloaded. Asking
   /// again for what is only queued would add to the load.
   public long slackMillis() {
@@ -118,7 +123,14 @@ public final class NodeContext {
 
   /// See [Disk#read].
   public <T> void read(byte[] prefix, Function<Iterator<Disk.Entry>, T> decode, Consumer<T> then) {
-    disk.read(prefix, decode, result -> unlessFailed(() -> then.accept(result)).run());
+    long ticket = pendingReads.begin();
+    disk.read(
+        prefix,
+        decode,
+        result -> {
+          pendingReads.end(ticket);
+          unlessFailed(() -> then.accept(result)).run();
+        });
   }
 
   /// See [Disk#write]. Only the group commit calls it.

@@ -24,6 +24,8 @@ public record LoadedReplica(
     int logRecords,
     int pledgeRecords) {
   /// Gives up, and returns nothing, as soon as the story outgrows the memory that is free.
+  ///
+  /// @throws UnreadableStoryException if an entry is malformed or does not apply
   public static Optional<LoadedReplica> read(
       Iterator<Disk.Entry> entries,
       Checksum checksum,
@@ -40,32 +42,37 @@ public record LoadedReplica(
             new LoadedReplica(replica, pages, reservation, logRecords, pledgeRecords));
       }
       Disk.Entry entry = entries.next();
-      Section section = DiskLayout.sectionOf(entry.key());
-      List<Edit> edits =
-          DiskLayout.holdsEdits(entry.key())
-              ? Batch.decode(entry.value(), Integer.MAX_VALUE)
-              : List.of();
-      // A disk has only whole transactions. Gathering one first would hold it in memory twice.
-      for (Edit edit : edits) {
-        boolean applied =
-            section == Section.LOG
-                ? replica.addLogged(edit, nowMillis)
-                : replica.addSavedParts(List.of(edit));
-        if (!applied) {
-          throw new IllegalStateException("a stored story has an edit that does not apply");
+      try {
+        Section section = DiskLayout.sectionOf(entry.key());
+        List<Edit> edits =
+            DiskLayout.holdsEdits(entry.key())
+                ? Batch.decode(entry.value(), Integer.MAX_VALUE)
+                : List.of();
+        // A disk has only whole transactions. Gathering one first would hold it in memory twice.
+        for (Edit edit : edits) {
+          boolean applied =
+              section == Section.LOG
+                  ? replica.addLogged(edit, nowMillis)
+                  : replica.addSavedParts(List.of(edit));
+          if (!applied) {
+            throw new IllegalStateException("a stored story has an edit that does not apply");
+          }
         }
-      }
-      switch (section) {
-        case PAGE -> pages.add(SnapshotPages.Page.of(entry.value(), edits));
-        case TAIL -> {}
-        case LOG -> logRecords++;
-        case PLEDGED -> {
-          pledgeRecords++;
-          Version.read(new ByteReader(entry.value()))
-              .counts()
-              .forEach((author, count) -> replica.get(author).markPledgeDurable(count));
+        switch (section) {
+          case PAGE -> pages.add(SnapshotPages.Page.of(entry.value(), edits));
+          case TAIL -> {}
+          case LOG -> logRecords++;
+          case PLEDGED -> {
+            pledgeRecords++;
+            Version.read(new ByteReader(entry.value()))
+                .counts()
+                .forEach((author, count) -> replica.get(author).markPledgeDurable(count));
+          }
+          case QUARANTINED -> DiskLayout.quarantined(List.of(entry)).forEach(replica::quarantine);
         }
-        case QUARANTINED -> DiskLayout.quarantined(List.of(entry)).forEach(replica::quarantine);
+      } catch (RuntimeException e) {
+        // The disk's own errors, which come from `entries`, are not caught.
+        throw new UnreadableStoryException(e);
       }
     }
     reservation.startOver();

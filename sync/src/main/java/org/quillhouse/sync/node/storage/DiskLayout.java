@@ -27,6 +27,7 @@ import org.quillhouse.text.edit.Author;
 /// d shard bucket story              the story's digest, for anti-entropy
 /// s position story 0 SECTION index  its edits, as batches in an order in which they apply
 /// x position story 0 time           edits that were set aside (R5), kept for an operator to read
+/// u time key                        the entries of a story that did not load (R4), likewise
 /// ```
 ///
 /// A shard and a position (see [Shards]) take two bytes each.
@@ -42,7 +43,15 @@ public final class DiskLayout {
     EARLIER_INCARNATIONS,
     COPIED_FOLDER,
     JOINING,
-    NEVER_VOTED
+    NEVER_VOTED,
+    UNVERIFIED_FOLDER
+  }
+
+  /// How far a shard's mark can be trusted (R16). The order is part of the format.
+  public enum Mark {
+    TRUSTED,
+    RESTORED,
+    UNVERIFIED
   }
 
   /// The parts of a stored story. Pages and the tail are its snapshot, and hold only saved edits.
@@ -83,11 +92,15 @@ public final class DiskLayout {
 
   /// @param incarnation the one that earned the mark by catching up with two sources, or 0
   public static Disk.Put markComplete(int shard, long incarnation) {
-    return mark(shard, false, incarnation);
+    return mark(shard, Mark.TRUSTED, incarnation);
   }
 
   public static Disk.Put markRestored(int shard) {
-    return mark(shard, true, 0);
+    return mark(shard, Mark.RESTORED, 0);
+  }
+
+  public static Disk.Put markUnverified(int shard) {
+    return mark(shard, Mark.UNVERIFIED, 0);
   }
 
   /// Records that this incarnation has asked to join the shard by the placement `number`.
@@ -118,6 +131,30 @@ public final class DiskLayout {
   /// What to write to a copied folder before its node starts (R16).
   public static Disk.Put copiedFolder() {
     return new Disk.Put(fact(Fact.COPIED_FOLDER), NOTHING);
+  }
+
+  /// The same for a folder that may be from a snapshot of its disk, which would not show.
+  public static Disk.Put unverifiedFolder() {
+    return new Disk.Put(fact(Fact.UNVERIFIED_FOLDER), NOTHING);
+  }
+
+  /// What to write to a store that has lost its latest writes. It keeps its stories, but claims no
+  /// more than an empty disk does (R11).
+  public static List<Disk.Change> lostWrites() {
+    return List.of(
+        lostDisk(), deleteAll(Fact.COMPLETE), deleteAll(Fact.JOINING), deleteAll(Fact.NEVER_VOTED));
+  }
+
+  /// Moves a story's entries to where nothing reads or deletes them.
+  public static List<Disk.Change> moveAside(List<Disk.Entry> entries, long epochMillis) {
+    var changes = new ArrayList<Disk.Change>();
+    for (Disk.Entry entry : entries) {
+      ByteBuffer key = ByteBuffer.allocate(1 + Long.BYTES + entry.key().length);
+      key.put((byte) 'u').putLong(epochMillis).put(entry.key());
+      changes.add(new Disk.Put(key.array(), entry.value()));
+      changes.add(new Disk.Delete(entry.key()));
+    }
+    return changes;
   }
 
   /// Takes away what an unfinished restore left.
@@ -212,8 +249,12 @@ public final class DiskLayout {
   }
 
   public static Disk.Put digest(Shards shards, String story, long digest) {
-    byte[] key = join(bucketPrefix(shards.of(story), shards.bucketOf(story)), story);
-    return new Disk.Put(key, ByteBuffer.allocate(Long.BYTES).putLong(digest).array());
+    byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(digest).array();
+    return new Disk.Put(digestKey(shards, story), value);
+  }
+
+  public static byte[] digestKey(Shards shards, String story) {
+    return join(bucketPrefix(shards.of(story), shards.bucketOf(story)), story);
   }
 
   static int shardOf(byte[] digestKey) {
@@ -262,13 +303,17 @@ public final class DiskLayout {
     return new Disk.Put(key, out.toBytes());
   }
 
-  private static Disk.Put mark(int shard, boolean isRestored, long incarnation) {
+  private static Disk.Put mark(int shard, Mark mark, long incarnation) {
     return put(
         completeMark(shard),
         out -> {
-          out.writeBoolean(isRestored);
+          out.writeVarint(mark.ordinal());
           out.writeVarint(incarnation);
         });
+  }
+
+  private static Disk.Change deleteAll(Fact fact) {
+    return new Disk.DeleteRange(fact(fact), new byte[] {'n', (byte) (fact.ordinal() + 1)});
   }
 
   private static byte[] prefix(char space, int number) {

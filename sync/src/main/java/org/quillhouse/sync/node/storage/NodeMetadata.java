@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,11 +23,12 @@ public final class NodeMetadata {
   private List<DiskProgress> earlierIncarnations = List.of();
   private boolean lostDisk;
   private boolean copiedFolder;
+  private boolean unverifiedFolder;
   private List<Member> members = List.of();
   private final Map<String, DiskProgress> peerProgress = new TreeMap<>();
   private final Map<Integer, Placement> placements = new HashMap<>();
   private final Map<Integer, Long> markedIn = new HashMap<>();
-  private final Set<Integer> restored = new HashSet<>();
+  private final Map<Integer, DiskLayout.Mark> marks = new HashMap<>();
   private final Map<Integer, Integer> joining = new HashMap<>();
   private final Map<Integer, Long> proposedIn = new HashMap<>();
   private final Set<Integer> proposedEmpty = new HashSet<>();
@@ -56,6 +58,10 @@ public final class NodeMetadata {
     return copiedFolder;
   }
 
+  public boolean unverifiedFolder() {
+    return unverifiedFolder;
+  }
+
   public List<Member> members() {
     return members;
   }
@@ -79,8 +85,9 @@ public final class NodeMetadata {
     return markedIn.getOrDefault(shard, 0L);
   }
 
-  public boolean isRestored(int shard) {
-    return restored.contains(shard);
+  /// For a shard that [#isComplete].
+  public DiskLayout.Mark markOf(int shard) {
+    return Objects.requireNonNull(marks.get(shard));
   }
 
   /// The number of the placement by which this node asked to join the shard, or 0.
@@ -112,6 +119,7 @@ public final class NodeMetadata {
           earlierIncarnations = ValueCodecs.readList(in, ValueCodecs::readProgress);
       case LOST_DISK -> lostDisk = true;
       case COPIED_FOLDER -> copiedFolder = true;
+      case UNVERIFIED_FOLDER -> unverifiedFolder = true;
       case JOINING -> {
         joining.put(Integer.valueOf(name), in.readInt());
         proposedIn.put(Integer.valueOf(name), in.readVarint());
@@ -124,9 +132,7 @@ public final class NodeMetadata {
       case PEER_PROGRESS -> peerProgress.put(name, ValueCodecs.readProgress(in));
       case PLACEMENT -> placements.put(Integer.valueOf(name), ValueCodecs.readPlacement(in));
       case COMPLETE -> {
-        if (in.readBoolean()) {
-          restored.add(Integer.valueOf(name));
-        }
+        marks.put(Integer.valueOf(name), DiskLayout.Mark.values()[in.readInt()]);
         markedIn.put(Integer.valueOf(name), in.readVarint());
       }
     }

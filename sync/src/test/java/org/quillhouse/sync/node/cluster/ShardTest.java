@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.DiskProgress;
@@ -167,6 +168,33 @@ class ShardTest {
 
     assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
     assertThat(node.shard().completeness()).isEqualTo(Completeness.PARTIAL);
+  }
+
+  @Test
+  void aMachineThatWasRevertedWithItsMemoryIsCopiedAgain() {
+    node.restart();
+    node.b.connect();
+    node.c.connect();
+    node.b.matches(Completeness.COMPLETE);
+    node.c.matches(Completeness.COMPLETE);
+    DiskProgress told = node.cluster().peer("b").tellProgress();
+    node.cluster().shards().checkDisk("b", told);
+    assertThat(node.shard().isInSync()).isTrue();
+
+    var later = new DiskProgress(told.incarnation(), told.writes() + 1);
+    node.cluster().shards().checkDisk("b", later);
+    assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
+
+    node.pass(100);
+    for (var peer : List.of(node.b, node.c)) {
+      peer.disconnect();
+      node.pass(300);
+      peer.connect();
+    }
+    node.b.matches(Completeness.COMPLETE);
+    node.c.matches(Completeness.COMPLETE);
+    node.cluster().shards().checkDisk("d", later);
+    assertThat(node.shard().isInSync()).isTrue();
   }
 
   @Test

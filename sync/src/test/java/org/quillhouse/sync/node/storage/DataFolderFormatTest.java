@@ -64,6 +64,7 @@ class DataFolderFormatTest {
       case NEVER_VOTED -> DiskLayout.put(DiskLayout.fact(fact, SHARD), _ -> {});
       case LOST_DISK -> DiskLayout.lostDisk();
       case COPIED_FOLDER -> DiskLayout.copiedFolder();
+      case UNVERIFIED_FOLDER -> DiskLayout.unverifiedFolder();
       case COMPLETE -> DiskLayout.markComplete(SHARD, 300);
       case JOINING -> DiskLayout.joining(SHARD, 3, 300, true);
     };

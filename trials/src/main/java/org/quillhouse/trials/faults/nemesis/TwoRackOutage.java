@@ -7,12 +7,14 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.HistoryEntry;
 import org.quillhouse.trials.faults.rig.Machines;
 import org.quillhouse.trials.faults.rig.Parallel;
 import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.rig.TrackedStory;
 import org.quillhouse.trials.faults.workload.FaultContext;
+import org.quillhouse.trials.faults.workload.HttpReaders;
 import org.quillhouse.trials.faults.workload.Workload;
 
 /// Two racks are disabled, so that whatever is acknowledged from then on is on one disk only. Then
@@ -32,10 +34,13 @@ final class TwoRackOutage {
   }
 
   void after(Consumer<List<Node>> disable, List<List<Node>> racks) {
-    run(disable, () -> {}, racks);
+    run(disable, () -> {}, _ -> {}, racks);
   }
 
   /// No rack is disabled first, but every node and laptop loses what it had not fsynced.
+  ///
+  /// The two racks cannot tell that from a snapshot (R16). They must answer "not now" until the
+  /// operator says that their disks are current, and must then have everything.
   void byPowerCut(List<List<Node>> racks) {
     run(
         _ -> {},
@@ -43,10 +48,29 @@ final class TwoRackOutage {
           machines.cutPower(machines.all());
           IntStream.range(0, workload.groupCount()).forEach(workload::cutPower);
         },
+        this::trustDisks,
         racks);
   }
 
-  private void run(Consumer<List<Node>> disable, Runnable whenDead, List<List<Node>> racks) {
+  private void trustDisks(List<Node> nodes) {
+    machines.awaitReady(nodes);
+    Node asked = nodes.getFirst();
+    String story = workload.stories().hot().id();
+    int status = HttpReaders.read(machines.cluster(), asked, story, recorder).status();
+    if (status != 503) {
+      recorder.incident(
+          Guarantee.FRESH_READS, asked.name() + " said " + status + " on a disk that may be old");
+    }
+    machines.operate(
+        Stream.concat(Stream.of("recover", "--trust-copy"), nodes.stream().map(Node::name))
+            .toArray(String[]::new));
+  }
+
+  private void run(
+      Consumer<List<Node>> disable,
+      Runnable whenDead,
+      Consumer<List<Node>> whenBack,
+      List<List<Node>> racks) {
     context.letRun(0.5);
     Map<TrackedStory, List<Node>> sample = new ConcurrentHashMap<>();
     Stream.concat(
@@ -65,6 +89,7 @@ final class TwoRackOutage {
         Runtime.getRuntime().availableProcessors(),
         story -> inspect(story, sample.getOrDefault(story, List.of())));
     machines.startAndAwait(disabled);
+    whenBack.accept(disabled);
     List<String> recent =
         workload.stories().editedSince(sinceMicros).stream().map(TrackedStory::id).toList();
     recorder.note("reading %,d stories from two racks, with no laptop".formatted(recent.size()));

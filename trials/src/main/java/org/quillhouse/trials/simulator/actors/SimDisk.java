@@ -59,6 +59,9 @@ final class SimDisk implements Disk {
 
   @Override
   public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
+    if (server.readsHang) {
+      return;
+    }
     whenServed(() -> {
       if (server.diskIsCorrupt) {
         fail("a checksum is wrong");

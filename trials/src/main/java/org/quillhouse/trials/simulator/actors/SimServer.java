@@ -53,6 +53,7 @@ public final class SimServer {
   public final Set<Integer> givenUp = new HashSet<>();
 
   public boolean diskIsStuck;
+  public boolean readsHang;
   public boolean diskIsFull;
   public boolean diskIsCorrupt;
   public int slowDiskMicros;
@@ -308,7 +309,7 @@ public final class SimServer {
     public void onFailure(String reason) {
       world.time.note(() -> SimServer.this + " stops: " + reason);
       Violation.unless(
-          diskIsStuck || Objects.requireNonNull(running).disk().hasFailed(),
+          diskIsStuck || readsHang || Objects.requireNonNull(running).disk().hasFailed(),
           () -> SimServer.this + " gives up on a good disk: " + reason);
       world.coverage.count("disk: a node stops for its disk");
       process.after(

@@ -61,6 +61,12 @@ public final class DurableState {
     return this;
   }
 
+  /// Marks the disk as a node does by default after a reboot, when it may be a snapshot (R16).
+  public DurableState markedAsRebooted() {
+    apply(List.of(DiskLayout.unverifiedFolder()));
+    return this;
+  }
+
   public boolean has(byte[] key) {
     return entries.containsKey(key);
   }

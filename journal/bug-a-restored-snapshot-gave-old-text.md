@@ -1,0 +1,33 @@
+# A restored snapshot gave old text
+
+**How it showed.** Two homes saved a correction. One died, and the other was put back from a
+snapshot of its disk. With the third home it answered without the correction. With a forger, words
+that had been shown ended on no disk.
+
+**Cause.** A snapshot keeps the seal, and by default the node took it for a restart.
+
+**Fix.** A node records the kernel's boot id, the device and the mount in `store/mount`
+(`MountIdentity`). If any has changed, its shards are *unverified* and wait for both other homes.
+`status` names the command that ends the wait, and `restoresSnapshots: "never"` turns it off.
+
+| Other form | Why not |
+| --- | --- |
+| The disk's progress in `/run` or `/dev/shm` | It would also see ZFS go back. But the data folder must hold all that a node writes, `/run` needs root, and a container gets new ones at each start. |
+| The boot id alone | It misses a volume that is unmounted and put back. |
+| The mount's id | It changes with each mount namespace, and so at each start under systemd. |
+| The inode of `/sys/fs/ext4/DEVICE` | **Chosen.** It is new at each real mount, the same in every namespace, and anybody may read it. |
+
+ZFS, Btrfs and network file systems can go back while mounted, so there every start waits. macOS
+gives its boot id through `sysctl`, which has not been tried. ZooKeeper's member does not wait after
+a reboot, since what it forgets loses no text.
+
+**Tests.** `OldDisksTest`, `DataFolderTest.afterARebootTheStoreMayBeASnapshot` and
+`CopiedFolderTest`. The `power-cut` round mounts its disks again. By hand, an ext4 image was put
+back on a loop device: the node answered 503, while a restart in a new mount namespace waited for
+nothing.
+
+**Cost.** Availability. A reboot while another home is down, refilling or copying stops their shards
+until that ends or an operator acts. So does the return of only two racks from a blackout.
+`restoresSnapshots` is now a word, and the protocol and the marks on disk have one more value. In
+random simulations a snapshot comes with a reboot, but a plain power cut does not yet, and the model
+has no such state.

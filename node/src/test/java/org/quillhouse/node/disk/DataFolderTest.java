@@ -1,0 +1,206 @@
+package org.quillhouse.node.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.TestConfigs;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.NodeMetadata;
+import org.rocksdb.RocksDBException;
+
+/// What a node is told at its start about a store that is damaged or old (R4, R16).
+final class DataFolderTest {
+  private static final int SHARD = 7;
+  private static final String BAD_SECTOR = "While pread: store/000009.sst: Input/output error";
+
+  private enum Found {
+    CURRENT,
+    MAY_BE_OLD,
+    LOST_WRITES,
+    EMPTY
+  }
+
+  private final Path dir;
+  private final Path store;
+  private NodeConfig config;
+
+  DataFolderTest(@TempDir Path dir) {
+    this.dir = dir;
+    config = TestConfigs.found(dir.resolve("cluster"), false).getFirst();
+    store = config.data().resolve("store");
+    DataFolder.prepare(config, List.of(DiskLayout.markComplete(SHARD, 0)));
+  }
+
+  @Test
+  void anOrdinaryRestartWaitsForNothing() {
+    run("guilty");
+
+    assertThat(start()).isEqualTo(Found.CURRENT);
+  }
+
+  @Test
+  void aLogThatIsFlippedCutShortOrDeletedHasLostWritesAndIsKept() throws IOException {
+    int round = 0;
+    for (String damage : List.of("flipped", "cut short", "deleted")) {
+      DataFolder.prepare(config, List.of(DiskLayout.markComplete(SHARD, 0)));
+      run("the jury", "finds him", "not guilty");
+      Path log = newest(".log");
+      byte[] bytes = Files.readAllBytes(log);
+      switch (damage) {
+        case "flipped" -> bytes[bytes.length / 2] ^= 1;
+        case "cut short" -> bytes = Arrays.copyOf(bytes, 2 * bytes.length / 3);
+        default -> bytes = new byte[0];
+      }
+      Files.write(log, bytes);
+      if (bytes.length == 0) {
+        Files.delete(log);
+      }
+
+      assertThat(start()).as(damage).isEqualTo(Found.LOST_WRITES);
+      assertThat(start()).as("%s, at the next start", damage).isEqualTo(Found.LOST_WRITES);
+      Path kept = config.data().resolve("lost-writes-" + ++round);
+      assertThat(kept).isNotEmptyDirectory();
+      if (bytes.length > 0) {
+        assertThat(kept.resolve(log.getFileName())).hasBinaryContent(bytes);
+      }
+    }
+  }
+
+  @Test
+  void aDamagedLogIsDoubtedEvenIfAPowerCutLeftTheCountOfWritesBehind() throws IOException {
+    restoreSnapshots("never");
+    byte[] earlierCount = Files.readAllBytes(store.resolve("writes"));
+    run("the jury", "finds him", "not guilty");
+    Files.write(store.resolve("writes"), earlierCount);
+    byte[] bytes = Files.readAllBytes(newest(".log"));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(newest(".log"), bytes);
+
+    assertThat(start()).isEqualTo(Found.MAY_BE_OLD);
+  }
+
+  /// As `cp -a backup/. data/` does. The old MANIFEST comes back, and the new log stays.
+  @Test
+  void aStoreWithAHoleIsSetAsideWithEveryFile() throws IOException {
+    run("first");
+    Path backup = Files.createDirectory(dir.resolve("backup"));
+    copyFiles(store, backup);
+    run("second");
+    run("third");
+    copyFiles(backup, store);
+    List<Path> files = FileTrees.list(store).stream().map(store::relativize).toList();
+
+    assertThat(start()).isEqualTo(Found.EMPTY);
+    assertThat(files)
+        .allMatch(file -> Files.exists(config.data().resolve("damaged-1").resolve(file)));
+  }
+
+  @Test
+  void aFileThatGivesAnErrorAtEveryReadIsDamage() throws IOException {
+    run("guilty");
+    Path manifest = store.resolve(Files.readString(store.resolve("CURRENT")).strip());
+    Files.delete(manifest);
+    // On Linux the first bytes of a process's memory give EIO. Elsewhere a folder gives EISDIR.
+    Path memory = Path.of("/proc/self/mem");
+    Files.createSymbolicLink(manifest, Files.exists(memory) ? memory : dir);
+
+    assertThat(start()).isEqualTo(Found.EMPTY);
+    assertThat(config.data().resolve("damaged-1")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void aPassingFaultCostsNothingUnlessItComesBackInTheSamePlace() {
+    run("guilty");
+
+    failWith(BAD_SECTOR);
+    assertThat(start()).isEqualTo(Found.CURRENT);
+    assertThat(start()).isEqualTo(Found.CURRENT);
+
+    failWith(BAD_SECTOR);
+    assertThat(start()).isEqualTo(Found.EMPTY);
+  }
+
+  @Test
+  void writesThatKeepFailingNeverCondemnTheStore() {
+    run("guilty");
+
+    for (int round = 0; round < 3; round++) {
+      failWith("While appending to file: store/000012.sst: Disk quota exceeded");
+      assertThat(start()).isEqualTo(Found.CURRENT);
+    }
+  }
+
+  @Test
+  void afterARebootTheStoreMayBeASnapshot() throws IOException {
+    Files.writeString(store.resolve("mount"), "an earlier boot");
+
+    assertThat(start()).isEqualTo(Found.MAY_BE_OLD);
+  }
+
+  @Test
+  void aFleetThatNeverRestoresSnapshotsDoesNotWaitAfterAReboot() throws IOException {
+    restoreSnapshots("never");
+    Files.writeString(store.resolve("mount"), "an earlier boot");
+
+    assertThat(start()).isEqualTo(Found.CURRENT);
+  }
+
+  private void restoreSnapshots(String when) throws IOException {
+    Path file = config.data().resolveSibling("node.json");
+    Files.writeString(file, Files.readString(file).replace("\"offline\"", '"' + when + '"'));
+    config = NodeConfig.read(file);
+  }
+
+  private void failWith(String reason) {
+    try (DataFolder folder = DataFolder.claim(config)) {
+      folder.noteFailure(new StoreException(new RocksDBException(reason)));
+    }
+  }
+
+  /// Starts, makes one write for each of these words, and stops.
+  private void run(String... words) {
+    try (DataFolder folder = DataFolder.claim(config);
+        RocksStore open = folder.openStore()) {
+      for (String each : words) {
+        open.write(List.of(new Disk.Put(("s" + each).getBytes(UTF_8), new byte[100])));
+      }
+    }
+  }
+
+  private Found start() {
+    try (DataFolder folder = DataFolder.claim(config);
+        RocksStore open = folder.openStore()) {
+      NodeMetadata facts = open.read(DiskLayout.factsPrefix(), NodeMetadata::read);
+      if (!open.read(new byte[0], Iterator::hasNext)) {
+        return Found.EMPTY;
+      } else if (facts.lostDisk() && !facts.isComplete(SHARD)) {
+        return Found.LOST_WRITES;
+      }
+      return facts.unverifiedFolder() || facts.copiedFolder() ? Found.MAY_BE_OLD : Found.CURRENT;
+    }
+  }
+
+  private Path newest(String ending) throws IOException {
+    return FileTrees.list(store).stream()
+        .filter(file -> file.toString().endsWith(ending))
+        .max(Path::compareTo)
+        .orElseThrow();
+  }
+
+  private static void copyFiles(Path from, Path to) throws IOException {
+    for (Path file : FileTrees.list(from)) {
+      Files.copy(file, to.resolve(from.relativize(file)), REPLACE_EXISTING);
+    }
+  }
+}

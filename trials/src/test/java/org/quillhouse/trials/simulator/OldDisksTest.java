@@ -1,0 +1,136 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
+import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
+import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.actors.HostileClient;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+
+/// R16 with the default settings. Only `a` and `c` have the verdict, and no other node hears of it.
+class OldDisksTest {
+  private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
+  private static final Author FORGER = new Author("forger", 100);
+
+  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
+  private final HostileClient forger = new HostileClient(scene.world);
+  private final SimServer a = scene.a;
+  private final SimServer b = scene.b;
+  private final SimServer c = scene.c;
+  private final DurableState earlierA = a.durableState().copy();
+  private final DurableState earlierC = c.durableState().copy();
+
+  @Test
+  void aSnapshotWaitsForTheHomeThatHasTheVerdict() {
+    saveOnTwoHomesAndStopThem();
+    scene.restartWith(c, earlierC.markedAsRebooted());
+    scene.pass(5_000);
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+
+    a.start();
+    scene.pass(5_000);
+    assertThat(scene.read(b)).isEqualTo("guilty");
+  }
+
+  /// If `a` were a snapshot too, two disks would be lost, and nothing else would show it.
+  @Test
+  void aRebootWhileAnotherHomeHasLostItsDiskNeedsTheOperatorsWord() {
+    saveOnTwoHomesAndStopThem();
+    scene.restartWith(c, new DurableState());
+    restartAfterReboot(a);
+    scene.pass(5_000);
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+
+    nodeOf(a).trustCopy();
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
+    assertThat(scene.read(c)).isEqualTo("guilty");
+  }
+
+  @Test
+  void aSnapshotAndAForgerLoseNothingThatWasShown() {
+    scene.partition(List.of(a, c));
+    forger.equivocate(STORY, b, FORGER, "exempt");
+    scene.pass(200);
+    saveOnTwoHomesAndStopThem();
+    scene.restartWith(c, earlierC.markedAsRebooted());
+    scene.pass(5_000);
+
+    a.start();
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
+  @Test
+  void afterABlackoutThreeRebootedHomesNeedNoOperator() {
+    saveOnTwoHomesAndStopThem();
+
+    List.of(a, b, c).forEach(this::restartAfterReboot);
+    scene.pass(5_000);
+
+    assertThat(scene.read(b)).isEqualTo("guilty");
+  }
+
+  @Test
+  void oneCopiedFolderCatchesUpWithTwoThatRebooted() {
+    saveOnTwoHomesAndStopThem();
+
+    scene.restartWith(c, c.durableState().copy().markedAsCopied());
+    List.of(a, b).forEach(this::restartAfterReboot);
+    scene.pass(5_000);
+
+    assertThat(scene.read(b)).isEqualTo("guilty");
+    assertThat(scene.awaitInSync(c, 0)).isTrue();
+  }
+
+  @Test
+  void twoRestoredHomesAnswerNotNowUntilAnOperatorAcceptsTheLoss() {
+    saveOnTwoHomesAndStopThem();
+    scene.restartWith(a, earlierA.markedAsCopied());
+    scene.restartWith(c, earlierC.markedAsCopied());
+    scene.pass(5_000);
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+
+    restartAfterReboot(a);
+    scene.pass(5_000);
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+
+    List.of(a, c).forEach(home -> nodeOf(home).recover(SHARD));
+    assertThat(scene.awaitInSync(a, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
+  }
+
+  /// Such a machine is in the same boot, with the same mount, so its disk gets no mark.
+  @Test
+  @KnownBug("lacks what was saved before")
+  void aMachineRevertedWithItsMemoryGivesNoOldAnswerThoughNobodyRemembersMore() {
+    saveOnTwoHomesAndStopThem();
+    scene.restartWith(c, earlierC);
+    scene.pass(5_000);
+
+    assertThat(scene.read(b)).isIn(NOT_NOW, "guilty");
+  }
+
+  private void saveOnTwoHomesAndStopThem() {
+    scene.partition(List.of(a, c));
+    forger.equivocate(STORY, a, FORGER, "guilty");
+    scene.pass(2_000);
+    assertThat(scene.isSaved(FORGER)).isTrue();
+    forger.leave();
+    List.of(a, c).forEach(home -> home.crash(true));
+    scene.pass(2_000);
+    scene.partition();
+  }
+
+  private void restartAfterReboot(SimServer server) {
+    server.crash(true);
+    server.durableState().markedAsRebooted();
+    server.start();
+  }
+}
