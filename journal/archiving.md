@@ -35,7 +35,7 @@ any peer let it answer, so that list became a general map of orders (`GossipMap`
 
 **The wire items go with the text.** If the new story had its own list of sign-offs, an editor could
 kill the new item and leave the old one live. So the sign-offs stay under the first id. The new id
-is picked to fall in the same shard (`budget.317`, not `budget.2`), so that listing a story with its
+is picked to fall in the same shard (`budget.3170`, not `budget.2`), so that listing a story with its
 sign-offs still reads one disk.
 
 **How the operator picks a version.** A time of day would be easiest, but the times in a story come

@@ -17,6 +17,7 @@ export function termOf(word: string): string {
       .normalize("NFD")
       .replace(/\p{M}/gu, "")
       .toLowerCase()
+      .replaceAll("ς", "σ")
       .replace(/['’]s$/, "")
       .replaceAll("’", "'"),
   );

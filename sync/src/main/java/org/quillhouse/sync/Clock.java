@@ -1,6 +1,7 @@
 package org.quillhouse.sync;
 
-/// Time, as a state machine is allowed to know it. Called only on the machine's own thread.
+/// Time, as a state machine is allowed to know it. Called only on the machine's own thread, except
+/// that any thread may read the time from a real node's clock.
 public interface Clock {
   /// Is never negative, never goes back, and means nothing outside this process.
   long nowMillis();

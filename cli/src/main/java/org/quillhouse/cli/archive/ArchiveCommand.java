@@ -125,7 +125,8 @@ public final class ArchiveCommand implements Callable<Integer> {
         ArchiveRoutes.PATH, new ArchiveRoutes.Order(story, successor), ArchiveRoutes.Outcome.class);
   }
 
-  /// Such as `budget.317`: the lowest number that puts it in the shard of the story's sign-offs.
+  /// Such as `budget.3170`: the lowest number that puts it in the shard of the story's sign-offs,
+  /// also after a restore into a cluster with more shards.
   private String unusedId(HistoryReader reader, List<Succession> known) {
     String origin =
         known.stream()
@@ -134,10 +135,9 @@ public final class ArchiveCommand implements Callable<Integer> {
             .findAny()
             .orElse(story);
     String stem = origin.substring(0, Math.min(origin.length(), MAX_STEM_LENGTH));
-    Shards shards = reader.shards();
     return IntStream.iterate(2, number -> number + 1)
         .mapToObj(number -> stem + "." + number)
-        .filter(id -> shards.of(id) == shards.of(story))
+        .filter(id -> Shards.positionOf(id) == Shards.positionOf(origin))
         .filter(id -> known.stream().noneMatch(it -> it.successor().equals(id)))
         .filter(id -> reader.read(id).version().isEmpty())
         .findFirst()

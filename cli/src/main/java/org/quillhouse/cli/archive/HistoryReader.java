@@ -50,16 +50,6 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
     return historyOf(disks);
   }
 
-  /// As the first node that answers has them.
-  Shards shards() {
-    return cluster.nodes().stream()
-        .flatMap(node -> admin.view(node.url()).join().stream())
-        .filter(view -> !view.shards().isEmpty())
-        .map(view -> new Shards(view.shards().size()))
-        .findFirst()
-        .orElseThrow(() -> new SetupException("no node answers; run it again"));
-  }
-
   /// The URLs of the homes that have caught up under the latest placement.
   private List<String> homesInSync(String story) {
     record Home(String url, NodeStatus.Shard shard) {}

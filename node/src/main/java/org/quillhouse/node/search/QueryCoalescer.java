@@ -9,24 +9,33 @@ import java.util.function.Supplier;
 /// Gives all who ask the same question at about the same time one answer, so that the work follows
 /// the number of different questions and not the number of open pages. Any thread may ask.
 final class QueryCoalescer<Q, A> {
-  private static final int KEEP_MILLIS = 400;
+  /// Counted from when the work began, so that a slow answer is no older than a quick one.
+  static final int SHARE_MILLIS = 300;
+
   private static final int MAX_QUESTIONS = 256;
 
-  private final Map<Q, CompletableFuture<A>> answers = new ConcurrentHashMap<>();
+  private record Shared<A>(long beganNanos, CompletableFuture<A> answer) {
+    boolean isFresh() {
+      return System.nanoTime() - beganNanos < TimeUnit.MILLISECONDS.toNanos(SHARE_MILLIS);
+    }
+  }
+
+  private final Map<Q, Shared<A>> answers = new ConcurrentHashMap<>();
 
   /// `source` must neither block nor throw.
   CompletableFuture<A> get(Q question, Supplier<CompletableFuture<A>> source) {
     if (answers.size() >= MAX_QUESTIONS && !answers.containsKey(question)) {
       return source.get();
     }
-    return answers.computeIfAbsent(question, _ -> begin(question, source));
+    return answers
+        .compute(question, (_, was) -> was != null && was.isFresh() ? was : begin(question, source))
+        .answer();
   }
 
-  private CompletableFuture<A> begin(Q question, Supplier<CompletableFuture<A>> source) {
-    return source
-        .get()
-        .whenComplete((_, _) ->
-            CompletableFuture.delayedExecutor(KEEP_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
-                .execute(() -> answers.remove(question)));
+  private Shared<A> begin(Q question, Supplier<CompletableFuture<A>> source) {
+    var shared = new Shared<>(System.nanoTime(), source.get());
+    CompletableFuture.delayedExecutor(SHARE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(() -> answers.remove(question, shared));
+    return shared;
   }
 }

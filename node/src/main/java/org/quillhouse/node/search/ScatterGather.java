@@ -2,6 +2,7 @@ package org.quillhouse.node.search;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
 
 /// Runs one search across the cluster, with hedged requests. It asks one home of each shard, in
 /// this node's own rack if it can. When a home fails, does not cover a shard or is slow, the
@@ -36,7 +38,12 @@ final class ScatterGather {
   /// Holds at most one reply for each home of each shard.
   private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
 
+  private final Shards sharding;
+
+  /// From the homes that covered their shards, and from those that did not.
   private final List<StorySummary> summaries = new ArrayList<>();
+
+  private final List<StorySummary> doubtful = new ArrayList<>();
   private int awaited;
 
   /// Prepares to ask those of the homes in `placements` that are `inReach`.
@@ -48,6 +55,7 @@ final class ScatterGather {
       BiFunction<Member, PartialResult.Request, CompletableFuture<PartialResult>> asker) {
     this.query = query;
     this.asker = asker;
+    sharding = new Shards(placements.size());
     List<Member> nearestFirst =
         inReach.stream()
             .sorted(
@@ -72,12 +80,23 @@ final class ScatterGather {
         askNextHomes(List.copyOf(wanted.keySet()));
       } else {
         awaited--;
-        summaries.addAll(reply.part().stories());
-        reply.part().covered().forEach(wanted::remove);
+        take(reply.part());
         askNextHomes(reply.asked());
       }
     }
+    // A home that is behind may find words that have since been deleted.
+    doubtful.stream()
+        .filter(it -> wanted.containsKey(sharding.of(it.id())))
+        .forEach(summaries::add);
     return new SearchResult(StorySummary.latest(summaries, query.limit()), !wanted.isEmpty());
+  }
+
+  private void take(PartialResult part) {
+    var covered = new HashSet<>(part.covered());
+    for (StorySummary story : part.stories()) {
+      (covered.contains(sharding.of(story.id())) ? summaries : doubtful).add(story);
+    }
+    covered.forEach(wanted::remove);
   }
 
   private void askNextHomes(List<Integer> shards) {

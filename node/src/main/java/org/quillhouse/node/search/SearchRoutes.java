@@ -110,11 +110,7 @@ final class SearchRoutes {
         throw HttpProblem.notNow("This node is starting.");
       }
       var placements = shards.stream().map(ShardStatus::placement).toList();
-      SearchResult all =
-          new ScatterGather(query, self, clusterView.inReach(), placements, this::ask).run();
-      return new SearchResult(
-          all.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList(),
-          all.partial());
+      return new ScatterGather(query, self, clusterView.inReach(), placements, this::ask).run();
     } catch (CoreBusyException | InterruptedException _) {
       throw HttpProblem.notNow("This node is too busy to answer.");
     }
@@ -130,7 +126,13 @@ final class SearchRoutes {
         ? localSearch.ask(request)
         : others
             .post(home, PART_PATH, request, PartialResult.class)
-            .thenApply(part -> part.orElse(PartialResult.NOTHING));
+            .thenApply(part -> part.map(this::withoutArchived).orElse(PartialResult.NOTHING));
+  }
+
+  /// A home that has not yet heard of an archiving has let that story use up some of the limit.
+  private PartialResult withoutArchived(PartialResult part) {
+    var stories = part.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList();
+    return stories.size() == part.stories().size() ? part : new PartialResult(stories, List.of());
   }
 
   private static <T> T await(CompletableFuture<T> answer) throws InterruptedException {

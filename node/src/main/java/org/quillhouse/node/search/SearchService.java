@@ -34,14 +34,16 @@ public final class SearchService {
     changes = watched.changes();
     node.listenToStoryStates(watched::onStateWritten);
     indexer =
-        new Indexer(folder, config.shards(), watched.disk(), watched.changes(), node.heapBudget());
+        new Indexer(
+            folder, config.shards(), watched.disk(), watched.changes(), node.heapBudget(), core);
     localSearch =
         new LocalSearch(
             core,
             node,
             watched.changes(),
             indexer,
-            new SignOffStates(watched.disk(), archived::originOf));
+            new SignOffStates(watched.disk(), archived::originOf),
+            archived);
     routes = new SearchRoutes(config.self(), core, node, localSearch, others, archived);
   }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -46,6 +47,10 @@ class ArchiveTest {
       assertThat(desk.get(n1, "/api/stories/trial/text").status()).isEqualTo(200);
       String next = run(cluster, archive).orThrow().strip();
 
+      var mostShards = new Shards(Shards.MAX_COUNT);
+      assertThat(mostShards.of(next))
+          .as("its shard, after a restore with more of them")
+          .isEqualTo(mostShards.of("trial"));
       assertThat(run(cluster, archive).orThrow().strip()).as("run again").isEqualTo(next);
       assertThat(run(cluster, "archive trial").stderr()).contains("--again");
       Story carried = desk.laptop.open(next).join();

@@ -26,6 +26,16 @@ record IndexInput(
   /// A text is read only as far as fits in this: with the usual heap, several million characters.
   private static final long MAX_BUILD_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
+  /// What Lucene and the [VocabularyLimit] hold for each different word of a story, until all of it
+  /// is indexed. The letters themselves are counted with the text.
+  private static final int BYTES_PER_WORD = 100;
+
+  /// With the usual heap, about 450,000. The largest dictionaries of English have as many.
+  static final int MAX_WORDS = Math.toIntExact(MAX_BUILD_BYTES / 2 / BYTES_PER_WORD);
+
+  /// A word takes at least two bytes on disk, and each of those counts as four to build.
+  private static final int MIN_BUILD_BYTES_PER_WORD = 8;
+
   private static final int MEMORY_RETRY_MILLIS = 1_000;
   private static final int MAX_FIELD_CHARS = 300;
 
@@ -36,13 +46,14 @@ record IndexInput(
     void use(IndexInput story) throws IOException;
   }
 
-  /// Waits, if need be, until `heapBudget` has room for it. The room that its history took is then
-  /// enough for the index's buffers, so it is kept until `user` returns.
+  /// Waits, if need be, until `heapBudget` has room for it. That is room for its history and for
+  /// the index's list of its words, so it is kept until `user` returns.
   static void read(String id, RocksDisk disk, HeapBudget heapBudget, User user)
       throws IOException, InterruptedException {
     StoryScan scan =
         disk.readNow(DiskLayout.storyPrefix(id), all -> new StoryScan(all, MAX_BUILD_BYTES));
-    long bytes = scan.bytesToBuild();
+    long words = Math.min(MAX_WORDS, scan.bytesToBuild() / MIN_BUILD_BYTES_PER_WORD);
+    long bytes = scan.bytesToBuild() + words * BYTES_PER_WORD;
     while (!heapBudget.tryBorrow(bytes)) {
       Thread.sleep(MEMORY_RETRY_MILLIS);
     }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 
 /// Where the index may differ from the disk: the stories that have changed lately, and the shards
@@ -13,7 +14,7 @@ import org.quillhouse.sync.Shards;
 ///
 /// All shards are in doubt at a start, and one is again when there is no room to remember a story
 /// of it. Any thread may call this, and none waits for another; a change costs the core one update
-/// of a hash table.
+/// of a hash table. Times are by the clock that only goes forward, unless they say `Epoch`.
 public final class PendingChanges {
   private static final int MAX_STORIES = 8_192;
 
@@ -22,19 +23,34 @@ public final class PendingChanges {
   /// work.
   private static final int STATE_CHANGE_SPEED_UP = 20;
 
-  /// What the indexer made of a story when it last read it.
+  /// A story is left alone for this long after it was read, unless a search is waiting for it.
+  private static final int STORY_DELAY_MILLIS = 1_000;
+
+  /// A story whose size earns it a longer delay than this is *big*: about 50,000 typed characters.
+  private static final int BIG_DELAY_MILLIS = 1_000;
+
+  /// How long a big story may be overdue before an answer is not to be trusted.
+  private static final int BIG_OVERDUE_MILLIS = 60_000;
+
+  /// What the indexer made of a story when it last read it. Searches already see that.
   ///
   /// @param summary null unless somebody was typing then, since a repair must not move a story to
   ///   the top of the list
-  /// @param delayMillis how long to wait before indexing it again, which grows with its size
+  /// @param atMillis when the reading began
+  /// @param sizeDelayMillis how much longer than a tiny story it waits to be indexed again
   /// @param stateChanges those of the [Change] that was read
   public record Reading(
       long digest,
       int stateChanges,
       long atMillis,
-      long delayMillis,
+      long sizeDelayMillis,
       @Nullable StorySummary summary,
-      Set<String> writers) {}
+      Set<String> writers) {
+
+    long delayMillis() {
+      return STORY_DELAY_MILLIS + sizeDelayMillis;
+    }
+  }
 
   /// One story's latest change.
   ///
@@ -45,47 +61,67 @@ public final class PendingChanges {
       long digest,
       int stateChanges,
       long atMillis,
+      long atEpochMillis,
       long unreadSinceMillis,
       @Nullable Reading reading) {
 
-    public boolean isRead() {
+    boolean isRead() {
       return reading != null && reading.digest() == digest;
     }
 
-    boolean hasUnreadState() {
-      return stateChanges != (reading == null ? 0 : reading.stateChanges());
+    /// Whether the list may lack the story, or have it in the wrong state.
+    public boolean affectsList() {
+      return reading == null || hasUnreadState();
+    }
+
+    /// Whether an answer that must have all that was written by `millis` has to wait for this.
+    public boolean isNeededFor(long millis) {
+      if (isRead()) {
+        return false;
+      }
+      boolean isBig = reading != null && reading.sizeDelayMillis() > BIG_DELAY_MILLIS;
+      return (isBig ? dueAtMillis() + BIG_OVERDUE_MILLIS : unreadSinceMillis) <= millis;
     }
 
     /// When it should be read, if somebody is looking at the desk.
-    public long dueAtMillis() {
+    long dueAtMillis() {
       if (reading == null) {
         return unreadSinceMillis;
       }
       long delayMillis = reading.delayMillis() / (hasUnreadState() ? STATE_CHANGE_SPEED_UP : 1);
       return Math.max(unreadSinceMillis, reading.atMillis() + delayMillis);
     }
+
+    private boolean hasUnreadState() {
+      return stateChanges != (reading == null ? 0 : reading.stateChanges());
+    }
   }
 
   private final Shards shards;
+  private final Clock clock;
   private final Map<String, Change> stories = new ConcurrentHashMap<>();
 
   /// For each shard, how many reasons for doubt have not been looked into.
   private final AtomicIntegerArray doubts;
 
-  PendingChanges(Shards shards) {
+  PendingChanges(Shards shards, Clock clock) {
+    this.clock = clock;
     this.shards = shards;
     doubts = new AtomicIntegerArray(shards.count());
     doubtAll();
   }
 
-  void onWritten(String story, long digest, boolean changesState, long nowMillis) {
+  void onWritten(String story, long digest, boolean changesState) {
+    long nowMillis = clock.nowMillis();
+    long epochMillis = clock.epochMillis();
     int stateChanges = changesState ? 1 : 0;
     stories.compute(
         story,
         (_, was) -> {
           if (was == null) {
             if (stories.size() < MAX_STORIES) {
-              return new Change(story, digest, stateChanges, nowMillis, nowMillis, null);
+              return new Change(
+                  story, digest, stateChanges, nowMillis, epochMillis, nowMillis, null);
             }
             doubt(shards.of(story));
             return null;
@@ -98,6 +134,7 @@ public final class PendingChanges {
                   digest,
                   was.stateChanges() + stateChanges,
                   nowMillis,
+                  epochMillis,
                   unreadSince,
                   was.reading());
         });
@@ -117,6 +154,7 @@ public final class PendingChanges {
                 was.digest(),
                 was.stateChanges(),
                 was.atMillis(),
+                was.atEpochMillis(),
                 reading.atMillis(),
                 reading));
   }
@@ -151,7 +189,7 @@ public final class PendingChanges {
     }
   }
 
-  public void doubt(int shard) {
+  private void doubt(int shard) {
     doubts.incrementAndGet(shard);
   }
 }

@@ -37,6 +37,11 @@ public record SearchQuery(
     return !words.isEmpty();
   }
 
+  /// Whether any edit to a story that is listed, and not only a new state, may change the matches.
+  public boolean dependsOnEveryEdit() {
+    return hasWords() || !writer.isEmpty() || urgency > 0;
+  }
+
   /// Whether a story has the state and the urgency that are wanted.
   ///
   /// @param isOnWire whether customers may use a story, now or when its embargo ends

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
@@ -28,22 +29,10 @@ import org.apache.lucene.util.QueryBuilder;
 final class SearchTerms {
   static final String FIELD = "words";
 
-  static final Analyzer ANALYZER =
-      new Analyzer() {
-        @Override
-        protected TokenStreamComponents createComponents(String field) {
-          var tokens = new StandardTokenizer();
-          var plain = new ASCIIFoldingFilter(new LowerCaseFilter(tokens));
-          return new TokenStreamComponents(
-              tokens, new PorterStemFilter(new EnglishPossessiveFilter(plain)));
-        }
+  /// An index that was made by another version of these rules is built again.
+  static final String VERSION = "2";
 
-        // A phrase must not run from the headline into the byline.
-        @Override
-        public int getPositionIncrementGap(String field) {
-          return 1;
-        }
-      };
+  private static final Analyzer ANALYZER = analyzer(UnaryOperator.identity());
 
   private static final Pattern QUOTES = Pattern.compile("[\"“”]");
   private static final Pattern SPACES = Pattern.compile("\\s+");
@@ -51,6 +40,25 @@ final class SearchTerms {
   private static final int LEAD_IN_CHARS = 50;
 
   private SearchTerms() {}
+
+  /// @param lastFilter is given the finished words
+  static Analyzer analyzer(UnaryOperator<TokenStream> lastFilter) {
+    return new Analyzer() {
+      @Override
+      protected TokenStreamComponents createComponents(String field) {
+        var tokens = new StandardTokenizer();
+        var plain = new ASCIIFoldingFilter(new LowerCaseFilter(new CaseAndAccentFilter(tokens)));
+        return new TokenStreamComponents(
+            tokens, lastFilter.apply(new PorterStemFilter(new EnglishPossessiveFilter(plain))));
+      }
+
+      // A phrase must not run from the headline into the byline.
+      @Override
+      public int getPositionIncrementGap(String field) {
+        return 1;
+      }
+    };
+  }
 
   /// Anything may be typed. What has no word in it matches no story.
   static Query queryFor(String typed) {

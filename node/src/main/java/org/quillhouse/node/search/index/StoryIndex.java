@@ -23,6 +23,7 @@ import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.StoredField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -76,6 +77,8 @@ public final class StoryIndex implements Closeable {
   private static final List<String> SEARCHED_FIELDS =
       List.of("slug", "headline", "byline", "dateline", "note");
 
+  private static final Map<String, String> FORMAT = Map.of("words", SearchTerms.VERSION);
+
   private static final double BUFFER_MEGABYTES = 8;
 
   /// Merging one of this size holds up the indexer for a few seconds.
@@ -104,24 +107,59 @@ public final class StoryIndex implements Closeable {
   private final Shards shards;
   private final IndexWriter writer;
   private final SearcherManager searchers;
+  private final VocabularyLimit vocabulary;
+  private int lastChecked;
 
-  StoryIndex(Path folder, Shards shards) throws IOException {
+  /// Reads the whole index, because a search does not notice a damaged word: it just misses it.
+  ///
+  /// @param maxWords see [VocabularyLimit]
+  StoryIndex(Path folder, Shards shards, int maxWords) throws IOException {
     this.shards = shards;
+    vocabulary = new VocabularyLimit(maxWords);
     directory = new NIOFSDirectory(folder);
+    if (DirectoryReader.indexExists(directory)) {
+      checkCommitted(directory);
+    }
     writer =
         new IndexWriter(
             directory,
-            new IndexWriterConfig(SearchTerms.ANALYZER)
+            new IndexWriterConfig(SearchTerms.analyzer(vocabulary::filter))
                 .setRAMBufferSizeMB(BUFFER_MEGABYTES)
                 .setMergeScheduler(new SerialMergeScheduler())
                 .setMergePolicy(new TieredMergePolicy().setMaxMergedSegmentMB(SEGMENT_MEGABYTES))
                 .setMaxFullFlushMergeWaitMillis(0)
                 .setCommitOnClose(false));
+    writer.setLiveCommitData(FORMAT.entrySet(), false);
     try {
       searchers = new SearcherManager(writer, null);
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(writer, directory);
       throw e;
+    }
+  }
+
+  private static void checkCommitted(Directory directory) throws IOException {
+    try (var reader = DirectoryReader.open(directory)) {
+      if (!reader.getIndexCommit().getUserData().equals(FORMAT)) {
+        throw new IOException("it was made by another release");
+      }
+      for (LeafReaderContext segment : reader.leaves()) {
+        segment.reader().checkIntegrity();
+      }
+    }
+  }
+
+  /// Checks one segment after another, for damage that has come since the index was opened.
+  void checkNextSegment() throws IOException {
+    IndexSearcher searcher = searchers.acquire();
+    try {
+      List<LeafReaderContext> segments = searcher.getIndexReader().leaves();
+      if (!segments.isEmpty()) {
+        lastChecked = (lastChecked + 1) % segments.size();
+        segments.get(lastChecked).reader().checkIntegrity();
+      }
+    } finally {
+      searchers.release(searcher);
     }
   }
 
@@ -144,11 +182,15 @@ public final class StoryIndex implements Closeable {
     Stream.of(summary.id(), summary.slug(), summary.headline(), summary.byline(), summary.urgency())
         .forEach(value -> document.add(new StoredField(SUMMARY, value)));
     document.add(new StoredField(TEXT, SearchTerms.beginning(story.text(), KEPT_CHARS)));
-    Stream.concat(
-            Stream.of(story.id(), story.text()),
-            SEARCHED_FIELDS.stream().map(name -> story.fields().getOrDefault(name, "")))
+    // The text comes last, so that it cannot use up the vocabulary before the headline.
+    Stream.of(
+            Stream.of(story.id()),
+            SEARCHED_FIELDS.stream().map(name -> story.fields().getOrDefault(name, "")),
+            Stream.of(story.text()))
+        .flatMap(words -> words)
         .forEach(words -> document.add(new Field(SearchTerms.FIELD, words, UNRANKED_TEXT)));
     writer.updateDocument(new Term(ID, story.id()), document);
+    vocabulary.onStoryEnded();
   }
 
   void remove(String story) throws IOException {
@@ -178,8 +220,8 @@ public final class StoryIndex implements Closeable {
 
   /// Looks in all shards but `unwanted`, of which there are mostly none.
   ///
-  /// @param isOnWire see [SearchQuery#admits]
-  public Found find(SearchQuery question, List<Integer> unwanted, Predicate<String> isOnWire)
+  /// @param isListed says which of the matches count, by what the index does not know
+  public Found find(SearchQuery question, List<Integer> unwanted, Predicate<StorySummary> isListed)
       throws IOException {
     Query words = SearchTerms.queryFor(question.words());
     var query = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
@@ -210,7 +252,7 @@ public final class StoryIndex implements Closeable {
       int limit = question.limit();
       FieldDoc last = null;
       ScoreDoc[] page;
-      // The index does not know the wire, so spiked stories are left out here, a page at a time.
+      // Spiked and archived stories are left out here, a page at a time.
       do {
         var latest = new TopFieldCollectorManager(LATEST_FIRST, limit, last, limit);
         page = searcher.search(query.build(), latest).scoreDocs;
@@ -218,7 +260,7 @@ public final class StoryIndex implements Closeable {
           last = (FieldDoc) page[i];
           StorySummary summary =
               summaryOf(stored.document(last.doc), last, question.hasWords() ? words : null);
-          if (question.admits(summary, isOnWire)) {
+          if (isListed.test(summary)) {
             summaries.add(summary);
           }
         }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -18,9 +19,9 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
   private final PendingChanges changes;
   private final Set<String> withNewState = new HashSet<>();
 
-  public WatchedDisk(Shards shards, RocksDisk disk) {
+  public WatchedDisk(Shards shards, RocksDisk disk, Clock clock) {
     this.disk = disk;
-    changes = new PendingChanges(shards);
+    changes = new PendingChanges(shards, clock);
   }
 
   public RocksDisk disk() {
@@ -53,7 +54,7 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
 
   @Override
   public void onStoryWritten(String story, long digest) {
-    changes.onWritten(story, digest, withNewState.remove(story), System.currentTimeMillis());
+    changes.onWritten(story, digest, withNewState.remove(story));
   }
 
   @Override

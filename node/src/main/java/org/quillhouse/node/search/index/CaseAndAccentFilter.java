@@ -1,0 +1,58 @@
+package org.quillhouse.node.search.index;
+
+import java.io.IOException;
+import java.text.Normalizer;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+
+/// Takes the case and the accents off a word in any script, whether an accent is part of its letter
+/// or follows it.
+final class CaseAndAccentFilter extends TokenFilter {
+  /// The accents of Latin, Greek and Cyrillic, and the optional vowel points of Hebrew and Arabic.
+  /// Other marks stay, since those of Hindi, Thai or Japanese make another word.
+  private static final Pattern ACCENTS =
+      Pattern.compile(
+          "[\\p{Mn}&&[\\x{300}-\\x{6ff}\\x{1ab0}-\\x{1aff}\\x{1dc0}-\\x{1dff}\\x{fe20}-\\x{fe2f}]]");
+
+  private final CharTermAttribute word = addAttribute(CharTermAttribute.class);
+
+  CaseAndAccentFilter(TokenStream tokens) {
+    super(tokens);
+  }
+
+  @Override
+  public boolean incrementToken() throws IOException {
+    if (!input.incrementToken()) {
+      return false;
+    }
+    if (!isAscii()) {
+      String plain = fold(word.toString());
+      word.setEmpty().append(plain);
+    }
+    return true;
+  }
+
+  /// Such a word is left to Lucene's own filter, which is quicker.
+  private boolean isAscii() {
+    for (int i = 0; i < word.length(); i++) {
+      if (word.charAt(i) > 127) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static String fold(String word) {
+    var folded = new StringBuilder();
+    ACCENTS
+        .matcher(Normalizer.normalize(word, Normalizer.Form.NFD))
+        .replaceAll("")
+        .codePoints()
+        // By way of the capital, since the two small sigmas have the same one.
+        .forEach(
+            letter -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letter))));
+    return Normalizer.normalize(folded, Normalizer.Form.NFC);
+  }
+}

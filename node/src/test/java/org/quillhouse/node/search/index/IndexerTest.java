@@ -1,0 +1,94 @@
+package org.quillhouse.node.search.index;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.TestConfigs;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.disk.DataFolder;
+import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+
+/// The indexer's own thread, on a real disk.
+final class IndexerTest {
+  private final AtomicLong setBackMillis = new AtomicLong();
+  private final long startNanos = System.nanoTime();
+
+  private final Clock clock =
+      new Clock() {
+        @Override
+        public long nowMillis() {
+          return (System.nanoTime() - startNanos) / 1_000_000;
+        }
+
+        @Override
+        public long epochMillis() {
+          return System.currentTimeMillis() - setBackMillis.get();
+        }
+
+        @Override
+        public void schedule(long delayMillis, Runnable task) {
+          throw new UnsupportedOperationException();
+        }
+      };
+
+  @Test
+  @Timeout(60)
+  void newWordsAreIndexedAfterTheClockIsSetBack(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    NodeConfig config = TestConfigs.found(dir, false).getFirst();
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {})) {
+      var watched = new WatchedDisk(Shards.DEFAULT, disk, clock);
+      var heap = new HeapBudget(1 << 30);
+      var indexer =
+          new Indexer(dir.resolve("index"), Shards.DEFAULT, disk, watched.changes(), heap, clock);
+      Thread thread = indexer.start();
+      try {
+        write(watched, 0, "Budget. ");
+        awaitFound(indexer, "budget");
+
+        setBackMillis.set(3_600_000);
+        write(watched, 1, "Earthquake. ");
+
+        awaitFound(indexer, "earthquake");
+      } finally {
+        thread.interrupt();
+        thread.join();
+      }
+    }
+  }
+
+  private static void write(Disk disk, int index, String words) {
+    var edit = new Replica().insert(new Author("ana", index + 1), 0, words, 100);
+    byte[] key = DiskLayout.batch("story", DiskLayout.Section.LOG, index);
+    disk.write(
+        List.of(
+            new Disk.Put(key, Batch.encode(List.of(edit))),
+            DiskLayout.digest(Shards.DEFAULT, "story", index + 1)),
+        () -> {});
+  }
+
+  private static void awaitFound(Indexer indexer, String word)
+      throws IOException, InterruptedException {
+    while (true) {
+      Optional<StoryIndex> index = indexer.attend();
+      if (index.isPresent() && !StoryIndexTest.find(index.get(), word).isEmpty()) {
+        return;
+      }
+      Thread.sleep(20);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package org.quillhouse.node.search.index;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.store.NIOFSDirectory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.StoryState;
+
+final class StoryIndexTest {
+  private static final int MAX_WORDS = 6;
+
+  private final Path folder;
+
+  StoryIndexTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Lo\u0301pez, Lopez",
+    "Lo\u0301pez, López",
+    "López, LO\u0301PEZ",
+    "Αθήνα, ΑΘΗΝΑ",
+    "Σεισμός, ΣΕΙΣΜΌΣ",
+    "Горбачёв, Горбачев",
+    "İzmir, izmir",
+    "Straße, STRASSE",
+    "Łódź, lodz",
+    "مُحَمَّد, محمد",
+    "서울, 서울"
+  })
+  void aWordIsFoundWhateverItsCaseAndAccents(String written, String sought) throws IOException {
+    try (var index = open()) {
+      put(index, "story", "", written);
+
+      assertThat(find(index, sought)).containsExactly("story");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ガス, カス", "कुल, कल"})
+  void aMarkThatMakesAnotherWordIsKept(String written, String sought) throws IOException {
+    try (var index = open()) {
+      put(index, "story", "", written);
+
+      assertThat(find(index, written)).containsExactly("story");
+      assertThat(find(index, sought)).isEmpty();
+    }
+  }
+
+  @Test
+  void oneStoryCanPutOnlySoManyDifferentWordsIntoMemory() throws IOException {
+    try (var index = open()) {
+      put(index, "junk", "Verdict", "one two three four five six four one");
+      put(index, "other", "", "five six");
+
+      assertThat(find(index, "verdict \"four one\"")).containsExactly("junk");
+      assertThat(find(index, "five")).containsExactly("other");
+      assertThat(find(index, "\"four four\"")).as("a phrase across dropped words").isEmpty();
+    }
+  }
+
+  @Test
+  void aFlippedBitIsNoticedWhileTheIndexIsOpenAndWhenItIsOpened() throws IOException {
+    try (var index = open()) {
+      put(index, "story", "", "The XYLOFONZ broke.");
+      index.commit();
+    }
+    try (var index = open()) {
+      index.checkNextSegment();
+      flipABitIn("ylofonz");
+
+      assertThatThrownBy(index::checkNextSegment).isInstanceOf(CorruptIndexException.class);
+    }
+    assertThatThrownBy(() -> open().close()).isInstanceOf(CorruptIndexException.class);
+  }
+
+  @Test
+  void anIndexWithOtherRulesForWordsIsNotUsed() throws IOException {
+    try (var directory = new NIOFSDirectory(folder);
+        var older = new IndexWriter(directory, new IndexWriterConfig())) {
+      older.commit();
+    }
+
+    assertThatThrownBy(() -> open().close()).hasMessageContaining("another release");
+  }
+
+  static List<String> find(StoryIndex index, String words) throws IOException {
+    var found = index.find(new SearchQuery(words, "", null, 0, 10), List.of(), _ -> true);
+    return found.summaries().stream().map(StorySummary::id).toList();
+  }
+
+  private StoryIndex open() throws IOException {
+    return new StoryIndex(folder, Shards.DEFAULT, MAX_WORDS);
+  }
+
+  private static void put(StoryIndex index, String id, String headline, String text)
+      throws IOException {
+    var story =
+        new IndexInput(id, Map.of("headline", headline), StoryState.DRAFT, text, Set.of(), 0, 0);
+    index.put(story, story.summary(0), 1);
+    index.refresh();
+  }
+
+  private void flipABitIn(String word) throws IOException {
+    try (var files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        int at = new String(bytes, ISO_8859_1).indexOf(word);
+        if (at >= 0) {
+          bytes[at + 2] ^= 1;
+          Files.write(file, bytes);
+          return;
+        }
+      }
+    }
+    throw new AssertionError("no file has " + word);
+  }
+}
