@@ -62,6 +62,15 @@ The README's known issues say which are still open.
 
 ## Search
 
+- [A story of different words killed all its homes](bug-indexer-ran-out-of-memory.md)
+- [The desk called a list whole on a home that had missed a story](bug-search-whole-on-a-home-that-missed-edits.md)
+- [Search lagged by over 3 s, and said that it was whole](bug-search-lagged-and-said-whole.md)
+- [Search missed Greek, Cyrillic and combining accents](bug-search-missed-accents.md)
+- [Archived stories used up the limit of a list](bug-archived-stories-used-up-the-limit.md)
+- [After a restore with more shards, the desk forgot that a story was on the wire](bug-successor-lost-its-wire-state.md)
+- [A clock that was set back froze a search](bug-clock-set-back-froze-search.md)
+- [A flipped bit in the search index hid a story](bug-flipped-bit-hid-a-story.md)
+
 ## Earlier bugs
 
 These are in the order of finding, and a seed replays only on the code of its day.

@@ -18,14 +18,14 @@ no text to index, thirty share a machine, and a keystroke must not notice.
   disk's fixes it after a crash, a wipe or a move. An index that cannot be read is erased. So it is
   committed only once a minute.
 - **The list's order is fresh, and the indexed words lag.** A story's time of last change is updated
-  in memory at each write, and overrides the index. Its words are indexed again after 3 s, or later
-  for a big story.
+  in memory at each write, and overrides the index. Its words are indexed again after 1 s, or later
+  for a big story. An answer [waits for what it must have](bug-search-lagged-and-said-whole.md).
 - **Indexing slows down when nobody searches.** A node that has not been asked for ten minutes waits
   until stories are quiet, and takes a fiftieth of a core at most.
 - **Any node asks one home of each shard**, in its own rack first, and the next after 250 ms or a
   refusal. If a shard is left that no home covers, the answer says `partial`.
 - **Pages poll**, the plain list each second and anything else each ten. Both the node asked and the
-  homes share an answer for 400 ms.
+  homes share an answer for 300 ms.
 - **Results come latest first**, not by score. A desk wants that, and times from different homes
   merge exactly.
 

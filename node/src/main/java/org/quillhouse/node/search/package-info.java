@@ -8,5 +8,5 @@
 ///
 /// Nothing here is promised to be kept: it can all be worked out again from the node's disk.
 ///
-/// Start at [SearchRoutes]. Tests: `SearchTest`.
+/// Start at [SearchRoutes]. Tests: `SearchTest` and `WholeSearchTest`.
 package org.quillhouse.node.search;
