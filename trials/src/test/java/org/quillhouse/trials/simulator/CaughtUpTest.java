@@ -1,8 +1,8 @@
 package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.quillhouse.trials.simulator.ScriptedWorld.SHARD;
 import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
+import static org.quillhouse.trials.simulator.ScriptedWorld.SHARD;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
