@@ -2,7 +2,6 @@ package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
-import static org.quillhouse.trials.simulator.ScriptedWorld.SHARD;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,6 +9,8 @@ import org.quillhouse.text.edit.Author;
 
 /// The proof on which a home calls its part of a search whole.
 class CaughtUpTest {
+  private static final int SHARD = ScriptedWorld.SHARDS.of(ScriptedCluster.STORY);
+
   @Test
   void afterACutAHomeClaimsToHaveCaughtUpOnlyOnceItHasWhatItMissed() {
     var scene = new ScriptedCluster(3, 1);
