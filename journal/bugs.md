@@ -22,6 +22,9 @@ The README's known issues say which are still open.
 
 ## ZooKeeper and membership
 
+- [With host names, ZooKeeper never formed](bug-zookeeper-never-formed-with-host-names.md)
+- [`status` passed while no dead node could be replaced](bug-status-passed-without-zookeeper.md)
+
 ## Callers and quotas
 
 - [A stranger's body became the start of another user's request](bug-body-taken-for-a-request.md)

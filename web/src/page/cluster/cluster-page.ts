@@ -70,7 +70,7 @@ async function ask(token: string): Promise<Status | number> {
   }
 }
 
-function judge({ nodes, shards, shortShards }: Status): [string, string] {
+function judge({ nodes, shards, shortShards, healingObstacles }: Status): [string, string] {
   const down = nodes.filter(({ ready }) => !ready).length;
   const stuck = shortShards.filter(({ copies }) => copies < 2).length;
   const who = down > 0 ? `${count(down, "node")} out of reach. ` : "";
@@ -87,14 +87,19 @@ function judge({ nodes, shards, shortShards }: Status): [string, string] {
       `${who}${count(shortShards.length, "shard")} short of a copy, and still saving.`,
     ];
   }
-  return ["good", `All ${count(shards, "shard")} have three copies.`];
+  const tone = healingObstacles.length > 0 ? "caution" : "good";
+  return [tone, `All ${count(shards, "shard")} have three copies.`];
 }
 
 function describe(status: Status, earlier: Status | undefined): Child[] {
-  const { nodes, racks, shards, shortShards } = status;
+  const { nodes, racks, shards, shortShards, healingObstacles } = status;
   const saves = savesSince(nodes, earlier);
   const period = earlier ? "in the last minute" : "since the nodes started";
+  const warning = ["A node that died now might not be replaced.", ...healingObstacles].join(" ");
   return [
+    ...(healingObstacles.length > 0
+      ? [element("p", { class: "verdict", "data-state": "caution" }, warning)]
+      : []),
     element(
       "dl",
       { class: "figures" },

@@ -4,6 +4,7 @@ export interface Status {
   racks: { name: string; up: number; nodes: number }[];
   shards: number;
   shortShards: { shard: number; copies: number; missing: string[] }[];
+  healingObstacles: string[];
 }
 
 export interface NodeStatus {

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Shows the nodes and their builds, the racks, and shards short of a copy. Fails if any is short, or if nodes disagree on a format.")
+        "Shows the nodes and their builds, the racks, and shards short of a copy. Fails if any is short, if ZooKeeper could not replace the next node to die, or if nodes disagree on a format.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin FolderOption dir;
 

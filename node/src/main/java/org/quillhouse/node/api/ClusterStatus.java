@@ -15,8 +15,14 @@ import org.quillhouse.sync.Placement;
 /// The [NodeStatus] of all nodes, combined for `quillhouse status` and the cluster page. A shard
 /// has a *copy* on each home that answers and is in sync (R11) under the newest placement that any
 /// node knows. Only homes that all reach each other are counted, since no others can form a quorum.
+///
+/// @param healingObstacles why some node would not be replaced if it died now, in sentences
 public record ClusterStatus(
-    List<NodeLine> nodes, List<RackLine> racks, int shards, List<ShortShard> shortShards) {
+    List<NodeLine> nodes,
+    List<RackLine> racks,
+    int shards,
+    List<ShortShard> shortShards,
+    List<String> healingObstacles) {
   /// One node. `build` and `protocols` are empty if it is down.
   ///
   /// @param incompatibleWith the running nodes with which it has no protocol in common
@@ -61,13 +67,19 @@ public record ClusterStatus(
     }
     List<NodeLine> nodes =
         members.stream().map(member -> lineOf(member, views, newest.values())).toList();
-    return new ClusterStatus(nodes, racksOf(nodes), newest.size(), shortShards);
+    return new ClusterStatus(
+        nodes, racksOf(nodes), newest.size(), shortShards, HealingObstacles.in(views));
   }
 
-  /// Whether every shard has three copies and all nodes can talk, so that a rack may be taken down.
+  /// Whether every shard has three copies, all nodes can talk, and whichever of them died next
+  /// would be replaced, so that a rack may be taken down.
   @JsonIgnore
   public boolean isHealthy() {
-    return shards > 0 && shortShards.isEmpty() && !isSplitByProtocol() && !hasZooKeeperMismatch();
+    return shards > 0
+        && shortShards.isEmpty()
+        && !isSplitByProtocol()
+        && !hasZooKeeperMismatch()
+        && healingObstacles.isEmpty();
   }
 
   public String table() {
@@ -105,6 +117,10 @@ public record ClusterStatus(
     }
     if (hasZooKeeperMismatch()) {
       lines.add("Some nodes CANNOT READ ZOOKEEPER'S DATA, so no shard can move to them.");
+    }
+    if (!healingObstacles.isEmpty()) {
+      lines.add("A node that died now MIGHT NOT BE REPLACED:");
+      healingObstacles.forEach(obstacle -> lines.add("  " + obstacle));
     }
     return lines.stream().map(String::stripTrailing).collect(Collectors.joining("\n", "", "\n"));
   }
@@ -208,7 +224,7 @@ public record ClusterStatus(
                 .filter(other -> views.containsKey(other) && !incompatible.contains(other))
                 .toList(),
         incompatible,
-        view == null ? "" : view.zooKeeperMismatch(),
+        view == null ? "" : view.membership().zooKeeperMismatch(),
         view == null ? "" : view.damage(),
         view == null ? List.of() : view.saves());
   }

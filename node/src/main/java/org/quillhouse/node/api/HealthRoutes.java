@@ -23,7 +23,7 @@ public final class HealthRoutes {
   private final Node node;
   private final NodeClient others;
   private final Supplier<List<NodeStatus.Bucket>> saveTimes;
-  private final Supplier<String> zooKeeperMismatch;
+  private final Supplier<MembershipStatus> membership;
   private final Supplier<String> storeDamage;
   private final Readiness readiness;
 
@@ -33,14 +33,14 @@ public final class HealthRoutes {
       Node node,
       NodeClient others,
       Supplier<List<NodeStatus.Bucket>> saveTimes,
-      Supplier<String> zooKeeperMismatch,
+      Supplier<MembershipStatus> membership,
       Supplier<String> storeDamage) {
     this.name = name;
     this.core = core;
     this.node = node;
     this.others = others;
     this.saveTimes = saveTimes;
-    this.zooKeeperMismatch = zooKeeperMismatch;
+    this.membership = membership;
     this.storeDamage = storeDamage;
     readiness = new Readiness(core, node::canServe);
     core.execute(readiness::keepSampling);
@@ -66,7 +66,7 @@ public final class HealthRoutes {
     }
     List<NodeStatus.Bucket> saves = saveTimes.get();
     String damage = storeDamage.get();
-    return core.ask(() -> NodeStatus.of(name, node, zooKeeperMismatch.get(), damage, saves));
+    return core.ask(() -> NodeStatus.of(name, node, membership.get(), damage, saves));
   }
 
   /// A node that the core cannot reach is not waited for.

@@ -15,7 +15,6 @@ import org.quillhouse.sync.node.env.Meter;
 /// @param ready what `/ready` says
 /// @param unreachable the members that do not answer this node in time
 /// @param incompatible those of them that speak none of its `protocols`
-/// @param zooKeeperMismatch why it cannot use what is in ZooKeeper, or empty
 /// @param damage what is or was wrong with its disk, or empty
 /// @param shards all of them in order, or none until the node has read its disk
 public record NodeStatus(
@@ -28,7 +27,7 @@ public record NodeStatus(
     List<Member> members,
     List<String> unreachable,
     List<String> incompatible,
-    String zooKeeperMismatch,
+    MembershipStatus membership,
     String damage,
     List<Shard> shards,
     List<Bucket> saves) {
@@ -63,7 +62,7 @@ public record NodeStatus(
 
   /// Called on the core's thread.
   static NodeStatus of(
-      String name, Node node, String zooKeeperMismatch, String storeDamage, List<Bucket> saves) {
+      String name, Node node, MembershipStatus membership, String storeDamage, List<Bucket> saves) {
     List<Member> members = List.copyOf(node.members());
     return new NodeStatus(
         name,
@@ -78,7 +77,7 @@ public record NodeStatus(
             .filter(other -> !other.equals(name) && !node.isReachable(other))
             .toList(),
         members.stream().map(Member::name).filter(node::isIncompatible).toList(),
-        zooKeeperMismatch,
+        membership,
         damageOf(node, storeDamage),
         node.shards().stream()
             .map(status ->

@@ -1,6 +1,7 @@
 package org.quillhouse.node.config;
 
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Optional;
@@ -51,6 +52,13 @@ public record NodeAddress(String host, int port) {
   /// Decided without asking DNS, whose answer may differ on another machine.
   public boolean isLoopback() {
     return literal().map(InetAddress::isLoopbackAddress).orElse(host.equalsIgnoreCase("localhost"));
+  }
+
+  /// Where the node listens for `onPort`. A name is listened for on every interface, since a
+  /// machine often resolves its own name to an address that others cannot reach.
+  public InetSocketAddress listeningAt(int onPort) {
+    InetAddress named = isLoopback() ? InetAddress.getLoopbackAddress() : null;
+    return new InetSocketAddress(literal().orElse(named), onPort);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
@@ -26,7 +27,46 @@ final class ClusterStatusTest {
     assertThat(status.table()).contains("it is in format 9", "CANNOT READ ZOOKEEPER'S DATA");
   }
 
+  @Test
+  void aNodeThatIsNotInHelixFailsTheStatus() {
+    assertFails(new MembershipStatus(false, HOMES, true, ""), "Not joined through ZooKeeper: c.");
+  }
+
+  @Test
+  void soDoesAMemberOfZooKeeperThatHasNotCaughtUpThoughTheOtherTwoServe() {
+    assertFails(new MembershipStatus(true, HOMES, false, ""), "c's member of ZooKeeper is not");
+  }
+
+  @Test
+  void soDoesADeadHostOfZooKeeperWhoseShardsHaveMoved() {
+    assertFails(
+        new MembershipStatus(true, List.of("a", "b", "dead"), true, ""), "dead hosts ZooKeeper");
+  }
+
+  @Test
+  void soDoesAZooKeeperOfTwoMembers() {
+    var views = new HashMap<String, NodeStatus>();
+    var two = new MembershipStatus(true, List.of("a", "b"), true, "");
+    HOMES.forEach(name -> views.put(name, inSync(name, two)));
+
+    ClusterStatus status = ClusterStatus.of(MEMBERS, views);
+    assertThat(status.isHealthy()).isFalse();
+    assertThat(status.table()).contains("ZooKeeper runs only in a and b");
+  }
+
+  private static void assertFails(MembershipStatus ofC, String because) {
+    ClusterStatus status =
+        ClusterStatus.of(
+            MEMBERS, Map.of("a", inSync("a", ""), "b", inSync("b", ""), "c", inSync("c", ofC)));
+    assertThat(status.isHealthy()).isFalse();
+    assertThat(status.table()).contains("have three copies", "MIGHT NOT BE REPLACED", because);
+  }
+
   private static NodeStatus inSync(String name, String zooKeeperMismatch) {
+    return inSync(name, new MembershipStatus(true, HOMES, true, zooKeeperMismatch));
+  }
+
+  private static NodeStatus inSync(String name, MembershipStatus membership) {
     var shard = new NodeStatus.Shard(0, 1, HOMES, true, false, true, true);
     return new NodeStatus(
         name,
@@ -38,7 +78,7 @@ final class ClusterStatusTest {
         MEMBERS,
         List.of(),
         List.of(),
-        zooKeeperMismatch,
+        membership,
         "",
         List.of(shard),
         List.of());

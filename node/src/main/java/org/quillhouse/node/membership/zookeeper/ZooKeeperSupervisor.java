@@ -49,6 +49,7 @@ public final class ZooKeeperSupervisor implements Runnable {
   private volatile Supplier<ZxidReport> zxidReport;
   private volatile int connections;
   private volatile boolean copied;
+  private volatile boolean serving;
   private String lastWarning = "";
 
   public ZooKeeperSupervisor(
@@ -71,6 +72,12 @@ public final class ZooKeeperSupervisor implements Runnable {
     return zxidReport.get();
   }
 
+  /// Whether this node's member has caught up with a leader, and would be trusted after a restart,
+  /// as of a second ago.
+  public boolean isServing() {
+    return serving;
+  }
+
   /// To this node's member, as of a second ago.
   public int connections() {
     return connections;
@@ -90,6 +97,7 @@ public final class ZooKeeperSupervisor implements Runnable {
         }
         zxidReport = reporting(Part.NONE, ZxidReport.LOST);
         connections = 0;
+        serving = false;
         Thread.sleep(1_000);
       }
     } catch (InterruptedException _) {
@@ -182,6 +190,7 @@ public final class ZooKeeperSupervisor implements Runnable {
           folder.renewSeal();
           copied = false;
         }
+        serving = member.isServing() && !copied;
         connections = member.connections();
         aloneSeconds = member.isServing() ? 0 : aloneSeconds + 1;
         if (aloneSeconds % REDIAL_SECONDS == REDIAL_SECONDS - 1) {
