@@ -5,6 +5,9 @@
  *     open URL        milliseconds until the text is up to date, painted and ready for a key
  *     type KEYS SEED  for each key, the milliseconds from when it was due to the frame that has it
  *     text            the story, once the page says that it is saved
+ *
+ * What the page logs goes to stderr. Some of Playwright's calls wait for ever on a page that hangs,
+ * so the caller bounds each request, and kills this process and its browser if it gets no answer.
  */
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -107,6 +110,8 @@ async function serveCommands(browser: BrowserContext): Promise<void> {
   browser.on("weberror", (error) => console.error(error.error()));
   await browser.addInitScript(installProbe);
   const page = await browser.newPage();
+  page.on("console", (message) => console.error(`page: ${message.text()}`));
+  page.on("crash", () => console.error("the page has crashed"));
   for await (const line of createInterface(process.stdin)) {
     const [action, first = "", second = ""] = line.split(" ");
     const actions: Record<string, () => Promise<object>> = {

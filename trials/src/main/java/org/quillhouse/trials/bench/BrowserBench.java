@@ -1,5 +1,7 @@
 package org.quillhouse.trials.bench;
 
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.fixture.Chromium;
 import org.quillhouse.trials.bench.harness.BenchFailure;
@@ -24,13 +26,16 @@ public final class BrowserBench extends ClusterBenchmark {
   private static final int OPENING_SECONDS = 10;
   private static final int MERGING_SECONDS = 8;
 
+  /// How long the browser may take over a request, beyond the time that it is asked to type for.
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
   @Override
   public void run(Testbed testbed, Measurements measurements) {
     if (testbed.barrier().parts() > 1) {
       throw new BenchFailure("this benchmark runs in one part");
     }
     try (var run = new LoadRun(testbed, LoadShape.hot(false).scaled(options.scale()));
-        var browser = new Chromium()) {
+        var browser = new Chromium(testbed.log("browser"))) {
       String story = run.hotStory(0);
       String address = testbed.cluster().urls().getFirst() + "/stories/" + story;
       String signInUrl = address + "#token=" + testbed.cluster().token(USER, "reporter");
@@ -42,9 +47,9 @@ public final class BrowserBench extends ClusterBenchmark {
       int seconds = OPENING_SECONDS + options.seconds() + MERGING_SECONDS;
       run.begin(seconds + 2);
 
-      JsonNode first = browser.ask("open " + signInUrl);
+      JsonNode first = browser.ask("open " + signInUrl, PATIENCE);
       run.sleepUntil(OPENING_SECONDS * 0.7);
-      JsonNode again = browser.ask("open " + address);
+      JsonNode again = browser.ask("open " + address, PATIENCE);
       JsonNode steady = type(browser, options.seconds());
       reporter.laptop().thread().execute(reporter.laptop()::online);
       JsonNode merging = type(browser, MERGING_SECONDS);
@@ -58,10 +63,10 @@ public final class BrowserBench extends ClusterBenchmark {
       run.answerCheck().expectSaved(story, reporter.user(), offlineKeys);
       run.answerCheck().expectEqual(reporter.story());
       run.answerCheck().checkAll();
-      if (!browser.ask("text").path("text").asString().equals(reporter.story().text())) {
+      if (!browser.ask("text", PATIENCE).path("text").asString().equals(reporter.story().text())) {
         throw new BenchFailure("the browser's text differs from the cluster's");
       }
-      reporter.laptop().stop().join();
+      reporter.laptop().stop().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
 
       measurements.atMost(
           "opens, new to this browser", "ms", first.path("millis").asDouble(), 1_000.0);
@@ -73,7 +78,8 @@ public final class BrowserBench extends ClusterBenchmark {
   }
 
   private JsonNode type(Chromium browser, int seconds) {
-    return browser.ask("type " + KEYS_A_SECOND * seconds + " " + options.seed());
+    return browser.ask(
+        "type " + KEYS_A_SECOND * seconds + " " + options.seed(), PATIENCE.plusSeconds(seconds));
   }
 
   private static void add(
