@@ -18,6 +18,7 @@ import { topBar } from "../top-bar";
 import { wasBegunHere } from "../urls";
 import { followIfArchived } from "./archived-story";
 import { download } from "./download";
+import { waitForFirstLoad } from "./first-load";
 import { Following } from "./following";
 import { copyLinkButton, followPassageLink } from "./passage-link";
 import { PeoplePane } from "./people-pane";
@@ -30,12 +31,6 @@ import { StateControls } from "./state-controls";
 import { StatusLine } from "./status-line";
 import { storyHeader } from "./story-header";
 import { toolbar } from "./toolbar";
-
-/**
- * How long a first open may keep the user from typing: 1 s for a node's first reply, 4 s in all.
- */
-const FIRST_REPLY_MILLIS = 1_000;
-const FIRST_LOAD_MILLIS = 4_000;
 
 const TITLE_LENGTH = 300;
 
@@ -120,21 +115,6 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   keepReadingPosition(story, view);
   followPassageLink(story, view, notices);
   view.focus();
-}
-
-/** Waits briefly for a story that is new to this laptop: it loads far faster with no editor on it. */
-function waitForFirstLoad(laptop: Laptop, story: Story): Promise<void> {
-  if (!story.isBlank || !navigator.onLine) return Promise.resolve();
-  return new Promise((resolve) => {
-    const check = () => story.live && resolve();
-    story.onStatus(check);
-    // A node that has to read a long story from its disk sends nothing of it for a second or so.
-    const isComing = () =>
-      story.progress !== undefined || (laptop.node !== undefined && !story.refusal);
-    setTimeout(() => isComing() || resolve(), FIRST_REPLY_MILLIS);
-    setTimeout(resolve, FIRST_LOAD_MILLIS);
-    check();
-  });
 }
 
 /** A story that has yet to arrive looks just like one that nobody has written. */
