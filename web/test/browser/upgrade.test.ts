@@ -25,3 +25,29 @@ test("a tab that is too old for the desk says so, and keeps its edits for the ne
   await ana.says("Saved");
   expect(await savedText()).toBe("Typed in the old editor");
 });
+
+test("a browser that is given another release's page during an upgrade does not keep it", async () => {
+  const machine = await Machine.start();
+  let wasMisled = false;
+  const isThePage = ({ pathname }: URL) => pathname === "/";
+  await machine.context.route(isThePage, async (route) => {
+    const page = await (await fetch(route.request().url())).text();
+    const body = page.replace(/assets\/page-[^"]+\.js/, "assets/page-older.js");
+    await route.fulfill({ contentType: "text/html", body });
+    wasMisled = true;
+  });
+  const ana = await machine.open(tokenOf("ana"));
+  await expect.poll(() => wasMisled).toBe(true);
+  const isInstalling = async () =>
+    Boolean((await navigator.serviceWorker.getRegistration())?.installing);
+  await expect.poll(() => ana.page.evaluate(isInstalling)).toBe(false);
+
+  await machine.context.unroute(isThePage);
+  await ana.page.reload();
+
+  await ana.editor.waitFor();
+  await ana.readyForOffline();
+  machine.proxy.cut();
+  await ana.page.reload();
+  await ana.editor.waitFor();
+});
