@@ -48,6 +48,20 @@ The README's known issues say which are still open.
 
 ## The editor
 
+- [Typing over a selection deleted a colleague's words](bug-selection-took-a-colleagues-words.md)
+- [Dragging a passage deleted what a colleague typed in it](bug-drag-dropped-a-colleagues-words.md)
+- [A cut or Backspace took a neighbour when a colleague had just deleted the same words](bug-cut-took-a-whole-paragraph.md)
+- [Replace all changed characters that nobody had asked for](bug-replace-all-changed-other-characters.md)
+- [A restore deleted what was written after History was opened](bug-restore-deleted-unseen-words.md)
+- [Android's keyboard wrote over a colleague's words](bug-android-keyboard-overwrote-words.md)
+- [A word that was being composed got doubled letters](bug-composition-guard-missed-an-edit.md)
+- [Choosing among emoji in an input method saved a wrong one too](bug-input-method-saved-two-emoji.md)
+- [A change that came in a catch-up left a merged sentence unmarked](bug-catch-up-left-a-clash-unmarked.md)
+- ["Checked" cleared a mark that nobody had read](bug-check-cleared-an-unread-mark.md)
+- [A cloned browser hung for good at Sign off](bug-clone-hung-at-sign-off.md)
+- [A rolling upgrade left a browser with a blank page](bug-upgrade-left-a-blank-page.md)
+- [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md)
+
 ## The client libraries
 
 - [A browser's compaction dropped part of a download](bug-compaction-dropped-a-download.md)

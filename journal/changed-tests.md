@@ -170,3 +170,9 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | --- | --- |
 | In `power-cut`, the two racks must first answer 503, and the run then gives `--trust-copy`. [A node now waits after a new mount](bug-a-restored-snapshot-gave-old-text.md). They must still show all that was saved, without the third. | Awaits a second reader. |
 | The simulator restores a snapshot with a reboot at any time, in half of the cases that were copied folders. | Awaits a second reader. |
+
+## Selections that no longer grow
+
+| Change | Verdict |
+| --- | --- |
+| In the browser's `clash-marks.test.ts`, two people select "12", and one types "15" after the other's "14" has arrived. It required "15", which deletes a figure that nobody selected and breaks promise 8. It now requires "1415", with the same mark, reason and one-click choice. See [the bug](bug-selection-took-a-colleagues-words.md). | Awaits a second reader. |

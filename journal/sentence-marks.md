@@ -50,8 +50,9 @@ raise false alarms: fixing a word that a colleague has just written is a reactio
 So the colleague's change must have revised words that were there, or have landed at a caret that
 the user had already placed. A program reads nothing, so its edits make no such claim.
 
-The doubled "14" is fixed apart from the mark. A selection whose words a colleague replaces now
-holds the new words.
+For a time, a selection whose words a colleague replaced held the new words, so that "14" was not
+doubled. That [deleted words that nobody had chosen](bug-selection-took-a-colleagues-words.md). Now
+both stay, and are marked.
 
 ### Moves
 

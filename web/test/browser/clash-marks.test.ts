@@ -150,6 +150,21 @@ test("a sentence that changes between placing the caret and typing is marked, wi
   await ana.shows(DRAFT.replace("would", "would not"));
 });
 
+test("a sentence that changes in a catch-up, between placing the caret and typing, is marked", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await Promise.all([ana.select("said"), ben.caretAfter("would")]);
+  ben.proxy.cut();
+  await ben.says(/^Offline/);
+  await ana.paste("denied");
+  await ana.shows(DRAFT.replace("said", "denied"));
+  await expect.poll(() => savedText()).toContain("denied");
+  await ben.onShowing("denied", " not");
+
+  ben.proxy.mend();
+
+  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+});
+
 test.each([
   ["would", " not", "would ", "not "],
   ["would ", "not ", "would", " not"],
@@ -208,7 +223,7 @@ test("two people who keep one copy at once keep the same one", async () => {
   for (const tab of [ana, ben]) await tab.marks([]);
 });
 
-test("a selection holds what a colleague typed over it, and typing over that at once is marked", async () => {
+test("typing over a figure that a colleague has replaced keeps both, marked, and one click keeps one", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await Promise.all([ana.select("12"), ben.select("12")]);
 
@@ -216,8 +231,8 @@ test("a selection holds what a colleague typed over it, and typing over that at 
   await ben.shows(DRAFT.replace("12", "14"));
   await ben.type("15");
 
-  await ana.shows(DRAFT.replace("12", "15"));
-  for (const tab of [ana, ben]) await tab.marks([TOLL.replace("12", "15")]);
+  await ana.shows(DRAFT.replace("12", "1415"));
+  for (const tab of [ana, ben]) await tab.marks([TOLL.replace("12", "1415")]);
   await ana.press("F8");
   await ana.page.getByText("ben changed these words a moment after ana did.").waitFor();
   await ana.button("Keep ana’s wording").click();

@@ -1,10 +1,10 @@
 import { expect, test } from "vitest";
-import { Machine, savedText, tokenOf } from "./support/fixtures";
+import { arrive, Machine, savedText, tokenOf } from "./support/fixtures";
 
 /**
  * Ana at a machine that draws the same author ids as its clones, as after restoring a VM snapshot.
  */
-async function arriveAsClone() {
+async function arriveAsClone(state = "Nothing written") {
   const machine = await Machine.start();
   await machine.context.addInitScript(() => {
     const draw = crypto.getRandomValues.bind(crypto);
@@ -13,7 +13,7 @@ async function arriveAsClone() {
       bytes instanceof Uint8Array && bytes.length === 8 ? bytes.fill(++drawn) : draw(bytes);
   });
   const tab = await machine.open(tokenOf("ana"));
-  await tab.says("Nothing written");
+  await tab.says(state);
   return Object.assign(tab, { proxy: machine.proxy });
 }
 
@@ -62,4 +62,34 @@ test("a cloned browser keeps its unsaved comments, on its own words", async () =
       .toEqual(["On bail?", "Asking."]);
     expect(await editor.locator(".commented").allTextContents()).toEqual(["free"]);
   }
+});
+
+test("a cloned browser whose unsaved check is dropped shows the mark again, and can sign off", async () => {
+  const [ben, cleo] = [await arrive("ben"), await arrive("cleo")];
+  await ben.paste("He left.");
+  await cleo.shows("He left.");
+  ben.proxy.cut();
+  for (const tab of [ben, cleo]) {
+    await tab.caretAfter("left");
+    await tab.type(" too");
+  }
+  ben.proxy.mend();
+  for (const tab of [ben, cleo]) await tab.marks(["He left too too."]);
+  const [twin, clone] = [await arriveAsClone("Saved"), await arriveAsClone("Saved")];
+  clone.proxy.cut();
+  await twin.headline.fill("Twin");
+  await twin.says("Saved");
+  await clone.note.fill("Clone");
+  await clone.button(/^Review/).click();
+  await clone.button("Checked").click();
+  await clone.marks([]);
+
+  clone.proxy.mend();
+
+  await twin.shows("Clone", twin.note);
+  await clone.says("Saved");
+  await clone.button("Wire").click();
+  await clone.button("Sign off…").click();
+  await clone.button("Send to the wire").waitFor();
+  await twin.marks(await clone.page.locator(".cm-line .clash").allTextContents());
 });

@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { arrive } from "./support/fixtures";
+import type { Tab } from "./support/tab";
 
 const DRAFT = "She was found gilty on Monday.\nThe judge said it is over.\nSentencing is in May.";
 
@@ -105,4 +106,61 @@ test("of two bylines written at once, the one that lost is shown, and can be cho
     await expect.poll(() => byline(tab).inputValue()).toBe("Ana Silva");
     await tab.page.locator("input.clash").waitFor({ state: "detached" });
   }
+});
+
+async function twoWithTwoMarks() {
+  const ana = await arrive("ana");
+  await ana.paste("He left.\nShe stayed.");
+  await ana.says("Saved");
+  const ben = await arrive("ben", 1);
+  ana.proxy.cut();
+  for (const tab of [ana, ben]) {
+    for (const word of ["left", "stayed"]) {
+      await tab.caretAfter(word);
+      await tab.type(" too");
+    }
+  }
+  ana.proxy.mend();
+  for (const tab of [ana, ben]) {
+    await tab.marks(["He left too too.", "She stayed too too."]);
+    await tab.press("F8");
+  }
+  for (const tab of [ana, ben]) await tab.button("Checked").click({ trial: true });
+  return [ana, ben] as const;
+}
+
+/** A later edit has gone the way that any check would have, so all of those have arrived too. */
+async function expectSecondMarkAlone(ana: Tab, ben: Tab): Promise<void> {
+  await ana.headline.fill("Done");
+  await ben.shows("Done", ben.headline);
+  await (await arrive("cleo")).marks(["She stayed too too."]);
+}
+
+test("a double click on Checked does not clear the next mark", async () => {
+  const [ana, ben] = await twoWithTwoMarks();
+
+  await ana.page.getByRole("region", { name: "Marks to check" }).evaluate((card) => {
+    for (let click = 0; click < 2; click++) card.querySelector<HTMLElement>(".primary")?.click();
+  });
+
+  await expectSecondMarkAlone(ana, ben);
+});
+
+test("two editors who check the same mark do not clear the next one", async () => {
+  const [ana, ben] = await twoWithTwoMarks();
+  const card = ana.page.getByRole("region", { name: "Marks to check" });
+  await card.evaluate((card) => {
+    const observer = new MutationObserver(() => {
+      if (!card.textContent.includes("stayed")) return;
+      observer.disconnect();
+      card.querySelector<HTMLElement>(".primary")?.click();
+      card.dataset.clicked = "yes";
+    });
+    observer.observe(card, { subtree: true, childList: true });
+  });
+
+  await ben.button("Checked").click();
+
+  await ana.page.locator("[data-clicked]").waitFor({ state: "attached" });
+  await expectSecondMarkAlone(ana, ben);
 });

@@ -5,6 +5,7 @@ import { type Run, Timeline } from "../../src/page/history/timeline";
 import { Author, Replica, type Section } from "../../src/text";
 
 const AUTHORS = ["ana", "ben"].map((user) => Author.of(user, "0000000000000001"));
+const EVERYTHING = { has: () => true };
 const place = fc.nat(1000);
 const splices = fc.array(
   fc.record({
@@ -95,7 +96,7 @@ test("a restored version is exactly that version, also if it is restored as a se
       const runs = timeline.runsAt(revision % drafts.length);
 
       for (const end of [undefined, textOf(runs).length]) {
-        expect(changed(drafts.at(-1) as string, restoration(story, runs, 0, end))).toBe(
+        expect(changed(drafts.at(-1) as string, restoration(story, EVERYTHING, runs, 0, end))).toBe(
           drafts[revision % drafts.length],
         );
       }
@@ -116,7 +117,7 @@ test("a restored passage reads as it did, without the struck-out words, and noth
       );
       const passage = struckOut.join("").slice(start, end).replaceAll("#", "");
 
-      const restored = restoration(story, runs, start, end);
+      const restored = restoration(story, EVERYTHING, runs, start, end);
 
       const now = drafts.at(-1) as string;
       expect(changed(now, restored)).toBe(
@@ -134,7 +135,7 @@ test("restoring a figure takes out the one that replaced it, and nothing else", 
     { at: 9, cut: 0, text: " More to come." },
   ]);
 
-  const restored = restoration(story, timeline.runsAt(0), 6, 8);
+  const restored = restoration(story, EVERYTHING, timeline.runsAt(0), 6, 8);
 
   expect(changed(drafts[2] as string, restored)).toBe("Dead: 12. More to come.");
 });

@@ -10,7 +10,7 @@ import {
   searchKeymap,
   setSearchQuery,
 } from "@codemirror/search";
-import type { Extension } from "@codemirror/state";
+import type { ChangeSpec, Extension } from "@codemirror/state";
 import {
   type Command,
   EditorView,
@@ -20,11 +20,13 @@ import {
   type ViewUpdate,
 } from "@codemirror/view";
 import { button, element, say } from "../element";
+import { figure } from "../format";
 import { MatchCount } from "./match-count";
 
 const SINGLE_QUOTES = "'‘’‚‛ʼ";
 const DOUBLE_QUOTES = '"“”„‟';
 const ANY_QUOTE = new RegExp(`[${SINGLE_QUOTES}${DOUBLE_QUOTES}]`, "g");
+const ACCENT = /[\u0300-\u036f]/;
 
 /** What was last typed, and what was searched for: words that have quotes become a pattern. */
 let last = { words: "", replacement: "", search: "" };
@@ -74,7 +76,7 @@ class FindPanel implements Panel {
           {},
           this.#replacement,
           command("Replace", replaceNext),
-          command("Replace all", replaceAll),
+          command("Replace all", replaceAllAsWritten),
         ),
       element(
         "div",
@@ -141,6 +143,29 @@ class FindPanel implements Panel {
       replaceNext(this.#view);
     }
   }
+}
+
+/**
+ * A search also finds other forms of its characters: "²" for "2", or an "e" that has an accent. The
+ * user does not see each match that Replace all changes, so it leaves those.
+ */
+function replaceAllAsWritten(view: EditorView): boolean {
+  const { state } = view;
+  const query = getSearchQuery(state);
+  if (!query.valid || state.readOnly) return replaceAll(view);
+  const form = (text: string) => text.normalize("NFD").replace(/\s/g, " ").toLowerCase();
+  // Only a search for words with quotes is a pattern, whose replacement has each $ doubled.
+  const insert = query.regexp ? query.replace.replaceAll("$$", "$") : query.replace;
+  const changes: ChangeSpec[] = [];
+  const cursor = query.getCursor(state);
+  for (let match = cursor.next(); !match.done; match = cursor.next()) {
+    const { from, to } = match.value;
+    const isAsWritten = query.regexp || form(state.sliceDoc(from, to)) === form(query.search);
+    if (isAsWritten && !ACCENT.test(state.sliceDoc(to, to + 1))) changes.push({ from, to, insert });
+  }
+  const effects = EditorView.announce.of(`Replaced ${figure(changes.length)} matches.`);
+  view.dispatch({ changes, effects, userEvent: "input.replace.all" });
+  return true;
 }
 
 function textField(label: string): HTMLInputElement {

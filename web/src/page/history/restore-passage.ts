@@ -1,4 +1,4 @@
-import type { Deed, Story } from "../../laptop";
+import type { Deed, Story, StoryVersion } from "../../laptop";
 import type { Run } from "./timeline";
 
 /** Changes to the story as it is now, in order, and where the passage lies before they are made. */
@@ -24,10 +24,12 @@ interface Passage {
  * still there are left alone, so they keep their author, and others' edits to them still apply.
  * Words that the version itself deleted appear in `runs`, but are not restored.
  *
- * With all of the version selected, the result is exactly that version.
+ * With all of the version selected, the result is exactly that version, but for the characters that
+ * `listed` lacks. Those came after the user opened the history, and are never deleted.
  */
 export function restoration(
   story: Source,
+  listed: StoryVersion,
   runs: readonly Run[],
   start = 0,
   end = Infinity,
@@ -36,7 +38,11 @@ export function restoration(
   const [first, last] = [wanted[0], wanted.at(-1)];
   const isWhole = !before && !after && (first !== undefined || end === Infinity);
   if (isWhole)
-    return { changes: changesBetween(story, 0, story.length, wanted), from: 0, to: story.length };
+    return {
+      changes: changesBetween(story, listed, 0, story.length, wanted),
+      from: 0,
+      to: story.length,
+    };
   if (!first || !last) return { changes: [], from: 0, to: 0 };
 
   // Words typed in place of the passage's first or last ones stand just outside it. They must be
@@ -48,12 +54,13 @@ export function restoration(
   let { to } = placeOf(story, last);
   if (reaches(first, before)) from = before ? placeOf(story, before).to : 0;
   if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
-  return { changes: changesBetween(story, from, to, wanted), from, to };
+  return { changes: changesBetween(story, listed, from, to, wanted), from, to };
 }
 
-/** The changes that leave exactly the `wanted` characters between two positions. */
+/** The changes that leave exactly the `wanted` of the `listed` characters between two positions. */
 function changesBetween(
   story: Source,
+  listed: StoryVersion,
   from: number,
   to: number,
   wanted: readonly Character[],
@@ -75,7 +82,12 @@ function changesBetween(
       if (next?.author === stretch.typed.author && next.step === step) {
         met++;
         if (width === 0) change(at, at, character);
-      } else if (width > 0 && from <= at && at < to) {
+      } else if (
+        width > 0 &&
+        from <= at &&
+        at < to &&
+        listed.has({ author: stretch.typed.author, step })
+      ) {
         change(at, at + width, "");
       }
       at += width;

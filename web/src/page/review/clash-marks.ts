@@ -52,6 +52,7 @@ export class ClashMarks {
   readonly #movedText: MovedText;
   readonly #gathered = new Map<MarkStatus, { revision: number; marks: Mark[] }>();
   readonly #adjacencies = new WeakMap<Place, { previous: Place; adjacency: Adjacency }>();
+  #restarts = 0;
 
   constructor(text: Markable, annotations: ReviewAnnotations) {
     this.#text = text;
@@ -66,6 +67,8 @@ export class ClashMarks {
    */
   catchUp(checkedAuthors: ReadonlySet<Author>): void {
     this.#movedText.noticePastes();
+    if (this.#restarts !== this.#annotations.restarts) this.scan.changed(0, this.#text.length);
+    this.#restarts = this.#annotations.restarts;
     if (checkedAuthors.size === 0) return;
     for (const { start, end, finding } of this.scan.places) {
       if (finding.status !== "cleared" && finding.authors.some((each) => checkedAuthors.has(each)))

@@ -3,6 +3,7 @@ import { avatar } from "../avatar";
 import { button, element, fill } from "../element";
 import { FIELD_LABELS, inWords, REPLACED_FIELDS } from "../fields";
 import { moment, names } from "../format";
+import { ReadingDelay } from "./reading-delay";
 import type { ReviewAnnotations } from "./review-annotations";
 
 /** A field whose values were lost to a change by somebody who had not seen them. */
@@ -29,6 +30,7 @@ export interface FieldReviewOptions {
  */
 export class FieldReview {
   readonly #cards = element("div");
+  readonly #readingDelay = new ReadingDelay(this.#cards);
   readonly element = element(
     "section",
     { class: "stepper", "aria-label": "Marked fields", hidden: "" },
@@ -88,6 +90,7 @@ export class FieldReview {
     );
     if (shown !== this.#shown) fill(this.#cards, ...marks.map((mark) => this.#card(mark)));
     this.#shown = shown;
+    this.#readingDelay.onDrawn(shown);
   }
 
   #card({ name, lost, status, checkedBy }: FieldMark): HTMLElement {

@@ -1,11 +1,14 @@
 import type { EditorView } from "@codemirror/view";
 import type { Laptop, Section, Story, StoryVersion } from "../../laptop";
-import { button, type Child, element } from "../element";
+import { alreadyChosen } from "../editor/exact-deletes";
+import { button, element } from "../element";
+import type { RecentArrivals } from "../recent-arrivals";
 import { wordingsOf } from "./alternative-wordings";
 import type { ClashMarks, Examination, Mark } from "./clash-marks";
 import type { MarkStatus } from "./clashes";
 import { describeMark, offerWordings } from "./mark-card";
-import { MarkNavigator, SECTIONS_IN_ORDER } from "./mark-navigator";
+import { type Card, MarkNavigator, SECTIONS_IN_ORDER } from "./mark-navigator";
+import { READING_MILLIS } from "./reading-delay";
 import type { ReviewAnnotations } from "./review-annotations";
 import { RESOLVE } from "./unseen-edits";
 
@@ -34,6 +37,7 @@ export interface MarkListOptions {
   laptop: Laptop;
   story: Story;
   annotations: ReviewAnnotations;
+  recent: RecentArrivals;
   marks: Record<Section, ClashMarks>;
   views: ReadonlyMap<Section, EditorView>;
   /** Whether the whole story has been scanned. */
@@ -49,7 +53,7 @@ export class MarkList {
   readonly #status: MarkStatus;
   readonly #options: MarkListOptions;
   /** What the card shows. A check covers that, and not what has arrived since it was drawn. */
-  #shown: { mark: Mark; version: StoryVersion } | undefined;
+  #shown: { mark: Mark; version: StoryVersion; steps: string } | undefined;
 
   constructor(status: MarkStatus, options: MarkListOptions) {
     const { title, noun, remark } = HEADINGS[status];
@@ -78,12 +82,12 @@ export class MarkList {
     return ([] as Mark[]).concat(...lists);
   }
 
-  #draw(mark: Mark): { passage: Child[]; actions: Child[] } {
+  #draw(mark: Mark): Card {
     const { laptop, story } = this.#options;
     const status = this.#status;
     const text = story.section(mark.text.sectionName);
-    this.#shown = { mark, version: story.version() };
     const sentences = this.#examine(mark, MAX_SENTENCES_DRAWN);
+    this.#shown = { mark, version: story.version(), steps: stepsIn(sentences) };
     const passage = describeMark(text, mark, sentences, status);
     const mayCheck =
       status === "unchecked" ? laptop.role !== "reader" : status === "checked" && laptop.isEditor;
@@ -99,6 +103,7 @@ export class MarkList {
     );
     return {
       passage,
+      toRead: this.#shown.steps,
       actions: [buttons, ...offerWordings(wordings, (words) => this.#keep(words))],
     };
   }
@@ -123,9 +128,15 @@ export class MarkList {
     onChecked();
   }
 
+  /** Leaves the marks that have only just come, since the user cannot have meant those. */
   #checkAll(): void {
-    this.#options.finish();
-    this.#check(this.all().flatMap((mark) => this.#examine(mark)));
+    const { finish, recent } = this.#options;
+    const since = performance.now() - READING_MILLIS;
+    finish();
+    this.#check(
+      this.all().flatMap((mark) => this.#examine(mark)),
+      { has: ({ author, step }) => step < recent.firstAfter(author, since) },
+    );
   }
 
   #edit(): void {
@@ -142,7 +153,10 @@ export class MarkList {
     const section = mark?.text.sectionName ?? "body";
     const view = views.get(section);
     const text = story.section(section);
-    const wordings = mark ? wordingsOf(text, this.#examine(mark), this.#status) : [];
+    const sentences = mark ? this.#examine(mark) : [];
+    const shown = this.#shown;
+    const isAsShown = shown && stepsIn(sentences) === shown.steps;
+    const wordings = mark && isAsShown ? wordingsOf(text, sentences, this.#status) : [];
     const wording = wordings.find((each) => each.text === words);
     if (!mark || !view || !wording) {
       this.markNavigator.refresh();
@@ -163,8 +177,15 @@ export class MarkList {
       from: changes.mapPos(from, -1),
       to: changes.mapPos(to, 1),
     }));
-    view.dispatch({ changes, userEvent: RESOLVE });
+    view.dispatch({ changes, userEvent: RESOLVE, annotations: alreadyChosen.of(true) });
     finish();
     this.#check(read.flatMap((range) => marks[section].examine(range)));
   }
+}
+
+/** Differs between two marks, and whenever anybody changes one. */
+function stepsIn(sentences: readonly Examination[]): string {
+  return sentences
+    .flatMap(({ effects }) => effects.map(({ author, step }) => `${author.key} ${step}`))
+    .join();
 }

@@ -4,11 +4,19 @@ import { figure } from "../format";
 import { iconButton } from "../icons";
 import type { Place } from "./clash-scan";
 import { firstWhere } from "./edit-effects";
+import { ReadingDelay } from "./reading-delay";
 
 /** In the order of the page. */
 export const SECTIONS_IN_ORDER = ["headline", "note", "body"] as const satisfies Section[];
 
 const WHERE = { headline: " · in the headline", note: " · in the note", body: "" };
+
+export interface Card {
+  passage: Child[];
+  actions: Child[];
+  /** If the actions vouch for what the card shows: something that differs whenever that does. */
+  toRead?: string;
+}
 
 export interface MarkNavigatorOptions<Finding> {
   title: string;
@@ -18,7 +26,7 @@ export interface MarkNavigatorOptions<Finding> {
   places(): readonly Place<Finding>[];
   remark(): string;
   /** The card for a place. Its buttons must look the place up when pressed, since they are kept. */
-  draw(place: Place<Finding>): { passage: Child[]; actions: Child[] };
+  draw(place: Place<Finding>): Card;
   onStep(place: Place<Finding>): void;
 }
 
@@ -30,6 +38,7 @@ export class MarkNavigator<Finding> {
   readonly #counter = element("span");
   readonly #passage = element("div", { "aria-live": "polite" });
   readonly #actions = element("div");
+  readonly #readingDelay = new ReadingDelay(this.#actions);
   readonly #card: HTMLElement;
   /** Rescans replace place objects, so the selected one is found again by its position. */
   #selected: Place | undefined;
@@ -97,9 +106,10 @@ export class MarkNavigator<Finding> {
       this.#counter,
       `${figure(index + 1)} of ${figure(places.length)}${WHERE[place.text.sectionName]}`,
     );
-    const { passage, actions } = this.#options.draw(place);
+    const { passage, actions, toRead } = this.#options.draw(place);
     redraw(this.#passage, passage);
     redraw(this.#actions, actions);
+    if (toRead !== undefined) this.#readingDelay.onDrawn(toRead);
   }
 
   #indexIn(places: readonly Place[]): number {

@@ -82,6 +82,11 @@ export function expectRefusal(status: number): void {
   expect(complaints.splice(0)).toEqual([expect.stringContaining(`status of ${status}`)]);
 }
 
+/** Forgets the errors of this kind that the browser has logged, for a test that must cause them. */
+export function forgive(kind: RegExp): void {
+  complaints = complaints.filter((each) => !kind.test(each));
+}
+
 beforeEach(() => {
   story = randomUUID();
   complaints = [];

@@ -1,15 +1,18 @@
 import { readFileSync } from "node:fs";
-import type { Locator, Page } from "playwright-core";
+import type { CDPSession, Locator, Page } from "playwright-core";
 import { expect } from "vitest";
 
 /** What the top bar says of a live story with nothing to save, whether or not it is blank. */
 export const UP_TO_DATE = /^(Saved|Nothing written)$/;
+
+export type Key = Pick<KeyboardEventInit, "key" | "ctrlKey" | "metaKey">;
 
 /** One open page, used as a journalist would: by its labels and the keyboard. */
 export class Tab {
   readonly editor: Locator;
   readonly headline: Locator;
   readonly note: Locator;
+  #keyboard: CDPSession | undefined;
 
   constructor(readonly page: Page) {
     this.editor = page.getByRole("textbox", { name: "Story text" });
@@ -68,6 +71,34 @@ export class Tab {
 
   async press(key: string, times = 1): Promise<void> {
     for (let pressed = 0; pressed < times; pressed++) await this.page.keyboard.press(key);
+  }
+
+  /** Has an input method show these unfinished letters, in place of those that it showed before. */
+  async compose(...stages: string[]): Promise<void> {
+    this.#keyboard ??= await this.page.context().newCDPSession(this.page);
+    for (const text of stages) {
+      const caret = { selectionStart: text.length, selectionEnd: text.length };
+      await this.#keyboard.send("Input.imeSetComposition", { text, ...caret });
+    }
+  }
+
+  /**
+   * Presses a key, or types some letters, in the very turn in which the editor first shows `text`.
+   * So it is too soon to have read that, however slow the machine is.
+   */
+  async onShowing(text: string, key: Key | string, of = this.editor): Promise<void> {
+    await of.evaluate(
+      (editor, { text, key }) => {
+        const observer = new MutationObserver(() => {
+          if (!editor.textContent.includes(text)) return;
+          observer.disconnect();
+          if (typeof key === "string") document.execCommand("insertText", false, key);
+          else editor.dispatchEvent(new KeyboardEvent("keydown", { ...key, cancelable: true }));
+        });
+        observer.observe(editor, { subtree: true, childList: true, characterData: true });
+      },
+      { text, key },
+    );
   }
 
   /** Selects the first occurrence of some words. */

@@ -1,0 +1,183 @@
+import {
+  Annotation,
+  EditorState,
+  type Extension,
+  type Text,
+  Transaction,
+  type TransactionSpec,
+} from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
+import type { AttributedText, Author, Deed, Story } from "../../laptop";
+import { RecentArrivals } from "../recent-arrivals";
+
+interface Range {
+  readonly from: number;
+  readonly to: number;
+}
+
+interface Replacement extends Range {
+  readonly insert: Text;
+}
+
+/** For each author, the first step that the user has not seen, or Infinity. */
+type FirstUnseen = (author: Author) => number;
+
+/** On an edit whose place was chosen before some steps arrived. It says which, for the review. */
+export const chosenBefore = Annotation.define<(deed: Deed) => boolean>();
+
+/** On an edit whose maker has itself made sure that the user chose all that it deletes. */
+export const alreadyChosen = Annotation.define<true>();
+
+const CHANGED = "A colleague has just changed those words. Look at them, and try again.";
+
+/**
+ * An action deletes only characters that its user had seen and chosen (promise 8). CodeMirror
+ * deletes by position, and colleagues' edits change what is at a position, so every edit passes
+ * through here, whichever key, menu or keyboard made it.
+ *
+ * - A selection is the characters that it held when it was made, however long ago. What has been
+ *   typed into it since stays, just as if it had arrived after the delete.
+ * - Any other change is left out if its characters changed in the last 3 s, unless the user has
+ *   placed the caret since. That covers Backspace, word deletes, corrections and Replace all.
+ * - A dragged passage moves only if it still reads as it did when it was picked up.
+ *
+ * Undo and redo skip all filters. They delete only the characters of the edit that they reverse.
+ */
+export function exactDeletes(story: Story, onRefused: (reason: string) => void): Extension {
+  const recent = new RecentArrivals(story);
+  let lookedMillis = -Infinity;
+  const firstTooRecent: FirstUnseen = (author) => recent.firstAfter(author, lookedMillis);
+  const onLook = () => {
+    lookedMillis = performance.now();
+  };
+
+  /** While a selection stands, each author's first step since the user made it. */
+  let sinceSelected: Map<Author, number> | undefined;
+  story.onShown((edits) => {
+    for (const { author, number } of edits)
+      if (sinceSelected && !sinceSelected.has(author)) sinceSelected.set(author, number);
+  });
+
+  const firstSinceSelected: FirstUnseen = (author) => sinceSelected?.get(author) ?? Infinity;
+  const hasSelectionChanged = ({ selection }: EditorState) =>
+    Boolean(sinceSelected?.size) && hasChanged(story, selection.main, firstSinceSelected);
+
+  const refuse = (reason: string) => {
+    onRefused(reason);
+    return [];
+  };
+
+  const filter = (transaction: Transaction): TransactionSpec | TransactionSpec[] => {
+    if (!transaction.docChanged || transaction.annotation(alreadyChosen)) return transaction;
+    const changes: Replacement[] = [];
+    transaction.changes.iterChanges(
+      (from, to, _from, _to, insert) => changes.push({ from, to, insert }),
+      transaction.isUserEvent("input.replace"),
+    );
+    if (transaction.isUserEvent("move.drop"))
+      return keepsItsWords(transaction.startState, changes) ? transaction : refuse(CHANGED);
+
+    const selected = transaction.startState.selection.main;
+    const isSelectionChanged = hasSelectionChanged(transaction.startState);
+    const [only] = changes.length === 1 && !transaction.isUserEvent("input.replace") ? changes : [];
+    if (only && selected.from <= only.from && only.to <= selected.to)
+      return isSelectionChanged
+        ? sparing(story, transaction, only, firstSinceSelected)
+        : transaction;
+    if (isSelectionChanged && selected.empty && only && only.from < only.to) {
+      // The user can now see that there is only a caret.
+      sinceSelected = undefined;
+      return refuse("A colleague has already deleted the words that you had selected.");
+    }
+
+    const isSafe = (change: Range) => {
+      const overlaps = isSelectionChanged && change.from < selected.to && change.to > selected.from;
+      if (overlaps && hasChanged(story, change, firstSinceSelected)) return false;
+      return change.from === change.to || !hasChanged(story, change, firstTooRecent);
+    };
+    const safe = changes.filter(isSafe);
+    if (safe.length === changes.length) return transaction;
+    if (safe.length === 0 || !transaction.isUserEvent("input.replace.all")) return refuse(CHANGED);
+    onRefused("The matches that a colleague had just changed were left. The rest were replaced.");
+    return { changes: safe, userEvent: "input.replace.all" };
+  };
+
+  return [
+    EditorState.transactionFilter.of(filter),
+    EditorView.updateListener.of(({ transactions, state }) => {
+      for (const each of transactions) {
+        if (each.annotation(Transaction.remote) || !(each.selection || each.docChanged)) continue;
+        if (!each.docChanged) onLook();
+        // An edit elsewhere, such as Replace all, leaves the selection as it was chosen.
+        if (each.selection) sinceSelected = state.selection.main.empty ? undefined : new Map();
+        else if (state.selection.main.empty) sinceSelected = undefined;
+      }
+    }),
+    EditorView.domEventObservers({
+      // An input method replaces the selection in the DOM, and would lose its place if words came back.
+      compositionstart(_, view) {
+        const { state } = view;
+        if (!state.readOnly && !state.selection.main.empty && hasSelectionChanged(state))
+          view.dispatch(state.replaceSelection(""), { userEvent: "delete.selection" });
+      },
+    }),
+    // These may leave the caret where it was, and still show that the user has looked.
+    EditorView.domEventObservers({
+      focus: onLook,
+      mousedown: onLook,
+      keydown: ({ key }) => void (/^(Arrow|Home|End|Page)/.test(key) && onLook()),
+    }),
+  ];
+}
+
+/** A change to the selection, without its deletes of characters that came since it was made. */
+function sparing(
+  story: Story,
+  transaction: Transaction,
+  { from, to, insert }: Replacement,
+  firstUnseen: FirstUnseen,
+): TransactionSpec {
+  const deletes = story
+    .stretches(from, to)
+    .map((each) => ({
+      from: Math.max(from, each.at),
+      to: Math.min(to, endOfSeen(each, firstUnseen)),
+    }))
+    .filter((each) => each.from < each.to);
+  return {
+    changes: [{ from, insert }, ...deletes],
+    selection: { anchor: from + insert.length },
+    scrollIntoView: true,
+    userEvent: transaction.annotation(Transaction.userEvent),
+    annotations: chosenBefore.of(({ author, step }) => step >= firstUnseen(author)),
+  };
+}
+
+/** Whether the range has characters that the user has not seen, or has lost some that they had. */
+function hasChanged(story: Story, { from, to }: Range, firstUnseen: FirstUnseen): boolean {
+  const isUnseen = ({ author, step }: Deed) => step >= firstUnseen(author);
+  return story
+    .stretches(from, to)
+    .some((each) =>
+      each.length === 0
+        ? !isUnseen(each.typed) && each.deleted.every(isUnseen)
+        : Math.max(from, endOfSeen(each, firstUnseen)) < Math.min(to, each.at + each.length),
+    );
+}
+
+/** A stretch's characters arrive in order, so the user has seen those up to some position. */
+function endOfSeen(stretch: AttributedText, firstUnseen: FirstUnseen): number {
+  const { at, length, typed, typedLast } = stretch;
+  const first = firstUnseen(typed.author);
+  if (length === 0 || first > typedLast.step) return at + length;
+  return at + [...stretch.text].slice(0, Math.max(0, first - typed.step)).join("").length;
+}
+
+/** CodeMirror deletes a dragged passage as it is now, and inserts it as it was at the start. */
+function keepsItsWords(state: EditorState, changes: readonly Replacement[]): boolean {
+  const cut = changes.map(({ from, to }) => state.sliceDoc(from, to)).join("");
+  const cleaned = state
+    .facet(EditorView.clipboardInputFilter)
+    .reduce((text, clean) => clean(text, state), cut);
+  return cleaned === changes.map(({ insert }) => insert.toString()).join("");
+}

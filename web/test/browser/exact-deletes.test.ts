@@ -1,0 +1,410 @@
+import type { BrowserContextOptions, Locator } from "playwright-core";
+import { describe, expect, test } from "vitest";
+import { arrive, forgive, savedText } from "./support/fixtures";
+import type { Key, Tab } from "./support/tab";
+
+const VERDICT = "The jury found him guilty of murder.";
+const REST = "\nThe trial lasted 125 days.\nThe court has risen. ";
+const DRAFT = VERDICT + REST;
+const ACQUITTED = DRAFT.replace("guilty", "not guilty");
+const REFUSED = "A colleague has just changed those words.";
+
+/** With this CodeMirror takes input as it does on a phone. */
+const ANDROID = {
+  userAgent:
+    "Mozilla/5.0 (Linux; Android 14) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36",
+};
+
+async function twoWith(text: string, anas?: BrowserContextOptions) {
+  const [ana, ben] = await Promise.all([arrive("ana", 0, anas), arrive("ben", 1)]);
+  await ben.paste(text);
+  await ana.shows(text);
+  return [ana, ben] as const;
+}
+
+async function addNot(ben: Tab): Promise<void> {
+  await ben.caretAfter("found him ");
+  await ben.paste("not ");
+}
+
+async function agreeOn(text: string, ...tabs: Tab[]): Promise<void> {
+  for (const tab of tabs) await tab.shows(text);
+  await expect.poll(() => savedText()).toBe(text);
+}
+
+/** Moves the clock by which the page tells how long ago something was. */
+async function letTimePass({ page }: Tab, millis: number): Promise<void> {
+  await page.evaluate((millis) => {
+    const now = performance.now.bind(performance);
+    performance.now = () => now() + millis;
+  }, millis);
+}
+
+/** Takes hold of the selected words, which start the body, and starts to drag them. */
+async function pickUp({ page, editor }: Tab): Promise<void> {
+  const { x = 0, y = 0 } = (await editor.locator(".cm-line").first().boundingBox()) ?? {};
+  await page.mouse.move(x + 40, y + 12);
+  await page.mouse.down();
+  await page.mouse.move(x + 60, y + 12, { steps: 20 });
+}
+
+async function dropAtEndOf({ page }: Tab, target: Locator): Promise<void> {
+  const { x = 0, y = 0, width = 0, height = 0 } = (await target.boundingBox()) ?? {};
+  await page.mouse.move(x + width - 12, y + height / 2, { steps: 5 });
+  await page.mouse.up();
+}
+
+describe("words that a colleague types into a selection stay, and are marked", () => {
+  const finishing = (stage: string) => async (ana: Tab) => {
+    await ana.compose(stage.slice(0, 1), stage);
+    await ana.page.keyboard.insertText(stage);
+  };
+  test.each<[string, (ana: Tab) => Promise<void>, string, BrowserContextOptions?]>([
+    ["typing", (ana) => ana.type("her"), "her"],
+    ["a paste", (ana) => ana.paste("her"), "her"],
+    ["Backspace", (ana) => ana.press("Backspace"), ""],
+    ["a cut", (ana) => ana.press("ControlOrMeta+x"), ""],
+    ["an input method", finishing("彼女"), "彼女"],
+    ["Android's keyboard", finishing("she"), "she", ANDROID],
+  ])("under %s", async (_, act, typed, browser) => {
+    const [ana, ben] = await twoWith(DRAFT, browser);
+    await ana.select("him guilty ");
+    await addNot(ben);
+    await ana.shows(ACQUITTED);
+    await letTimePass(ana, 3_100);
+
+    await act(ana);
+
+    const sentence = `The jury found ${typed}not of murder.`;
+    await agreeOn(sentence + REST, ana, ben);
+    await ben.marks([sentence]);
+  });
+
+  test("in the headline and the note", async () => {
+    const [ana, ben] = await twoWith(DRAFT);
+    for (const section of ["headline", "note"] as const) {
+      await ana[section].fill("Guilty");
+      await ana.press("ControlOrMeta+a");
+      await ben.shows("Guilty", ben[section]);
+      await ben[section].focus();
+      await ben.press("End");
+      await ben.press("ArrowLeft");
+      await ben.type("!");
+      await ana.shows("Guilt!y", ana[section]);
+
+      await ana.type("Free");
+
+      await ben.shows("Free!", ben[section]);
+    }
+  });
+});
+
+test("words that were selected after a colleague typed them are deleted", async () => {
+  const [ana, ben] = await twoWith(DRAFT);
+  await addNot(ben);
+  await ana.shows(ACQUITTED);
+
+  await ana.select("him not guilty");
+  await ana.type("her guilty");
+
+  await agreeOn(DRAFT.replace("him", "her"), ana, ben);
+});
+
+test("a selection does not grow over what a colleague writes on from its edge", async () => {
+  const [ana, ben] = await twoWith("At least twelve died.");
+  await ana.select("died.");
+  await ben.press("ControlOrMeta+End");
+  await ben.press("Backspace");
+  await ben.paste(", police said.\nA second ferry is missing.");
+  await ana.shows("At least twelve died, police said.\nA second ferry is missing.");
+
+  await ana.type("drowned");
+
+  await agreeOn("At least twelve drowned, police said.\nA second ferry is missing.", ana, ben);
+});
+
+test("a cut or Backspace takes nothing else if a colleague has deleted the selection", async () => {
+  const [ana, ben] = await twoWith(DRAFT);
+  for (const tab of [ana, ben]) await tab.select(" days");
+  await ben.press("Delete");
+  await ana.shows(DRAFT.replace(" days", ""));
+  await letTimePass(ana, 3_100);
+
+  await ana.press("ControlOrMeta+x");
+  await ana.press("Backspace");
+  await ana.type("!");
+
+  await agreeOn(DRAFT.replace(" days", "!"), ana, ben);
+  await ana.page.getByText("A colleague has already deleted").waitFor();
+});
+
+describe("a key does not delete what a colleague has only just put in its way", () => {
+  const MAC = { platform: "MacIntel" };
+  test.each<[string, string, Key, { platform: string }?]>([
+    ["Delete", "found him ", { key: "Delete" }],
+    ["a word forward", "found him ", { key: "Delete", ctrlKey: true }],
+    ["the line back", "guilty", { key: "Backspace", metaKey: true }, MAC],
+    ["the line forward", "The jury", { key: "k", ctrlKey: true }, MAC],
+    ["a transposition", "found him ", { key: "t", ctrlKey: true }, MAC],
+  ])("%s", async (_, caretAfter, key, system) => {
+    const [ana, ben] = await twoWith(DRAFT);
+    if (system) {
+      await ana.page.addInitScript(({ platform }) => {
+        Object.defineProperty(navigator, "platform", { value: platform });
+      }, system);
+      await ana.page.reload();
+      await ana.says("Saved");
+    }
+    await ana.editor.locator(".cm-line").first().click();
+    await ana.press("Home");
+    await ana.press("ArrowRight", DRAFT.indexOf(caretAfter) + caretAfter.length);
+    await ana.onShowing("not ", key);
+
+    await addNot(ben);
+
+    await ana.page.getByText(REFUSED).waitFor();
+    await agreeOn(ACQUITTED, ana, ben);
+  });
+
+  test("nor the neighbour of a digit that both take off, until the user has looked", async () => {
+    const [ana, ben] = await twoWith(DRAFT);
+    for (const tab of [ana, ben]) await tab.caretAfter("125");
+    await ana.onShowing("12 days", { key: "Backspace" });
+
+    await ben.press("Backspace");
+
+    await ana.page.getByText(REFUSED).waitFor();
+    await agreeOn(DRAFT.replace("125", "12"), ana, ben);
+    await letTimePass(ana, 3_100);
+    await ana.press("Backspace");
+    await agreeOn(DRAFT.replace("125", "1"), ana, ben);
+  });
+
+  test("nor does a spelling correction", async () => {
+    const [ana, ben] = await twoWith("He is gilty");
+    await ana.press("ControlOrMeta+Home");
+    await ana.editor.evaluate((editor) => {
+      // A spelling checker changes the page itself, and the editor finds out afterwards.
+      const observer = new MutationObserver(() => {
+        const line = editor.querySelector(".cm-line");
+        if (!line?.textContent.includes("innocent")) return;
+        observer.disconnect();
+        line.textContent = "He is guilty";
+      });
+      observer.observe(editor, { subtree: true, childList: true, characterData: true });
+    });
+
+    await ben.select("gilty");
+    await ben.paste("innocent");
+
+    await ana.page.getByText(REFUSED).waitFor();
+    await agreeOn("He is innocent", ana, ben);
+  });
+});
+
+describe("dragging", () => {
+  test("moves a passage, but not one that a colleague changes meanwhile", async () => {
+    const [ana, ben] = await twoWith(DRAFT);
+    const lastLine = ana.editor.locator(".cm-line").last();
+    await ana.select(VERDICT);
+    await pickUp(ana);
+    await addNot(ben);
+    await ana.shows(ACQUITTED);
+
+    await dropAtEndOf(ana, lastLine);
+
+    await ana.page.getByText(REFUSED).waitFor();
+    await agreeOn(ACQUITTED, ana, ben);
+    await pickUp(ana);
+    await dropAtEndOf(ana, lastLine);
+    await agreeOn(REST + VERDICT.replace("guilty", "not guilty"), ana, ben);
+  });
+
+  test.each(["Headline", "Byline"])("to the %s leaves a colleague's new word", async (name) => {
+    const [ana, ben] = await twoWith(DRAFT);
+    const box = ({ page }: Tab) => page.getByRole("textbox", { name });
+    await ana.select(VERDICT);
+    await pickUp(ana);
+    await addNot(ben);
+    await ana.shows(ACQUITTED);
+
+    await dropAtEndOf(ana, box(ana));
+
+    const words = () => box(ben).evaluate((box: HTMLInputElement) => box.value ?? box.textContent);
+    await expect.poll(words).toContain("The jury");
+    await ana.says("Saved");
+    expect(await savedText()).toContain("not ");
+    // Chromium copies the words' inline styles when it moves them itself.
+    forgive(/Applying inline style/);
+  });
+});
+
+describe("find and replace", () => {
+  async function ask(tab: Tab, words: string, replacement: string): Promise<void> {
+    await tab.press("ControlOrMeta+f");
+    await tab.page.getByRole("textbox", { name: "Find" }).fill(words);
+    await tab.page.getByRole("textbox", { name: "Replace" }).fill(replacement);
+  }
+
+  test("Replace all changes only what is written as it was asked for", async () => {
+    const ana = await arrive("ana");
+    await ana.paste("2 plots of 90 m², ½ built. Rene met René and Rene\u0301.");
+
+    await ask(ana, "2", "3");
+    await ana.button("Replace all").click();
+    await ask(ana, "rene", "Ali");
+    await ana.button("Replace all").click();
+
+    await agreeOn("3 plots of 90 m², ½ built. Ali met René and Rene\u0301.", ana);
+  });
+
+  test("Replace all leaves a match that a colleague is still typing", async () => {
+    const [ana, ben] = await twoWith("Dead: 12. Hurt: ");
+    await ana.press("ControlOrMeta+Home");
+    await ask(ana, "12", "14");
+    await ana.button("Replace all").evaluate((button: HTMLElement) => {
+      const editor = button.closest(".cm-editor")?.querySelector(".cm-content") as Element;
+      const observer = new MutationObserver(() => {
+        if (!editor.textContent.includes("Hurt: 12")) return;
+        observer.disconnect();
+        button.click();
+      });
+      observer.observe(editor, { subtree: true, childList: true, characterData: true });
+    });
+
+    await ben.press("ControlOrMeta+End");
+    await ben.type("12");
+    await ben.shows("Dead: 14. Hurt: 12");
+    await ben.type("5");
+
+    await agreeOn("Dead: 14. Hurt: 125", ana, ben);
+  });
+
+  test("Replace leaves a selected match that a colleague has typed in", async () => {
+    const [ana, ben] = await twoWith(DRAFT);
+    await ask(ana, "him guilty", "her guilty");
+    await ana.button("Next").click();
+    await addNot(ben);
+    await ana.shows(ACQUITTED);
+
+    await ana.button("Replace").click();
+
+    expect(await ana.text()).toBe(ACQUITTED);
+  });
+});
+
+test("a redone delete leaves what a colleague has typed among its words", async () => {
+  const [ana, ben] = await twoWith(DRAFT);
+  await ana.select("him guilty ");
+  await ana.press("Delete");
+  await ben.shows(DRAFT.replace("him guilty ", ""));
+  await ana.press("ControlOrMeta+z");
+  await ben.shows(DRAFT);
+  await addNot(ben);
+  await ana.shows(ACQUITTED);
+
+  await ana.button("Redo").click();
+
+  await agreeOn(DRAFT.replace("him guilty ", "not "), ana, ben);
+});
+
+test.each(["Restore this version", "Restore selection"])(
+  "%s leaves what was written after History was opened, and marks the merged sentence",
+  async (action) => {
+    const [ana, ben] = await twoWith(DRAFT);
+    await ana.select("murder");
+    await ana.type("arson");
+    await ben.shows(DRAFT.replace("murder", "arson"));
+    await ana.button("History").click();
+    await ana.button("Earlier").click();
+    await ana.page.getByRole("textbox", { name: "The story as it was" }).focus();
+    await ana.press("ControlOrMeta+a");
+    await addNot(ben);
+    await ben.press("ControlOrMeta+End");
+    await ben.paste("\nHe is free.");
+    await expect
+      .poll(() => ana.page.locator(".sheet .cm-line").allTextContents())
+      .toContain("He is free.");
+    await letTimePass(ana, 3_100);
+
+    await ana.button(action).click();
+
+    await agreeOn(`${ACQUITTED}\nHe is free.`, ana, ben);
+    await ben.marks([VERDICT.replace("guilty", "not guilty")]);
+  },
+);
+
+describe.each([
+  ["a desktop", undefined],
+  ["Android", ANDROID],
+])("a word that is being composed on %s", (_, browser) => {
+  const START = "The court has risen.\nThe jury found him ";
+
+  async function halfway() {
+    const [ana, ben] = await twoWith(START, browser);
+    await ana.press("ControlOrMeta+End");
+    await ana.compose("g", "gu", "gui");
+    await ben.shows(`${START}gui`);
+    return [ana, ben] as const;
+  }
+
+  async function finish(ana: Tab, letters: string): Promise<void> {
+    await ana.compose(letters.slice(0, -1), letters);
+    await ana.page.keyboard.insertText(letters);
+  }
+
+  test("does not write over a colleague's word before it", async () => {
+    const [ana, ben] = await halfway();
+    await addNot(ben);
+    await expect.poll(() => savedText()).toContain("not");
+    await ana.page.waitForTimeout(300);
+
+    await finish(ana, "guilty");
+
+    await agreeOn(`${START}not guilty`, ana, ben);
+  });
+
+  test("survives that word when it comes together with an earlier edit", async () => {
+    const [ana, ben] = await halfway();
+    const opening = "A long new opening sentence comes first. ";
+    ben.proxy.cut();
+    await ben.press("ControlOrMeta+Home");
+    await ben.paste(opening);
+    await addNot(ben);
+    ben.proxy.mend();
+    await expect.poll(() => ana.text()).toContain(opening);
+    await ana.page.waitForTimeout(300);
+
+    await finish(ana, "guilty");
+
+    await agreeOn(`${opening}${START}not guilty`, ana, ben);
+  });
+
+  test("is ended, with its letters kept, if that word has had to wait too long", async () => {
+    const [ana, ben] = await halfway();
+    await ana.editor.evaluate((editor) => {
+      editor.addEventListener("compositionend", () => {
+        document.body.dataset.ended = "yes";
+      });
+    });
+    await letTimePass(ana, 15_100);
+
+    await addNot(ben);
+
+    await ana.shows(`${START}not gui`);
+    await ana.page.locator("[data-ended]").waitFor();
+    await finish(ana, "lty");
+    await agreeOn(`${START}not guilty`, ana, ben);
+  });
+
+  test("becomes the last emoji that was chosen, and no other", async () => {
+    const ana = await arrive("ana", 0, browser);
+    await ana.paste("Mood: ");
+
+    await ana.compose("か", "😀", "😢", "😡");
+    await ana.page.keyboard.insertText("😡");
+
+    await agreeOn("Mood: 😡", ana);
+    expect(await ana.page.getByRole("alert").count()).toBe(0);
+  });
+});
