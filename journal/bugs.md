@@ -36,6 +36,9 @@ The README's known issues say which are still open.
 - [A forged vote made a user's PUTs to a story loop](bug-forged-turn-stops-puts.md)
 - [A stranger kept everybody from the editor and from signing in](bug-strangers-block-page-and-sign-in.md)
 - [A flood through the balancer closed honest new connections](bug-honest-new-connection-closed.md)
+- [Two offers of unfinished edits stopped a node's core for minutes](bug-unfinished-edits-stop-the-core.md)
+- [Opening one's own story many times killed a node](bug-subscriptions-keep-uncounted-authors.md)
+- [A reader filled the homes' memory through guests](bug-guests-fill-the-homes.md)
 
 ## The wire, scripts and backups
 

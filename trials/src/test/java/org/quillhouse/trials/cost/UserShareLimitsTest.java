@@ -74,6 +74,23 @@ class UserShareLimitsTest {
   }
 
   @Test
+  void oneUserMakesAtMostAMillionPiecesWhichABrowserCanOpen() {
+    var cluster = new InProcessCluster(3, Map.of());
+    Node home = cluster.homesOf(STORY).getFirst();
+    ScriptedLaptop mallory = open(cluster, home, "mallory");
+
+    for (int step = 0; step < 1_100_000 && mallory.lastingRefusals().isEmpty(); step += 20_000) {
+      var letters = IntStream.range(step, step + 20_000).mapToObj(i -> typed(MALLORY, i, "x"));
+      mallory.save(EncodedEdits.of(letters.toList()));
+    }
+
+    assertThat(cluster.read(home, STORY).text().length()).isEqualTo(MILLION);
+    assertThat(mallory.lastingRefusals()).singleElement().asString().contains("separate changes");
+    assertThat(open(cluster, home, "ben").save(offer(typed(new Author("ben", 1), 0, "NOT "))))
+        .isTrue();
+  }
+
+  @Test
   void whenReportersHaveFilledAStoryAnEditorCanStillCorrectItThroughAnyNode() {
     var cluster = new InProcessCluster(6, SMALL_STORIES);
     Node home = cluster.homesOf(STORY).getFirst();

@@ -49,6 +49,9 @@ final class EditAdmission {
   /// An offer no heavier than this is somebody typing, who will not fill the memory.
   private static final int TYPING_WEIGHT = 512;
 
+  /// A laptop's offer cuts one transaction, at its end. Each upload costs far more than its edit.
+  private static final int MAX_UPLOADS_AN_OFFER = 16;
+
   private enum Outcome {
     /// Applied, held, or here already.
     TAKEN,
@@ -216,6 +219,7 @@ final class EditAdmission {
   private void forEachWhole(
       Subscriber subscriber, List<Edit> edits, Function<MeasuredParts, Outcome> take) {
     Outcome outcome = Outcome.TAKEN;
+    int begun = 0;
     for (int from = 0, to;
         from < edits.size() && (outcome == Outcome.TAKEN || !subscriber.isLaptop());
         from = to) {
@@ -226,6 +230,10 @@ final class EditAdmission {
               : Transactions.endIndex(edits, from, upload.transaction.end());
       List<Edit> parts = edits.subList(from, to);
       if (upload == null && !Transactions.isWhole(parts)) {
+        if (++begun > MAX_UPLOADS_AN_OFFER && subscriber.isLaptop()) {
+          subscriber.refuse(true, "too many of this user's large edits are unfinished");
+          return;
+        }
         upload = uploads.begin(subscriber, story.id, parts.getFirst());
       }
       outcome =
@@ -279,6 +287,10 @@ final class EditAdmission {
       Subscriber subscriber, MeasuredParts whole, Reply.@Nullable Vote sendersContent) {
     List<Edit> parts = whole.edits();
     Author author = parts.getFirst().author();
+    if (subscriber.isLaptop() && !subscriber.tryKeepAuthor(author)) {
+      subscriber.refuse(Limit.KEPT_BYTES);
+      return Outcome.NOT_NOW;
+    }
     if (objectTo(subscriber, whole)) {
       return Outcome.REFUSED;
     }
