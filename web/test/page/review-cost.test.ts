@@ -2,6 +2,7 @@ import { expect, test } from "vitest";
 import { Author } from "../../src/text";
 import { deleteEdit, fieldEdit, insertEdit } from "../../src/text/edit/edit";
 import { idRange } from "../../src/text/edit/id";
+import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const STAMP = { epochSeconds: 0, saw: [], transactionSteps: 0 };
@@ -33,4 +34,25 @@ function questionsFor(cuts: number): number {
 
 test("overlapping cuts that all look like moves cost a review no more than their number", () => {
   expect(questionsFor(1_200)).toBeLessThan(4 * questionsFor(300));
+});
+
+knownBug("a step of a review reads few of the pieces hidden at one place", /in one step/, () => {
+  const { replica, story, marks } = new Reviewer("eve").rewrite("[|The jury is out.]");
+  const [mallory, letters] = [Author.of("mallory", "0000000000000001"), 20_000];
+  for (let step = 0; step < letters; step++) {
+    replica.apply(insertEdit(mallory, step, step ? undefined : STAMP, undefined, "right", "x"));
+  }
+  replica.apply(deleteEdit(mallory, letters, STAMP, idRange(mallory, 0, letters), false));
+  let read = 0;
+  const { stretches } = story;
+  story.stretches = (from, to) => {
+    const found = stretches(from, to);
+    read += found.length;
+    return found;
+  };
+  while (!marks.scan.finished) {
+    read = 0;
+    marks.scan.step();
+    expect(read, "pieces read in one step").toBeLessThan(letters / 2);
+  }
 });

@@ -74,7 +74,7 @@ class UserShareLimitsTest {
   }
 
   @Test
-  void oneUserMakesAtMostAMillionPiecesWhichABrowserCanOpen() {
+  void oneUserMakesAtMostAMillionPieces() {
     var cluster = new InProcessCluster(3, Map.of());
     Node home = cluster.homesOf(STORY).getFirst();
     ScriptedLaptop mallory = open(cluster, home, "mallory");
