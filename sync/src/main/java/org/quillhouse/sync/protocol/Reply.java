@@ -154,6 +154,26 @@ public sealed interface Reply {
     public Optional<Vote> unsavedOf(Author author) {
       return unsaved.stream().filter(vote -> vote.author().equals(author)).findFirst();
     }
+
+    /// How many steps of `author` the node has, saved or not.
+    public int count(Author author) {
+      return unsavedOf(author).map(Vote::count).orElse(saved.count(author));
+    }
+
+    /// The same report from a node that promises nothing about its replica.
+    public Report withoutClaims() {
+      return new Report(
+          subscriptionId,
+          probe,
+          placement,
+          Completeness.PARTIAL,
+          false,
+          laptops,
+          saved,
+          unsaved,
+          pledged,
+          quarantined);
+    }
   }
 
   /// The votes or pledges of a home that is in sync: its disk has these authors' edits (R5).

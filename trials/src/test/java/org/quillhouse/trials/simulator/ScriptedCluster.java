@@ -1,16 +1,24 @@
 package org.quillhouse.trials.simulator;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.actors.World;
 import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.oracle.ReferenceText;
 import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.RunShape;
 import org.quillhouse.trials.simulator.world.SeededRandom;
@@ -21,6 +29,12 @@ import org.quillhouse.trials.simulator.world.SimNetwork;
 final class ScriptedCluster {
   static final String STORY = "verdict";
   static final String NOT_NOW = "(not now)";
+
+  private static final int STEP_MICROS = 20;
+
+  private static final class NotStaged extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   final World world;
 
@@ -60,6 +74,36 @@ final class ScriptedCluster {
     b = world.cluster.server(homes.get(1));
     c = world.cluster.server(homes.get(2));
     pass(2_000);
+  }
+
+  /// Runs `test` with each of the first `seeds` seeds. Chance may keep it from staging its faults in
+  /// some ([#stagedIf]), but not in all.
+  static void inEachThatCanBeStaged(int nodes, int seeds, Consumer<ScriptedCluster> test) {
+    int staged = 0;
+    for (int seed = 1; seed <= seeds; seed++) {
+      try {
+        test.accept(new ScriptedCluster(nodes, seed));
+        staged++;
+      } catch (NotStaged _) {
+        // Another seed will do.
+      }
+    }
+    assertThat(staged).as("scenes staged").isPositive();
+  }
+
+  /// Ends the scene unless its faults have had the effect that it needs.
+  void stagedIf(boolean condition) {
+    if (!condition) {
+      throw new NotStaged();
+    }
+  }
+
+  /// Returns just as `condition` holds, or ends the scene after five seconds.
+  void passUntil(BooleanSupplier condition) {
+    for (long micros = 0; !condition.getAsBoolean(); micros += STEP_MICROS) {
+      stagedIf(micros < 5 * EventQueue.SECOND);
+      world.time.runFor(STEP_MICROS);
+    }
   }
 
   SimServer spareBeside(SimServer home, SimServer... taken) {
@@ -124,6 +168,24 @@ final class ScriptedCluster {
   /// the newcomer will be told.
   void join(SimServer newcomer, SimServer leaving) {
     ScriptedWorld.join(world, STORY, newcomer, leaving);
+  }
+
+  /// The story's newest placement, of which no node need have heard.
+  Placement granted() {
+    return requireNonNull(world.cluster.placementStore.entries().get(ScriptedWorld.SHARDS.of(STORY)));
+  }
+
+  /// Starts a laptop that can reach only `home`. All that are started so have the same author.
+  ClonedLaptop startCloneAt(SimServer home) {
+    var laptop = new ClonedLaptop(world, STORY, ReferenceText.EQUIVOCATOR + "-clone");
+    world.cluster.servers().stream()
+        .filter(other -> other != home)
+        .map(other -> new SimNetwork.Cut(List.of(laptop.host), List.of(other.host)))
+        .forEach(world.network::cut);
+    laptop.start(7, true);
+    pass(1_000);
+    laptop.online();
+    return laptop;
   }
 
   /// Cuts the power, so that no connection is closed, and starts the server with another disk.

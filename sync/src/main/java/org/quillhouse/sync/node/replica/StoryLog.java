@@ -143,7 +143,11 @@ public final class StoryLog implements GroupCommit.Writer {
       gatherPledges(changes, pledging);
     }
     long digest = replica.digest();
-    changes.add(DiskLayout.digest(context.shards(), story, digest));
+    boolean isUnsettled = records > 0 || !replica.quarantined().isEmpty();
+    changes.add(
+        isUnsettled
+            ? DiskLayout.unsettledDigest(context.shards(), story, digest)
+            : DiskLayout.digest(context.shards(), story, digest));
 
     var reached = new ArrayList<Vote>(authors.size());
     for (Author author : authors) {
@@ -165,6 +169,7 @@ public final class StoryLog implements GroupCommit.Writer {
       writing = false;
       disputesOnDisk = disputesWritten;
       digests.change(story, durableDigest, digest);
+      digests.setUnsettled(story, isUnsettled);
       durableDigest = digest;
       if (!abandoned) {
         // What was set aside during the write is not what the replica has now.

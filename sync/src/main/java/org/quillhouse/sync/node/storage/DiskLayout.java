@@ -24,7 +24,7 @@ import org.quillhouse.text.edit.Author;
 ///
 /// ```text
 /// n FACT name                       what the node knows of itself and the cluster: see Fact
-/// d shard bucket story              the story's digest, for anti-entropy
+/// d shard bucket story              the story's digest, and a 1 if it has a log or a quarantine
 /// s position story 0 SECTION index  its edits, as batches in an order in which they apply
 /// x position story 0 time           edits that were set aside (R5), kept for an operator to read
 /// u time key                        the entries of a story that did not load (R4), likewise
@@ -255,6 +255,17 @@ public final class DiskLayout {
 
   public static byte[] digestKey(Shards shards, String story) {
     return join(bucketPrefix(shards.of(story), shards.bucketOf(story)), story);
+  }
+
+  /// The digest of a story that is more than saved edits: it has a log, or a quarantine.
+  public static Disk.Put unsettledDigest(Shards shards, String story, long digest) {
+    Disk.Put plain = digest(shards, story, digest);
+    byte[] value = ByteBuffer.allocate(Long.BYTES + 1).put(plain.value()).put((byte) 1).array();
+    return new Disk.Put(plain.key(), value);
+  }
+
+  static boolean isUnsettled(Disk.Entry digest) {
+    return digest.value().length > Long.BYTES;
   }
 
   static int shardOf(byte[] digestKey) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.protocol.Reply.StoryDigest;
@@ -15,6 +17,7 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 public final class ShardDigests {
   private final Shards shards;
   private final long[] buckets;
+  private final Set<String> unsettled = new TreeSet<>();
   private long total;
 
   public ShardDigests(Shards shards) {
@@ -38,6 +41,7 @@ public final class ShardDigests {
     entries.forEachRemaining(entry -> {
       ShardDigests shard = sums.get(DiskLayout.shardOf(entry.key()));
       shard.change(DiskLayout.storyOf(entry), 0, DiskLayout.digestOf(entry));
+      shard.setUnsettled(DiskLayout.storyOf(entry), DiskLayout.isUnsettled(entry));
     });
     return sums;
   }
@@ -61,7 +65,22 @@ public final class ShardDigests {
     total += change;
   }
 
+  /// The stories that have a log or a quarantine on this disk. A digest leaves out what is pledged
+  /// and what is saved, so for these an equal one does not show that two disks promise the same.
+  public List<String> unsettled() {
+    return List.copyOf(unsettled);
+  }
+
+  public void setUnsettled(String story, boolean isUnsettled) {
+    if (isUnsettled) {
+      unsettled.add(story);
+    } else {
+      unsettled.remove(story);
+    }
+  }
+
   public void clear() {
+    unsettled.clear();
     Arrays.fill(buckets, 0);
     total = 0;
   }

@@ -78,8 +78,10 @@ final class PledgeRound {
     long now = clock.nowMillis();
     boolean any = false;
     var overdue = new ArrayList<Vote>();
+    boolean passesOnPledges = story.equivocations.passesOnPledges();
     for (AuthorProgress progress : replica.unsettled()) {
-      int count = Math.max(story.writeQuorum.withTwoVotes(progress.author), progress.pledged());
+      int pledged = passesOnPledges ? progress.pledged() : 0;
+      int count = Math.max(story.writeQuorum.withTwoVotes(progress.author), pledged);
       if (count > progress.saved()) {
         any = true;
         AuthorProgress.Unsaved next = progress.next();

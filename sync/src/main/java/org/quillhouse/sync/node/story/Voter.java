@@ -35,8 +35,12 @@ final class Voter {
     if (inSync || !story.isHome() || !shard.isSettled()) {
       return;
     }
+    // An unclean newcomer casts no vote until it is complete. So if it is replaced before that, its
+    // successor needs none of its pledges, of which some may be stale.
     if (shard.isInSync()
-        || (shard.isEnoughToBeInSync(story.upstreams.copiedFrom()) && shard.prepareToVote())) {
+        || (!shard.isUncleanNewcomer()
+            && shard.isEnoughToBeInSync(story.upstreams.copiedFrom())
+            && shard.prepareToVote())) {
       inSync = true;
       announceAll();
     }
@@ -94,7 +98,7 @@ final class Voter {
         story.audience.laptops().size(),
         story.replica.saved().version(),
         story.replica.openVotes(),
-        story.replica.openPledges(),
+        story.equivocations.passesOnPledges() ? story.replica.openPledges() : List.of(),
         story.equivocations.quarantinesToPassOn());
   }
 

@@ -104,8 +104,12 @@ class ShardTest {
     node.c.matches(Completeness.COMPLETE);
     assertThat(node.shard().isInSync()).isFalse();
 
+    // What `c` said before it knew proves nothing, even now.
     node.c.reply(new Reply.Started("a", ClusterFixture.INCARNATION));
+    node.pass(200);
+    assertThat(node.shard().isInSync()).isFalse();
 
+    node.c.matches(Completeness.COMPLETE);
     assertThat(node.shard().isInSync()).isTrue();
   }
 

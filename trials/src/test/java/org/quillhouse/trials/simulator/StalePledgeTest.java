@@ -1,0 +1,102 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.simulator.ScriptedCluster.inEachThatCanBeStaged;
+import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.trials.simulator.actors.ClonedLaptop;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+
+/// R5 and R8. Two unmodified laptops have one author, and only `c` has pledged one's letter. Its
+/// slot goes on without that pledge, and both laptops make their edits again. If the pledge ever
+/// came back, the letter would be saved twice.
+class StalePledgeTest {
+  private static final int SEEDS = 3;
+  private static final List<String> ONCE_EACH = List.of("xy", "yx");
+
+  @Test
+  void aHomeThatRejoinsDoesNotBringItBack() {
+    inEachThatCanBeStaged(6, SEEDS, scene -> {
+      replaceCAndGiveItsSlotBack(scene);
+
+      assertThatEachLetterIsSavedOnce(scene, scene.c);
+    });
+  }
+
+  @Test
+  void aHomeThatRejoinsAndIsGivenUpDoesNotPassItOn() {
+    inEachThatCanBeStaged(6, SEEDS, scene -> {
+      SimServer d = replaceCAndGiveItsSlotBack(scene);
+      scene.partition(List.of(scene.c));
+      nodeOf(scene.c).learn(scene.granted());
+      d.start();
+      nodeOf(scene.a).learn(scene.granted());
+      scene.pass(3_000);
+      scene.join(d, scene.c);
+
+      // With one source, `d` is still copying when it hears `c`.
+      scene.partition(List.of(scene.b));
+      scene.pass(5_000);
+      scene.partition();
+
+      assertThatEachLetterIsSavedOnce(scene, d);
+    });
+  }
+
+  @Test
+  void aFolderThatIsRestoredDoesNotBringItBack() {
+    inEachThatCanBeStaged(6, SEEDS, scene -> {
+      pledgeOnlyAtC(scene);
+      DurableState backup = scene.c.durableState().copy();
+      scene.restartWith(scene.c, new DurableState());
+      scene.pass(10_000);
+      scene.stagedIf(ONCE_EACH.contains(scene.read(scene.a)));
+      scene.world.oracle.onAllRecovered();
+
+      scene.restartWith(scene.c, backup.markedAsCopied());
+
+      assertThatEachLetterIsSavedOnce(scene, scene.c);
+    });
+  }
+
+  /// Only `c` sees two votes for the twin's letter. It pledges that, and dies.
+  private static void pledgeOnlyAtC(ScriptedCluster scene) {
+    ClonedLaptop twin = scene.startCloneAt(scene.a);
+    ClonedLaptop clone = scene.startCloneAt(scene.b);
+    scene.pass(3_000);
+    scene.read(scene.c);
+    scene.partition(List.of(scene.b));
+    scene.mute(scene.c, scene.a);
+    twin.story().insert(0, "x");
+    clone.story().insert(0, "y");
+    scene.pass(1_000);
+    scene.c.crash(true);
+    scene.pass(3_000);
+    scene.partition();
+    scene.pass(5_000);
+    scene.stagedIf(scene.read(scene.a).isEmpty());
+  }
+
+  /// `c` returns while its successor is down, so it cannot delete the shard. Returns the successor.
+  private static SimServer replaceCAndGiveItsSlotBack(ScriptedCluster scene) {
+    SimServer d = scene.spareBeside(scene.c);
+    pledgeOnlyAtC(scene);
+    scene.join(d, scene.c);
+    scene.pass(10_000);
+    scene.stagedIf(ONCE_EACH.contains(scene.read(scene.a)));
+    d.crash(true);
+    scene.c.start();
+    scene.pass(3_000);
+    scene.join(scene.c, d);
+    return d;
+  }
+
+  private static void assertThatEachLetterIsSavedOnce(ScriptedCluster scene, SimServer thirdHome) {
+    assertThat(scene.awaitInSync(thirdHome, 5_000)).isTrue();
+    scene.pass(10_000);
+    assertThat(List.of(scene.a, thirdHome)).map(scene::read).isSubsetOf(ONCE_EACH);
+  }
+}
