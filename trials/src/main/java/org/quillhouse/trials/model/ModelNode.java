@@ -13,7 +13,7 @@ final class ModelNode {
   boolean pledged;
   boolean quarantined;
 
-  /// 0 for the founders' placement, and 1 once it has heard of the move.
+  /// How many moves it has heard of.
   int placement;
 
   boolean complete;
@@ -37,7 +37,7 @@ final class ModelNode {
     content = in.take(2);
     pledged = in.takeFlag();
     quarantined = in.takeFlag();
-    placement = in.take(1);
+    placement = in.take(2);
     complete = in.takeFlag();
     copied = in.takeFlag();
     askedToJoin = in.takeFlag();
@@ -47,7 +47,7 @@ final class ModelNode {
   }
 
   void packInto(BitPacker out) {
-    out.put(content, 2).put(pledged).put(quarantined).put(placement, 1).put(complete).put(copied);
+    out.put(content, 2).put(pledged).put(quarantined).put(placement, 2).put(complete).put(copied);
     out.put(askedToJoin).put(knowsSaved).put(inSync).put(caughtUpWith, 4);
   }
 

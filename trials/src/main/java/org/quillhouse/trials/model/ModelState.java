@@ -3,7 +3,7 @@ package org.quillhouse.trials.model;
 /// Everything in the model at one moment. It packs into two `long`s, so that millions fit in
 /// memory.
 ///
-/// A, B and C found the shard, and D may replace C. Sets of nodes and of contents are bits.
+/// A, B and C found the shard, D may replace C, and C may take the slot back. Sets of nodes and of contents are bits.
 final class ModelState {
   static final int A = 0;
   static final int B = 1;
@@ -15,8 +15,17 @@ final class ModelState {
   /// The contents that anybody has been shown as saved.
   int shown;
 
-  /// The newest placement that ZooKeeper has granted: 0, or 1 with D in the place of C.
+  /// The newest placement that ZooKeeper has granted: 0, 1 with D in the place of C, or 2 with C again.
   int placement;
+
+  /// Whether C had nothing of the shard when it asked for its slot back.
+  boolean rejoinedEmpty;
+
+  /// Whether C has taken its slot back with its mark, and has neither restarted nor finished copying.
+  boolean isReturning;
+
+  /// Whether the laptop has made its edits again under other ids.
+  boolean rebased;
 
   /// The requests to pledge that have been sent, by placement and content. Each may arrive at any
   /// later time.
@@ -39,10 +48,10 @@ final class ModelState {
 
   int knowOfRestart;
 
-  /// Whether the guest's vote, or D's having caught up, is still from the disk that was lost.
+  /// Whether the guest's vote, or the newcomer's having caught up, is still from the disk that was lost.
   boolean staleAtGuest;
 
-  boolean staleAtD;
+  boolean staleAtNewcomer;
 
   /// For `PUT_BACK`: the victim's first disk, and the nodes that have heard of its second.
   ModelNode original;
@@ -62,13 +71,16 @@ final class ModelState {
     }
     in = new BitPacker(packedRest);
     shown = in.take(2);
-    placement = in.take(1);
-    pledgeRequests = in.take(4);
-    guestPlacement = in.take(1);
+    placement = in.take(2);
+    rejoinedEmpty = in.takeFlag();
+    isReturning = in.takeFlag();
+    rebased = in.takeFlag();
+    pledgeRequests = in.take(6);
+    guestPlacement = in.take(2);
     guestVotes = in.take(4);
     guestPledges = in.take(4);
     reading = in.takeFlag();
-    readPlacement = in.take(1);
+    readPlacement = in.take(2);
     reportedNothing = in.take(4);
     losses = in.take(2);
     original = new ModelNode(in);
@@ -76,7 +88,7 @@ final class ModelState {
     isOriginalBack = in.takeFlag();
     metByOriginal = in.take(4);
     staleAtGuest = in.takeFlag();
-    staleAtD = in.takeFlag();
+    staleAtNewcomer = in.takeFlag();
     victim = in.take(2);
     knowOfRestart = in.take(4);
   }
@@ -100,7 +112,16 @@ final class ModelState {
   }
 
   static int homesAt(int placement) {
-    return setOf(A) | setOf(B) | setOf(placement == 0 ? C : D);
+    return setOf(A) | setOf(B) | setOf(placement == 1 ? D : C);
+  }
+
+  /// The node that joins by this placement, or by the first move if there has been none.
+  static int newcomerAt(int placement) {
+    return placement == 2 ? C : D;
+  }
+
+  static int replacedAt(int placement) {
+    return placement == 2 ? D : C;
   }
 
   /// By the placement that it knows.
@@ -119,15 +140,16 @@ final class ModelState {
   /// Leaves out what can no longer matter, so that states which differ only in that are one.
   long packRest() {
     var out = new BitPacker(0);
-    out.put(shown, 2).put(placement, 1).put(pledgeRequests, 4);
-    out.put(guestPlacement, 1).put(guestVotes, 4).put(guestPledges, 4);
-    out.put(reading).put(readPlacement, 1).put(reportedNothing, 4).put(losses, 2);
+    out.put(shown, 2).put(placement, 2).put(rejoinedEmpty).put(isReturning).put(rebased);
+    out.put(pledgeRequests, 6);
+    out.put(guestPlacement, 2).put(guestVotes, 4).put(guestPledges, 4);
+    out.put(reading).put(readPlacement, 2).put(reportedNothing, 4).put(losses, 2);
     original.packInto(out);
     out.put(witnesses, 4).put(isOriginalBack).put(metByOriginal, 4);
     boolean atGuest = staleAtGuest && contains(guestVotes, victim);
-    boolean atD = staleAtD && contains(nodes[D].caughtUpWith, victim);
-    if (atGuest || atD || original.complete || isOriginalBack) {
-      out.put(atGuest).put(atD).put(victim, 2).put(knowOfRestart, 4);
+    boolean atNewcomer = staleAtNewcomer && contains(nodes[newcomerAt(placement)].caughtUpWith, victim);
+    if (atGuest || atNewcomer || original.complete || isOriginalBack) {
+      out.put(atGuest).put(atNewcomer).put(victim, 2).put(knowOfRestart, 4);
     }
     return out.word();
   }

@@ -9,7 +9,17 @@ import static org.quillhouse.trials.model.ModelState.C;
 import static org.quillhouse.trials.model.ModelState.D;
 import static org.quillhouse.trials.model.ModelState.contains;
 import static org.quillhouse.trials.model.ModelState.homesAt;
+import static org.quillhouse.trials.model.ModelState.newcomerAt;
+import static org.quillhouse.trials.model.ModelState.replacedAt;
 import static org.quillhouse.trials.model.ModelState.setOf;
+import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
+import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
+import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
+import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
+import static org.quillhouse.trials.model.Scenario.Feature.EARLY_QUARANTINE;
+import static org.quillhouse.trials.model.Scenario.Feature.EARLY_PROOF;
+import static org.quillhouse.trials.model.Scenario.Feature.STALE_PLEDGES;
+import static org.quillhouse.trials.model.Scenario.Feature.EARLY_REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.ANY_WITNESS;
 import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
@@ -39,6 +49,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /// The rules, as the steps that are possible in each state, and the promises that must hold in all.
@@ -68,6 +79,7 @@ final class ProtocolModel {
   }
 
   static final String TWO_CONTENTS = "two contents were shown for one id";
+  static final String TWICE_SAVED = "what was made again under other ids was shown as well";
   static final String OLD_READ = "a read lacks what was saved before it began";
   static final String LOST = "what was shown is on no disk";
   static final String ONE_COPY = "what was shown is on one disk, though three homes are in sync";
@@ -88,6 +100,8 @@ final class ProtocolModel {
       return Optional.empty();
     } else if (state.shown == (X | Y)) {
       return Optional.of(TWO_CONTENTS);
+    } else if (state.rebased) {
+      return Optional.of(TWICE_SAVED);
     } else if (Integer.bitCount(state.reportedNothing) >= 2) {
       return Optional.of(OLD_READ);
     }
@@ -121,16 +135,21 @@ final class ProtocolModel {
         quarantineOnRequest(state, node, steps);
         for (int peer = A; peer <= lastNode; peer++) {
           boolean samePlacement = state.nodes[peer].placement == state.nodes[node].placement;
-          if (peer != node && samePlacement && (state.isHome(peer) || peer == C)) {
+          if (peer != node && samePlacement && (state.isHome(peer) || isReplaced(state, peer))) {
             follow(state, node, peer, steps);
             catchUp(state, node, peer, steps);
           }
         }
+        takeForwardedOffer(state, node, steps);
+        dropStalePledge(state, node, steps);
         becomeInSync(state, node, steps);
       }
     }
     if (scenario.has(MOVE)) {
       move(state, steps);
+    }
+    if (scenario.has(REBASE)) {
+      rebase(state, steps);
     }
     if (scenario.has(PUT_BACK)) {
       putBack(state, steps);
@@ -245,15 +264,7 @@ final class ProtocolModel {
   private void follow(ModelState state, int home, int peer, Steps steps) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
-    // A newcomer takes unsaved steps and quarantines only from two sources that have lost nothing.
-    boolean ignoresUnsaved =
-        self.isCopying()
-            && self.votesProvisionally()
-            && (other.isCopying()
-                || Arrays.stream(state.nodes)
-                        .filter(it -> it.placement == 1 && !it.isCopying())
-                        .count()
-                    < 2);
+    boolean ignoresUnsaved = self.isCopying() && !trusts(state, home, peer);
     if (other.content != NOTHING
         && self.content == NOTHING
         && !self.quarantined
@@ -266,13 +277,14 @@ final class ProtocolModel {
           "%s is streamed what %s has saved",
           home, peer, next -> next.nodes[home].learnSaved(other.content));
     }
-    if (other.pledged && mayCopyFrom(state, home, peer)) {
+    if (other.pledged && mayCopyFrom(state, home, peer) && passesOnPledges(state, peer)) {
       pledge(state, home, other.content, steps);
     }
-    if (ignoresUnsaved || (self.isCopying() && !mayCopyFrom(state, home, peer))) {
+    if (ignoresUnsaved) {
       return;
     }
-    if (mustInherit(self, other) && holdsContentOf(self, other)) {
+    boolean isEarly = other.knowsSaved && scenario.has(EARLY_QUARANTINE);
+    if (mustInherit(self, other) && (holdsContentOf(self, other) || isEarly)) {
       steps.automatic(
           "%s inherits the quarantine of %s",
           home,
@@ -308,6 +320,120 @@ final class ProtocolModel {
               next.nodes[home].setAside();
             }
           });
+    }
+  }
+
+  /// The home that was replaced is a guest now, and forwards a laptop's Y without storing it.
+  private void takeForwardedOffer(ModelState state, int home, Steps steps) {
+    ModelNode self = state.nodes[home];
+    int former = replacedAt(self.placement);
+    ModelNode other = state.nodes[former];
+    if (!scenario.has(MOVE_BACK)
+        || lastContent != Y
+        || !self.isCopying()
+        || !isReplaced(state, former)
+        || other.content != NOTHING
+        || other.quarantined
+        || !trusts(state, home, former)) {
+      return;
+    }
+    if (self.content == NOTHING && !self.quarantined) {
+      steps.add("%s logs Y, which %s forwards", home, former, false, next -> next.nodes[home].content = Y);
+    } else if (self.content == X && !self.pledged && !self.knowsSaved) {
+      steps.add("%s drops X, since %s forwards Y", home, former, false, next -> next.nodes[home].setAside());
+    }
+  }
+
+  /// Whether `peer` is a source of `home` that has all that its slot has voted for.
+  private boolean isIntactSource(ModelState state, int home, int peer) {
+    ModelNode self = state.nodes[home];
+    ModelNode other = state.nodes[peer];
+    return peer != home
+        && other.placement == self.placement
+        && (state.isHome(peer) || isReplaced(state, peer))
+        && mayCopyFrom(state, home, peer)
+        && (other.inSync
+            || other.isSource()
+            || (other.complete && self.copied)
+            || (hasOwnVotes(state, peer) && scenario.has(TRUST_OWN_VOTES)));
+  }
+
+  /// A home that is copying takes unsaved steps and quarantines only from an intact source. A clean
+  /// newcomer needs two.
+  private boolean trusts(ModelState state, int home, int peer) {
+    return isIntactSource(state, home, peer)
+        && (!isCleanNewcomer(state, home) || countIntactSources(state, home, _ -> true) >= 2);
+  }
+
+  private int countIntactSources(ModelState state, int home, IntPredicate test) {
+    int count = 0;
+    for (int peer = A; peer <= lastNode; peer++) {
+      count += isIntactSource(state, home, peer) && test.test(peer) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private static boolean isReplaced(ModelState state, int node) {
+    return state.nodes[node].placement > 0 && node == replacedAt(state.nodes[node].placement);
+  }
+
+  /// Whether `node` was replaced before it was complete, and has the disk with which it joined.
+  private static boolean hasOwnVotes(ModelState state, int node) {
+    return isReplaced(state, node) && node == D && state.nodes[D].votesProvisionally();
+  }
+
+  /// Whether C has taken its slot back from a node that has only its own votes, and may use those.
+  private static boolean reliesOnOwnVotes(ModelState state, int home) {
+    return home == C && state.isReturning && hasOwnVotes(state, D);
+  }
+
+  private static boolean isCleanNewcomer(ModelState state, int node) {
+    return state.nodes[node].votesProvisionally() && (node == D || state.rejoinedEmpty);
+  }
+
+  /// A disk that has been away keeps its pledges to itself until it is in sync.
+  private boolean passesOnPledges(ModelState state, int node) {
+    return state.nodes[node].inSync
+        || state.nodes[node].complete
+        || isCleanNewcomer(state, node)
+        || reliesOnOwnVotes(state, node)
+        || scenario.has(STALE_PLEDGES);
+  }
+
+  private void dropStalePledge(ModelState state, int home, Steps steps) {
+    if (mayHaveStalePledge(state, home)
+        && countIntactSources(state, home, peer -> hasOnlyAQuarantine(state.nodes[peer])) >= 2) {
+      steps.automatic("%s drops a stale pledge", home, next -> {
+        next.nodes[home].pledged = false;
+        next.nodes[home].setAside();
+      });
+    }
+  }
+
+  private boolean mayHaveStalePledge(ModelState state, int home) {
+    ModelNode self = state.nodes[home];
+    return self.pledged && !self.knowsSaved && !passesOnPledges(state, home);
+  }
+
+  private static boolean hasOnlyAQuarantine(ModelNode node) {
+    return node.quarantined && node.content == NOTHING;
+  }
+
+  /// A source's quarantine puts such a pledge in doubt, unless another intact source has none.
+  private boolean doubtsItsPledge(ModelState state, int home, int peer) {
+    return mayHaveStalePledge(state, home)
+        && hasOnlyAQuarantine(state.nodes[peer])
+        && countIntactSources(state, home, it -> !hasOnlyAQuarantine(state.nodes[it])) == 0;
+  }
+
+  /// R8. A newcomer's quarantine is final only once it is complete.
+  private void rebase(ModelState state, Steps steps) {
+    Predicate<ModelNode> isFinal =
+        it -> hasOnlyAQuarantine(it) && (!it.votesProvisionally() || scenario.has(EARLY_REBASE));
+    for (int placement = 0; placement <= state.placement; placement++) {
+      if (count(state, placement, isFinal) == 3) {
+        steps.external("the laptop makes its edits AGAIN", A, next -> next.rebased = true);
+      }
     }
   }
 
@@ -363,7 +489,7 @@ final class ProtocolModel {
           "the guest hears of the move",
           A,
           next -> {
-            next.guestPlacement = 1;
+            next.guestPlacement = next.placement;
             forgetGuestsVotes(next);
           });
     }
@@ -411,9 +537,21 @@ final class ProtocolModel {
   private void catchUp(ModelState state, int home, int peer, Steps steps) {
     ModelNode self = state.nodes[home];
     ModelNode other = state.nodes[peer];
-    boolean isGoodEnough = self.complete ? other.complete || !self.copied : other.isSource();
+    boolean isOwnVotes = peer == D && reliesOnOwnVotes(state, home);
+    boolean isGoodEnough =
+        self.complete ? other.complete || !self.copied : other.isSource() || isOwnVotes;
+    boolean hasSameDigest = self.content == other.content && self.quarantined == other.quarantined;
+    boolean hasSteps =
+        isOwnVotes && !scenario.has(TRUST_OWN_VOTES)
+            ? self.knowsSaved || !other.knowsSaved
+            : holdsAll(self, other)
+                && (holdsContentOf(self, other) || mayGoWithout(state, home, peer))
+                && !mustInherit(self, other)
+                && !doubtsItsPledge(state, home, peer);
     boolean hasPledge =
         !other.pledged
+            || !passesOnPledges(state, peer)
+            || (hasSameDigest && scenario.has(TRUST_DIGESTS))
             || self.knowsSaved
             || (self.pledged && self.content == other.content)
             || scenario.has(FORGET_PLEDGES);
@@ -421,20 +559,18 @@ final class ProtocolModel {
         && mayCopyFrom(state, home, peer)
         && isGoodEnough
         && isPastWitnesses(state, home, peer)
-        && holdsAll(self, other)
-        && (holdsContentOf(self, other) || mayGoWithout(state, home, peer))
-        && !mustInherit(self, other)
+        && hasSteps
         && hasPledge) {
       steps.automatic(
           "%s has caught up with %s",
           home,
           peer,
           next -> {
-            if (home == D && next.staleAtD && passesOnRestart(next, peer)) {
-              next.nodes[D].caughtUpWith &= ~setOf(next.victim);
-              next.staleAtD = false;
+            if (home == newcomerAt(next.placement) && next.staleAtNewcomer && passesOnRestart(next, peer)) {
+              next.nodes[home].caughtUpWith &= ~setOf(next.victim);
+              next.staleAtNewcomer = false;
             }
-            if (home == next.victim) {
+            if (home == next.victim && !scenario.has(EARLY_PROOF)) {
               next.knowOfRestart |= setOf(peer);
             }
             if (next.original.complete && (home == next.victim || peer == next.victim)) {
@@ -442,6 +578,9 @@ final class ProtocolModel {
             }
             next.nodes[home].caughtUpWith |= setOf(peer);
           });
+    }
+    if (home == state.victim && scenario.has(EARLY_PROOF)) {
+      steps.automatic("%s is told that %s knows of its start", home, peer, next -> next.knowOfRestart |= setOf(peer));
     }
   }
 
@@ -465,18 +604,11 @@ final class ProtocolModel {
     } else if (self.content != NOTHING && !self.pledged && !scenario.has(TAKE_SIDES)) {
       return false;
     }
-    for (int each = A; each <= lastNode; each++) {
-      ModelNode source = state.nodes[each];
-      if (each != home
-          && source.complete
-          && source.placement == state.nodes[home].placement
-          && mayCopyFrom(state, home, each)
-          && source.content != state.nodes[peer].content) {
-        return true;
-      }
-    }
-    // A newcomer's own quarantine shows that its sources have differed.
-    return self.votesProvisionally() || scenario.has(SKIP_QUARANTINED);
+    int content = state.nodes[peer].content;
+    // A clean newcomer's own quarantine shows that its sources have differed.
+    return countIntactSources(state, home, it -> state.nodes[it].content != content) > 0
+        || isCleanNewcomer(state, home)
+        || scenario.has(SKIP_QUARANTINED);
   }
 
   /// Whether a message from `node` follows the news that the node which lost its disk has
@@ -497,8 +629,14 @@ final class ProtocolModel {
     boolean awaitsWitness = state.isOriginalBack && home == state.victim && !hasMetAWitness(state);
     boolean isDeaf =
         home == D && state.witnesses != 0 && state.victim != D && !contains(state.witnesses, D);
+    boolean isUnknown =
+        home == state.victim
+            && state.staleAtGuest
+            && scenario.has(EARLY_PROOF)
+            && (self.caughtUpWith & ~state.knowOfRestart) != 0;
     if (!self.inSync
         && isEnough
+        && !isUnknown
         && (!awaitsWitness || homes == 2)
         && (!isDeaf || scenario.has(DEAF_NEWCOMER))) {
       steps.automatic(
@@ -510,9 +648,10 @@ final class ProtocolModel {
             node.complete = true;
             node.copied = false;
             node.caughtUpWith = 0;
+            next.isReturning &= home != C;
           });
     }
-    if (!self.inSync && isEnough && self.votesProvisionally() && scenario.has(FORGER)) {
+    if (!self.inSync && isEnough && isCleanNewcomer(state, home) && scenario.has(FORGER)) {
       steps.automatic(
           "%s is IN SYNC for this story alone",
           home,
@@ -612,7 +751,21 @@ final class ProtocolModel {
           });
     }
     ModelNode former = state.nodes[C];
-    if (former.placement == 1
+    if (scenario.has(MOVE_BACK)
+        && state.placement == 1
+        && areComplete
+        && state.nodes[A].placement + state.nodes[B].placement + former.placement == 3) {
+      steps.external(
+          "%s asks for its slot back, and ZooKeeper grants it",
+          C,
+          next -> {
+            next.placement = 2;
+            next.nodes[C].askedToJoin = true;
+            next.rejoinedEmpty = !former.complete && former.content == NOTHING && !former.quarantined;
+          });
+    }
+    if (state.placement == 1
+        && former.placement == 1
         && former.complete
         && (scenario.has(DELETE_EARLY)
             || count(state, 1, it -> it.complete && holdsAll(it, former)) == 3)) {
@@ -627,13 +780,20 @@ final class ProtocolModel {
   }
 
   private void hearOfMove(ModelState state, int node, Steps steps) {
-    if (state.nodes[node].placement < state.placement) {
+    for (int each = state.nodes[node].placement + 1; each <= state.placement; each++) {
+      int placement = each;
       steps.automatic(
-          "%s hears of the move",
+          placement == 1 ? "%s hears of the move" : "%s hears of the move back",
           node,
           next -> {
             ModelNode self = next.nodes[node];
-            self.placement = 1;
+            if (placement == 2 && node == C) {
+              next.isReturning = self.placement == 1 && self.isSource() && self.askedToJoin;
+              self.restart();
+              self.complete = false;
+              self.copied = false;
+            }
+            self.placement = placement;
             self.caughtUpWith = 0;
             self.inSync &= next.isHome(node) || scenario.has(MIX_PLACEMENTS);
           });
@@ -654,6 +814,7 @@ final class ProtocolModel {
           ModelNode self = next.nodes[node];
           self.restart();
           self.inSync = isInSyncAtOnce;
+          next.isReturning &= node != C;
           self.copied |= scenario.has(RESTORES_SNAPSHOTS) && self.complete && !isInSyncAtOnce;
         });
   }
@@ -694,7 +855,7 @@ final class ProtocolModel {
         };
     // The disk is from before the node was complete, or a peer has detected the rollback.
     steps.external("%s comes back with an OLD disk, which is not complete", node, withoutMark);
-    if (contains(homesAt(placement), node) || node == C) {
+    if (contains(homesAt(placement), node) || node == replacedAt(placement)) {
       boolean isSeen = !scenario.has(NO_SEAL) || scenario.has(RESTORES_SNAPSHOTS);
       steps.external(
           "%s comes back with an OLD disk, which no peer remembers",
@@ -717,11 +878,12 @@ final class ProtocolModel {
       // add that to an earlier catch-up with the other home.
       other.caughtUpWith &= other.copied ? setOf(node) : ~0;
     }
+    state.isReturning &= node != C;
     state.losses++;
     state.victim = node;
     state.knowOfRestart = 0;
     state.staleAtGuest = true;
-    state.staleAtD = true;
+    state.staleAtNewcomer = true;
   }
 
   // Whose votes and reports count.

@@ -17,6 +17,10 @@ record Scenario(Set<Feature> features) {
     GUEST,
     /// D replaces C.
     MOVE,
+    /// With `MOVE`: C takes its slot back, whether or not D is complete.
+    MOVE_BACK,
+    /// The laptop makes its edits again once all three homes have a final quarantine (R8).
+    REBASE,
     /// A laptop offers a second content for the same id.
     FORGER,
     /// A guest that has met another content asks homes to quarantine the author, as for a clone.
@@ -56,6 +60,18 @@ record Scenario(Set<Feature> features) {
     /// A home that is being filled goes without any steps of an author that it has quarantined
     /// (R5).
     SKIP_QUARANTINED,
+    /// A home that is being filled takes steps and evidence from a newcomer that was given up (R5).
+    TRUST_OWN_VOTES,
+    /// A home that is being filled misses the pledges of a source whose digest equals its own (R5).
+    TRUST_DIGESTS,
+    /// A home that is being filled inherits a quarantine before the source's saved steps (R5).
+    EARLY_QUARANTINE,
+    /// A home that is being filled believes what a source said before it knew of the start (R15).
+    EARLY_PROOF,
+    /// A home that rejoins keeps its old pledges, and the others take them over (R5).
+    STALE_PLEDGES,
+    /// A newcomer's quarantine is final before it is complete (R8).
+    EARLY_REBASE,
     /// A newcomer's vote is one of three before it is complete (R5).
     COUNT_NEWCOMER,
     /// A home is complete once it has copied one other (R11).
