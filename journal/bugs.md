@@ -7,6 +7,14 @@ The README's known issues say which are still open.
 ## Replication
 
 - [A large paste left a gap in a snapshot](bug-gap-in-a-snapshot.md)
+- [A home that took its slot back dropped saved steps](bug-returning-home-dropped-saved-steps.md)
+- [An old pledge came back, and a clone's words were saved twice](bug-stale-pledge-doubled-words.md)
+- [A newcomer that restarted was complete without its sources' pledges](bug-newcomer-missed-a-pledge.md)
+- [A newcomer inherited a quarantine before the saved steps, and went without them](bug-quarantine-before-the-steps.md)
+- [A refilled home counted what a source said before it knew of the new disk](bug-proof-before-the-news.md)
+- [Open: two complete copies need an operator when a newcomer and a home are lost](bug-two-copies-need-an-operator.md)
+- [Open: a node that rejoins with a quarantine needs an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
+- [Open: a cloned laptop in dispute saves nothing while a home is down](bug-clone-waits-for-the-third-home.md)
 
 ## Damaged and old disks
 

@@ -176,3 +176,9 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | Change | Verdict |
 | --- | --- |
 | In the browser's `clash-marks.test.ts`, two people select "12", and one types "15" after the other's "14" has arrived. It required "15", which deletes a figure that nobody selected and breaks promise 8. It now requires "1415", with the same mark, reason and one-click choice. See [the bug](bug-selection-took-a-colleagues-words.md). | Awaits a second reader. |
+
+## A proof that comes before the news of a start
+
+| Change | Verdict |
+| --- | --- |
+| `ShardTest.anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation` required that a summary made before the source knew of the start should count afterwards, which is [the bug](bug-proof-before-the-news.md). It now requires that it does not, and that the next summary does. | Awaits a second reader. |

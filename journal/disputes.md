@@ -71,6 +71,24 @@ with one lost disk, and `DisputeTest` stages both. 17,000 seeds had met neither.
 The first fix also makes a shard that holds nothing but a quarantine count as stored. Before, it was
 never deleted, and the node could rejoin as if it had nothing.
 
+## One rule for a home that is copying
+
+A reviewer then found five more, four of them with no lost disk: [a returning
+home](bug-returning-home-dropped-saved-steps.md), [a stale pledge](bug-stale-pledge-doubled-words.md),
+[a missed pledge](bug-newcomer-missed-a-pledge.md), [an early
+quarantine](bug-quarantine-before-the-steps.md) and [an early proof](bug-proof-before-the-news.md).
+In each, a home that was copying believed something other than what an intact source had to say now.
+
+| Option | Verdict |
+| --- | --- |
+| A special case for each | Four were written. They left other forms of the same bugs. |
+| Such a home abstains from a dispute for good | Reasoned: A has X, B is dead, and D will neither vote for X nor object. Every read of the story then waits for B, so it costs more than the author. |
+| Save an empty step in place of the disputed one, before a clone makes its edits again | Reasoned: no pledge could come back, but nodes would write in a user's name, and every client would have to hide it. |
+| **Such a home ends up as an empty disk would, filled from intact sources** | A source is intact if it has all that its slot voted for, and knows of this start. Nobody else's steps, quarantines or silence count, nor do an equal digest or the home's own old pledges. |
+
+The model now has a second move and the clone's rebase. It finds each of the five when that part of
+the rule is taken out.
+
 ## What is left
 
 One objection has a price where a snapshot is restored unnoticed, which is outside the promises. The
@@ -80,7 +98,7 @@ rolled-back home can take other content and object, and then both good disks dro
 The newcomer's stall remains for a node that rejoins a shard which it has not yet deleted, since its
 quarantine may be from before. It cannot go without the steps, which three votes may have saved, nor
 take them, since it may have voted for others. It is the price of closing the stale read. No seed
-has met it, and the model has only one move. Three ways to remove it were reasoned, and none built:
+has met it, and `StalledShardTest` stages it. Three ways to remove it were reasoned, and none built:
 
 | Option | Verdict |
 | --- | --- |

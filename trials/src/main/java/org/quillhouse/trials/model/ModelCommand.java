@@ -4,8 +4,10 @@ import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
+import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
+import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
 import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
@@ -28,6 +30,7 @@ public final class ModelCommand implements Callable<Integer> {
           Scenario.of(READ, MOVE, WIPE, PUT_BACK),
           Scenario.of(FORGER, CLONE, WIPE, ROLLBACK, TWICE),
           Scenario.of(FORGER, MOVE, WIPE, ROLLBACK),
+          Scenario.of(FORGER, MOVE, MOVE_BACK, REBASE),
           Scenario.of(FORGER, GUEST, WIPE, ROLLBACK));
 
   @Parameters(

@@ -3,7 +3,8 @@ package org.quillhouse.trials.model;
 /// Everything in the model at one moment. It packs into two `long`s, so that millions fit in
 /// memory.
 ///
-/// A, B and C found the shard, D may replace C, and C may take the slot back. Sets of nodes and of contents are bits.
+/// A, B and C found the shard, D may replace C, and C may take the slot back. Sets of nodes and of
+/// contents are bits.
 final class ModelState {
   static final int A = 0;
   static final int B = 1;
@@ -15,13 +16,15 @@ final class ModelState {
   /// The contents that anybody has been shown as saved.
   int shown;
 
-  /// The newest placement that ZooKeeper has granted: 0, 1 with D in the place of C, or 2 with C again.
+  /// The newest placement that ZooKeeper has granted: 0, 1 with D in the place of C, or 2 with C
+  /// again.
   int placement;
 
   /// Whether C had nothing of the shard when it asked for its slot back.
   boolean rejoinedEmpty;
 
-  /// Whether C has taken its slot back with its mark, and has neither restarted nor finished copying.
+  /// Whether C has taken its slot back with its mark, and has neither restarted nor finished
+  /// copying.
   boolean isReturning;
 
   /// Whether the laptop has made its edits again under other ids.
@@ -48,10 +51,10 @@ final class ModelState {
 
   int knowOfRestart;
 
-  /// Whether the guest's vote, or the newcomer's having caught up, is still from the disk that was lost.
+  /// Whether the guest's vote, or D's having caught up, is still from the disk that was lost.
   boolean staleAtGuest;
 
-  boolean staleAtNewcomer;
+  boolean staleAtD;
 
   /// For `PUT_BACK`: the victim's first disk, and the nodes that have heard of its second.
   ModelNode original;
@@ -88,7 +91,7 @@ final class ModelState {
     isOriginalBack = in.takeFlag();
     metByOriginal = in.take(4);
     staleAtGuest = in.takeFlag();
-    staleAtNewcomer = in.takeFlag();
+    staleAtD = in.takeFlag();
     victim = in.take(2);
     knowOfRestart = in.take(4);
   }
@@ -113,11 +116,6 @@ final class ModelState {
 
   static int homesAt(int placement) {
     return setOf(A) | setOf(B) | setOf(placement == 1 ? D : C);
-  }
-
-  /// The node that joins by this placement, or by the first move if there has been none.
-  static int newcomerAt(int placement) {
-    return placement == 2 ? C : D;
   }
 
   static int replacedAt(int placement) {
@@ -147,9 +145,9 @@ final class ModelState {
     original.packInto(out);
     out.put(witnesses, 4).put(isOriginalBack).put(metByOriginal, 4);
     boolean atGuest = staleAtGuest && contains(guestVotes, victim);
-    boolean atNewcomer = staleAtNewcomer && contains(nodes[newcomerAt(placement)].caughtUpWith, victim);
-    if (atGuest || atNewcomer || original.complete || isOriginalBack) {
-      out.put(atGuest).put(atNewcomer).put(victim, 2).put(knowOfRestart, 4);
+    boolean atD = staleAtD && contains(nodes[D].caughtUpWith, victim);
+    if (atGuest || atD || original.complete || isOriginalBack) {
+      out.put(atGuest).put(atD).put(victim, 2).put(knowOfRestart, 4);
     }
     return out.word();
   }

@@ -9,40 +9,39 @@ import static org.quillhouse.trials.model.ModelState.C;
 import static org.quillhouse.trials.model.ModelState.D;
 import static org.quillhouse.trials.model.ModelState.contains;
 import static org.quillhouse.trials.model.ModelState.homesAt;
-import static org.quillhouse.trials.model.ModelState.newcomerAt;
 import static org.quillhouse.trials.model.ModelState.replacedAt;
 import static org.quillhouse.trials.model.ModelState.setOf;
-import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
-import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
-import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
-import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
-import static org.quillhouse.trials.model.Scenario.Feature.EARLY_QUARANTINE;
-import static org.quillhouse.trials.model.Scenario.Feature.EARLY_PROOF;
-import static org.quillhouse.trials.model.Scenario.Feature.STALE_PLEDGES;
-import static org.quillhouse.trials.model.Scenario.Feature.EARLY_REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.ANY_WITNESS;
 import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COUNT_NEWCOMER;
 import static org.quillhouse.trials.model.Scenario.Feature.DEAF_NEWCOMER;
 import static org.quillhouse.trials.model.Scenario.Feature.DELETE_EARLY;
+import static org.quillhouse.trials.model.Scenario.Feature.EARLY_PROOF;
+import static org.quillhouse.trials.model.Scenario.Feature.EARLY_QUARANTINE;
+import static org.quillhouse.trials.model.Scenario.Feature.EARLY_REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_QUARANTINES;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
+import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
+import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
 import static org.quillhouse.trials.model.Scenario.Feature.SKIP_QUARANTINED;
+import static org.quillhouse.trials.model.Scenario.Feature.STALE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.TAKE_SIDES;
+import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
+import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
 import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
 
@@ -277,7 +276,10 @@ final class ProtocolModel {
           "%s is streamed what %s has saved",
           home, peer, next -> next.nodes[home].learnSaved(other.content));
     }
-    if (other.pledged && mayCopyFrom(state, home, peer) && passesOnPledges(state, peer)) {
+    if (other.pledged
+        && mayCopyFrom(state, home, peer)
+        && passesOnPledges(state, peer)
+        && !isTooEarly(state, home)) {
       pledge(state, home, other.content, steps);
     }
     if (ignoresUnsaved) {
@@ -338,9 +340,13 @@ final class ProtocolModel {
       return;
     }
     if (self.content == NOTHING && !self.quarantined) {
-      steps.add("%s logs Y, which %s forwards", home, former, false, next -> next.nodes[home].content = Y);
+      steps.add(
+          "%s logs Y, which %s forwards",
+          home, former, false, next -> next.nodes[home].content = Y);
     } else if (self.content == X && !self.pledged && !self.knowsSaved) {
-      steps.add("%s drops X, since %s forwards Y", home, former, false, next -> next.nodes[home].setAside());
+      steps.add(
+          "%s drops X, since %s forwards Y",
+          home, former, false, next -> next.nodes[home].setAside());
     }
   }
 
@@ -358,11 +364,16 @@ final class ProtocolModel {
             || (hasOwnVotes(state, peer) && scenario.has(TRUST_OWN_VOTES)));
   }
 
-  /// A home that is copying takes unsaved steps and quarantines only from an intact source. A clean
-  /// newcomer needs two.
+  /// A home that is copying takes unsaved steps and quarantines only from an intact source.
   private boolean trusts(ModelState state, int home, int peer) {
-    return isIntactSource(state, home, peer)
-        && (!isCleanNewcomer(state, home) || countIntactSources(state, home, _ -> true) >= 2);
+    return isIntactSource(state, home, peer) && !isTooEarly(state, home);
+  }
+
+  /// A clean newcomer takes nothing unsaved, pledged or not, until it has two intact sources.
+  private boolean isTooEarly(ModelState state, int home) {
+    return state.nodes[home].isCopying()
+        && isCleanNewcomer(state, home)
+        && countIntactSources(state, home, _ -> true) < 2;
   }
 
   private int countIntactSources(ModelState state, int home, IntPredicate test) {
@@ -403,10 +414,13 @@ final class ProtocolModel {
   private void dropStalePledge(ModelState state, int home, Steps steps) {
     if (mayHaveStalePledge(state, home)
         && countIntactSources(state, home, peer -> hasOnlyAQuarantine(state.nodes[peer])) >= 2) {
-      steps.automatic("%s drops a stale pledge", home, next -> {
-        next.nodes[home].pledged = false;
-        next.nodes[home].setAside();
-      });
+      steps.automatic(
+          "%s drops a stale pledge",
+          home,
+          next -> {
+            next.nodes[home].pledged = false;
+            next.nodes[home].setAside();
+          });
     }
   }
 
@@ -542,7 +556,7 @@ final class ProtocolModel {
         self.complete ? other.complete || !self.copied : other.isSource() || isOwnVotes;
     boolean hasSameDigest = self.content == other.content && self.quarantined == other.quarantined;
     boolean hasSteps =
-        isOwnVotes && !scenario.has(TRUST_OWN_VOTES)
+        (isOwnVotes && !scenario.has(TRUST_OWN_VOTES))
             ? self.knowsSaved || !other.knowsSaved
             : holdsAll(self, other)
                 && (holdsContentOf(self, other) || mayGoWithout(state, home, peer))
@@ -566,9 +580,9 @@ final class ProtocolModel {
           home,
           peer,
           next -> {
-            if (home == newcomerAt(next.placement) && next.staleAtNewcomer && passesOnRestart(next, peer)) {
-              next.nodes[home].caughtUpWith &= ~setOf(next.victim);
-              next.staleAtNewcomer = false;
+            if (home == D && next.staleAtD && passesOnRestart(next, peer)) {
+              next.nodes[D].caughtUpWith &= ~setOf(next.victim);
+              next.staleAtD = false;
             }
             if (home == next.victim && !scenario.has(EARLY_PROOF)) {
               next.knowOfRestart |= setOf(peer);
@@ -580,7 +594,9 @@ final class ProtocolModel {
           });
     }
     if (home == state.victim && scenario.has(EARLY_PROOF)) {
-      steps.automatic("%s is told that %s knows of its start", home, peer, next -> next.knowOfRestart |= setOf(peer));
+      steps.automatic(
+          "%s is told that %s knows of its start",
+          home, peer, next -> next.knowOfRestart |= setOf(peer));
     }
   }
 
@@ -761,7 +777,8 @@ final class ProtocolModel {
           next -> {
             next.placement = 2;
             next.nodes[C].askedToJoin = true;
-            next.rejoinedEmpty = !former.complete && former.content == NOTHING && !former.quarantined;
+            next.rejoinedEmpty =
+                !former.complete && former.content == NOTHING && !former.quarantined;
           });
     }
     if (state.placement == 1
@@ -878,12 +895,16 @@ final class ProtocolModel {
       // add that to an earlier catch-up with the other home.
       other.caughtUpWith &= other.copied ? setOf(node) : ~0;
     }
+    if (state.nodes[C].placement == 2) {
+      // Only D is slow to notice that a connection has ended.
+      state.nodes[C].caughtUpWith &= ~setOf(node);
+    }
     state.isReturning &= node != C;
     state.losses++;
     state.victim = node;
     state.knowOfRestart = 0;
     state.staleAtGuest = true;
-    state.staleAtNewcomer = true;
+    state.staleAtD = true;
   }
 
   // Whose votes and reports count.

@@ -5,23 +5,31 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import static org.quillhouse.trials.model.ProtocolModel.LOST;
 import static org.quillhouse.trials.model.ProtocolModel.OLD_READ;
 import static org.quillhouse.trials.model.ProtocolModel.ONE_COPY;
+import static org.quillhouse.trials.model.ProtocolModel.TWICE_SAVED;
+import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COUNT_NEWCOMER;
 import static org.quillhouse.trials.model.Scenario.Feature.DELETE_EARLY;
+import static org.quillhouse.trials.model.Scenario.Feature.EARLY_QUARANTINE;
+import static org.quillhouse.trials.model.Scenario.Feature.EARLY_REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
+import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
+import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
+import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
 import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
 
@@ -50,6 +58,10 @@ class ProtocolModelTest {
         arguments(Scenario.of(READ, ONE_VOTE), ONE_COPY),
         arguments(Scenario.of(FORGER, WIPE, TWICE, FORGET_PLEDGES), LOST),
         arguments(Scenario.of(FORGER, MOVE, COUNT_NEWCOMER), LOST),
+        arguments(Scenario.of(FORGER, MOVE, MOVE_BACK, TRUST_OWN_VOTES), LOST),
+        arguments(Scenario.of(READ, FORGER, MOVE, TRUST_DIGESTS), OLD_READ),
+        arguments(Scenario.of(FORGER, CLONE, MOVE, EARLY_QUARANTINE), LOST),
+        arguments(Scenario.of(FORGER, MOVE, REBASE, EARLY_REBASE), TWICE_SAVED),
         arguments(Scenario.of(READ, WIPE, COPY_FROM_ONE), ONE_COPY),
         arguments(Scenario.of(READ, MOVE, ROLLBACK, REFILL_FROM_PREDECESSOR), ONE_COPY),
         arguments(Scenario.of(READ, MOVE, MIX_PLACEMENTS), OLD_READ),

@@ -23,147 +23,164 @@ class CopyingHomeTest {
   /// `d` never copied the story, so that it lacks the words shows nothing about their votes.
   @Test
   void aNewcomerThatWasGivenUpIsNoEvidenceForTheHomeThatReturns() {
-    inEachThatCanBeStaged(6, 8, scene -> {
-    var forger = new HostileClient(scene.world);
-    SimServer a = scene.a;
-    SimServer b = scene.b;
-    SimServer c = scene.c;
-    SimServer d = scene.spareBeside(c);
+    inEachThatCanBeStaged(
+        6,
+        8,
+        scene -> {
+          var forger = new HostileClient(scene.world);
+          SimServer a = scene.a;
+          SimServer b = scene.b;
+          SimServer c = scene.c;
+          SimServer d = scene.spareBeside(c);
 
-    saveByThreeVotesAndGiveUpANewcomer(scene, d);
+          saveByThreeVotesAndGiveUpANewcomer(scene, d);
 
-    // `c` takes its slot back, and then `b` is down for a while.
-    scene.join(c, d);
-    b.crash(true);
-    scene.pass(1_500);
-    scene.stagedIf(List.of(a, b, c).stream().allMatch(home -> scene.isOnDisk(home, EQUIVOCATOR)));
+          // `c` takes its slot back, and then `b` is down for a while.
+          scene.join(c, d);
+          b.crash(true);
+          scene.pass(1_500);
+          scene.stagedIf(
+              List.of(a, b, c).stream().allMatch(home -> scene.isOnDisk(home, EQUIVOCATOR)));
 
-    // `d` is offered other words under the same ids. `c` hears of them before it hears `a` again.
-    nodeOf(d).learn(scene.granted());
-    forger.equivocate(STORY, d, EQUIVOCATOR, "exempt");
-    scene.pass(200);
-    scene.cut(a, c);
-    scene.pass(5_000);
-    scene.mend(c, d);
-    scene.pass(3_000);
-    scene.partition();
-    scene.pass(5_000);
-    assertThat(scene.read(a)).isIn(NOT_NOW, "guilty");
+          // `d` is offered other words under the same ids. `c` hears of them before it hears `a`
+          // again.
+          nodeOf(d).learn(scene.granted());
+          forger.equivocate(STORY, d, EQUIVOCATOR, "exempt");
+          scene.pass(200);
+          scene.cut(a, c);
+          scene.pass(5_000);
+          scene.mend(c, d);
+          scene.pass(3_000);
+          scene.partition();
+          scene.pass(5_000);
+          assertThat(scene.read(a)).isIn(NOT_NOW, "guilty");
 
-    b.start();
-    scene.pass(5_000);
-    assertThat(List.of(a, b, c)).map(scene::read).containsOnly("guilty");
-    });
+          b.start();
+          scene.pass(5_000);
+          assertThat(List.of(a, b, c)).map(scene::read).containsOnly("guilty");
+        });
   }
 
   @Test
   void aNewcomerThatWasGivenUpIsNoEvidenceForTheNextNewcomer() {
-    inEachThatCanBeStaged(9, 8, scene -> {
-    SimServer a = scene.a;
-    SimServer b = scene.b;
-    SimServer d = scene.spareBeside(scene.c);
-    SimServer e = scene.spareBeside(scene.c, d);
-    saveByThreeVotesAndGiveUpANewcomer(scene, d);
-    scene.join(e, d);
-    scene.partition(List.of(e, d, a));
-    scene.cut(a, d);
-    nodeOf(d).learn(scene.granted());
-    new HostileClient(scene.world).equivocate(STORY, d, EQUIVOCATOR, "exempt");
-    scene.pass(5_000);
+    inEachThatCanBeStaged(
+        9,
+        8,
+        scene -> {
+          SimServer a = scene.a;
+          SimServer b = scene.b;
+          SimServer d = scene.spareBeside(scene.c);
+          SimServer e = scene.spareBeside(scene.c, d);
+          saveByThreeVotesAndGiveUpANewcomer(scene, d);
+          scene.join(e, d);
+          scene.partition(List.of(e, d, a));
+          scene.cut(a, d);
+          nodeOf(d).learn(scene.granted());
+          new HostileClient(scene.world).equivocate(STORY, d, EQUIVOCATOR, "exempt");
+          scene.pass(5_000);
 
-    scene.mend(e, b);
-    scene.pass(5_000);
+          scene.mend(e, b);
+          scene.pass(5_000);
 
-    assertThat(List.of(a, b)).allMatch(home -> scene.isOnDisk(home, EQUIVOCATOR));
-    assertThat(scene.read(e)).isIn(NOT_NOW, "guilty");
-    });
+          assertThat(List.of(a, b)).allMatch(home -> scene.isOnDisk(home, EQUIVOCATOR));
+          assertThat(scene.read(e)).isIn(NOT_NOW, "guilty");
+        });
   }
 
   /// The newcomer hears of a quarantine at `a` before it has downloaded what `a` has saved.
   @Test
   void aNewcomerThatInheritsAQuarantineMidDownloadDoesNotGoWithoutSavedSteps() {
-    inEachThatCanBeStaged(6, 10, scene -> {
-    var forger = new HostileClient(scene.world);
-    SimServer a = scene.a;
-    SimServer b = scene.b;
-    SimServer c = scene.c;
-    SimServer d = scene.spareBeside(c);
-    SimServer guest = scene.spareBeside(a);
-    // A story of several pages.
-    for (int i = 0; i < 16; i++) {
-      scene.offer(a, "x".repeat(16_000));
-      scene.pass(100);
-    }
-    scene.hangUp();
-    scene.pass(25_000);
+    inEachThatCanBeStaged(
+        6,
+        10,
+        scene -> {
+          var forger = new HostileClient(scene.world);
+          SimServer a = scene.a;
+          SimServer b = scene.b;
+          SimServer c = scene.c;
+          SimServer d = scene.spareBeside(c);
+          SimServer guest = scene.spareBeside(a);
+          // A story of several pages.
+          for (int i = 0; i < 16; i++) {
+            scene.offer(a, "x".repeat(16_000));
+            scene.pass(100);
+          }
+          scene.hangUp();
+          scene.pass(25_000);
 
-    // Three votes save the words. Only `a` still knows that, since the other two have restarted.
-    forger.equivocate(STORY, a, EQUIVOCATOR, "guilty");
-    scene.pass(300);
-    scene.stagedIf(scene.isSaved(EQUIVOCATOR) && scene.isOnDisk(c, EQUIVOCATOR));
-    scene.partition(List.of(a, d, guest));
-    List.of(b, c).forEach(home -> home.crash(false));
-    List.of(b, c).forEach(SimServer::start);
-    scene.mend(d, b);
-    scene.mend(d, c);
-    scene.pass(3_000);
+          // Three votes save the words. Only `a` still knows that, since the other two have
+          // restarted.
+          forger.equivocate(STORY, a, EQUIVOCATOR, "guilty");
+          scene.pass(300);
+          scene.stagedIf(scene.isSaved(EQUIVOCATOR) && scene.isOnDisk(c, EQUIVOCATOR));
+          scene.partition(List.of(a, d, guest));
+          List.of(b, c).forEach(home -> home.crash(false));
+          List.of(b, c).forEach(SimServer::start);
+          scene.mend(d, b);
+          scene.mend(d, c);
+          scene.pass(3_000);
 
-    // A guest is offered other words, and then more words. It asks `a` to quarantine the author.
-    for (String words : List.of("exempt", "guilty as charged")) {
-      forger.equivocate(STORY, guest, EQUIVOCATOR, words);
-      scene.pass(500);
-    }
-    scene.stagedIf(hasQuarantine(a));
+          // A guest is offered other words, and then more words. It asks `a` to quarantine the
+          // author.
+          for (String words : List.of("exempt", "guilty as charged")) {
+            forger.equivocate(STORY, guest, EQUIVOCATOR, words);
+            scene.pass(500);
+          }
+          scene.stagedIf(hasQuarantine(a));
 
-    scene.join(d, c);
-    scene.passUntil(() -> hasQuarantine(d));
-    a.crash(true);
-    scene.cut(a, d);
-    scene.pass(8_000);
+          scene.join(d, c);
+          scene.passUntil(() -> hasQuarantine(d));
+          a.crash(true);
+          scene.cut(a, d);
+          scene.pass(8_000);
 
-    assertThat(scene.read(b).replace("x", "")).isIn(NOT_NOW, "guilty");
-    });
+          assertThat(scene.read(b).replace("x", "")).isIn(NOT_NOW, "guilty");
+        });
   }
 
   @Test
   void whatASourcePledgesBeforeItKnowsOfTheNewDiskIsTakenOver() {
-    inEachThatCanBeStaged(6, 3, scene -> {
-    var forger = new HostileClient(scene.world);
-    SimServer a = scene.a;
-    SimServer b = scene.b;
-    SimServer c = scene.c;
-    SimServer guest = scene.spareBeside(c);
-    scene.read(guest);
-    scene.pass(1_000);
+    inEachThatCanBeStaged(
+        6,
+        3,
+        scene -> {
+          var forger = new HostileClient(scene.world);
+          SimServer a = scene.a;
+          SimServer b = scene.b;
+          SimServer c = scene.c;
+          SimServer guest = scene.spareBeside(c);
+          scene.read(guest);
+          scene.pass(1_000);
 
-    // `b` and `c` vote for the guest's words. `c` pledges them, and the pledge of `b` is slow.
-    scene.partition(List.of(guest, b, c));
-    scene.cut(b, c);
-    forger.equivocate(STORY, a, EQUIVOCATOR, "exempt");
-    forger.equivocate(STORY, guest, EQUIVOCATOR, "guilty");
-    scene.passUntil(() -> scene.isOnDisk(b, EQUIVOCATOR));
-    b.diskIsStuck = true;
-    scene.pass(50);
-    scene.stagedIf(hasPledged(c) && !hasPledged(b) && !scene.isSaved(EQUIVOCATOR));
+          // `b` and `c` vote for the guest's words. `c` pledges them, and the pledge of `b` is
+          // slow.
+          scene.partition(List.of(guest, b, c));
+          scene.cut(b, c);
+          forger.equivocate(STORY, a, EQUIVOCATOR, "exempt");
+          forger.equivocate(STORY, guest, EQUIVOCATOR, "guilty");
+          scene.passUntil(() -> scene.isOnDisk(b, EQUIVOCATOR));
+          b.diskIsStuck = true;
+          scene.pass(50);
+          scene.stagedIf(hasPledged(c) && !hasPledged(b) && !scene.isSaved(EQUIVOCATOR));
 
-    // The guest keeps that pledge, while `c` loses its disk and hears from both other homes.
-    scene.cut(c, guest);
-    scene.restartWith(c, new DurableState());
-    scene.partition(List.of(guest, b, c, a));
-    List.of(a, c).forEach(other -> scene.cut(guest, other));
-    scene.cut(a, b);
-    scene.pass(20);
-    nodeOf(c).readText(STORY, _ -> {});
-    scene.pass(50);
+          // The guest keeps that pledge, while `c` loses its disk and hears from both other homes.
+          scene.cut(c, guest);
+          scene.restartWith(c, new DurableState());
+          scene.partition(List.of(guest, b, c, a));
+          List.of(a, c).forEach(other -> scene.cut(guest, other));
+          scene.cut(a, b);
+          scene.pass(20);
+          nodeOf(c).readText(STORY, _ -> {});
+          scene.pass(50);
 
-    b.diskIsStuck = false;
-    scene.passUntil(() -> scene.isSaved(EQUIVOCATOR));
-    scene.pass(10);
-    b.crash(true);
-    scene.pass(3_000);
+          b.diskIsStuck = false;
+          scene.passUntil(() -> scene.isSaved(EQUIVOCATOR));
+          scene.pass(10);
+          b.crash(true);
+          scene.pass(3_000);
 
-    assertThat(scene.read(a)).isIn(NOT_NOW, "guilty");
-    });
+          assertThat(scene.read(a)).isIn(NOT_NOW, "guilty");
+        });
   }
 
   @Test

@@ -76,8 +76,8 @@ final class ScriptedCluster {
     pass(2_000);
   }
 
-  /// Runs `test` with each of the first `seeds` seeds. Chance may keep it from staging its faults in
-  /// some ([#stagedIf]), but not in all.
+  /// Runs `test` with each of the first `seeds` seeds. Chance may keep it from staging its faults
+  /// in some ([#stagedIf]), but not in all.
   static void inEachThatCanBeStaged(int nodes, int seeds, Consumer<ScriptedCluster> test) {
     int staged = 0;
     for (int seed = 1; seed <= seeds; seed++) {
@@ -172,7 +172,8 @@ final class ScriptedCluster {
 
   /// The story's newest placement, of which no node need have heard.
   Placement granted() {
-    return requireNonNull(world.cluster.placementStore.entries().get(ScriptedWorld.SHARDS.of(STORY)));
+    return requireNonNull(
+        world.cluster.placementStore.entries().get(ScriptedWorld.SHARDS.of(STORY)));
   }
 
   /// Starts a laptop that can reach only `home`. All that are started so have the same author.

@@ -14,56 +14,94 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 /// slot goes on without that pledge, and both laptops make their edits again. If the pledge ever
 /// came back, the letter would be saved twice.
 class StalePledgeTest {
-  private static final int SEEDS = 3;
+  private static final int SEEDS = 4;
   private static final List<String> ONCE_EACH = List.of("xy", "yx");
 
   @Test
   void aHomeThatRejoinsDoesNotBringItBack() {
-    inEachThatCanBeStaged(6, SEEDS, scene -> {
-      replaceCAndGiveItsSlotBack(scene);
+    inEachThatCanBeStaged(
+        6,
+        SEEDS,
+        scene -> {
+          replaceCAndGiveItsSlotBack(scene);
 
-      assertThatEachLetterIsSavedOnce(scene, scene.c);
-    });
+          assertThatEachLetterIsSavedOnce(scene, scene.c);
+        });
   }
 
   @Test
   void aHomeThatRejoinsAndIsGivenUpDoesNotPassItOn() {
-    inEachThatCanBeStaged(6, SEEDS, scene -> {
-      SimServer d = replaceCAndGiveItsSlotBack(scene);
-      scene.partition(List.of(scene.c));
-      nodeOf(scene.c).learn(scene.granted());
-      d.start();
-      nodeOf(scene.a).learn(scene.granted());
-      scene.pass(3_000);
-      scene.join(d, scene.c);
+    inEachThatCanBeStaged(
+        6,
+        SEEDS,
+        scene -> {
+          SimServer d = replaceCAndGiveItsSlotBack(scene);
+          scene.partition(List.of(scene.c));
+          nodeOf(scene.c).learn(scene.granted());
+          d.start();
+          nodeOf(scene.a).learn(scene.granted());
+          scene.pass(3_000);
+          scene.join(d, scene.c);
 
-      // With one source, `d` is still copying when it hears `c`.
-      scene.partition(List.of(scene.b));
-      scene.pass(5_000);
-      scene.partition();
+          // With one source, `d` is still copying when it hears `c`.
+          scene.partition(List.of(scene.b));
+          scene.pass(5_000);
+          scene.partition();
 
-      assertThatEachLetterIsSavedOnce(scene, d);
-    });
+          assertThatEachLetterIsSavedOnce(scene, d);
+        });
   }
 
   @Test
   void aFolderThatIsRestoredDoesNotBringItBack() {
-    inEachThatCanBeStaged(6, SEEDS, scene -> {
-      pledgeOnlyAtC(scene);
-      DurableState backup = scene.c.durableState().copy();
-      scene.restartWith(scene.c, new DurableState());
-      scene.pass(10_000);
-      scene.stagedIf(ONCE_EACH.contains(scene.read(scene.a)));
-      scene.world.oracle.onAllRecovered();
+    inEachThatCanBeStaged(
+        6,
+        SEEDS,
+        scene -> {
+          pledgeOnlyAtC(scene);
+          DurableState backup = scene.c.durableState().copy();
+          scene.restartWith(scene.c, new DurableState());
+          scene.pass(10_000);
+          scene.stagedIf(ONCE_EACH.contains(scene.read(scene.a)));
+          scene.world.oracle.onAllRecovered();
 
-      scene.restartWith(scene.c, backup.markedAsCopied());
+          scene.restartWith(scene.c, backup.markedAsCopied());
 
-      assertThatEachLetterIsSavedOnce(scene, scene.c);
-    });
+          assertThatEachLetterIsSavedOnce(scene, scene.c);
+        });
   }
 
-  /// Only `c` sees two votes for the twin's letter. It pledges that, and dies.
+  /// Only `c` hears of the move. It is then wiped, and refilled under the old placement.
+  @Test
+  void aNewcomerDoesNotTakeItOverBeforeTwoSourcesKnowOfTheMove() {
+    inEachThatCanBeStaged(
+        6,
+        SEEDS,
+        scene -> {
+          SimServer d = scene.spareBeside(scene.b);
+          pledgeOnlyAtC(
+              scene, () -> List.of(scene.a, scene.b).forEach(it -> scene.cut(scene.c, it)));
+          scene.join(d, scene.b);
+          scene.partition(List.of(scene.c, d));
+          scene.pass(8_000);
+          scene.c.crash(true);
+          scene.partition(List.of(d));
+          scene.restartWith(scene.c, new DurableState());
+          scene.pass(10_000);
+          scene.stagedIf(ONCE_EACH.contains(scene.read(scene.a)));
+
+          scene.partition();
+
+          assertThatEachLetterIsSavedOnce(scene, d);
+        });
+  }
+
   private static void pledgeOnlyAtC(ScriptedCluster scene) {
+    pledgeOnlyAtC(scene, () -> scene.c.crash(true));
+  }
+
+  /// Only `c` sees two votes for the twin's letter. It pledges that, and falls silent.
+  private static void pledgeOnlyAtC(ScriptedCluster scene, Runnable silence) {
     ClonedLaptop twin = scene.startCloneAt(scene.a);
     ClonedLaptop clone = scene.startCloneAt(scene.b);
     scene.pass(3_000);
@@ -73,9 +111,10 @@ class StalePledgeTest {
     twin.story().insert(0, "x");
     clone.story().insert(0, "y");
     scene.pass(1_000);
-    scene.c.crash(true);
+    silence.run();
     scene.pass(3_000);
     scene.partition();
+    silence.run();
     scene.pass(5_000);
     scene.stagedIf(scene.read(scene.a).isEmpty());
   }

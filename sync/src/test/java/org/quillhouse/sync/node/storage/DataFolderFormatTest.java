@@ -38,6 +38,7 @@ class DataFolderFormatTest {
     }
     lines.add("Restored " + hex(DiskLayout.markRestored(SHARD)));
     lines.add("Digest " + hex(DiskLayout.digest(Shards.DEFAULT, "budget", 1)));
+    lines.add("UnsettledDigest " + hex(DiskLayout.unsettledDigest(Shards.DEFAULT, "budget", 1)));
     lines.add("SetAside " + hex(DiskLayout.setAside("budget", 300)));
 
     new GoldenFormat("data folder", Formats.DATA_FOLDER).check(lines);

@@ -1,0 +1,149 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
+import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
+import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.actors.ClonedLaptop;
+import org.quillhouse.trials.simulator.actors.HostileClient;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+
+/// Faults after which a shard or a laptop waits for an operator or a third home, though it has two
+/// complete copies. A wrong answer in any of these scenes fails the suite.
+class StalledShardTest {
+  private static final String STALLED = "it is still waiting after a minute";
+  private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
+  private static final Author EQUIVOCATOR = new Author("forger", 100);
+
+  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
+  private final HostileClient forger = new HostileClient(scene.world);
+  private final SimServer a = scene.a;
+  private final SimServer b = scene.b;
+  private final SimServer c = scene.c;
+  private final SimServer d = scene.spareBeside(c);
+
+  /// `a` and `c` are complete and alive, and `d` never voted.
+  @Test
+  @KnownBug(STALLED)
+  void aSlotThatWentToADeadNewcomerIsTakenBackWithoutAnOperator() {
+    offer(a, "guilty");
+    scene.pass(2_000);
+    scene.join(d, c);
+    d.leaveForGood(true);
+    b.leaveForGood(true);
+    Placement second = scene.granted();
+    List.of(a, c).forEach(home -> nodeOf(home).learn(second));
+
+    for (int i = 0; i < 300; i++) {
+      nodeOf(c).proposeJoin(SHARD, d.name(), 0);
+      nodeOf(scene.spareBeside(b)).proposeJoin(SHARD, b.name(), 0);
+      scene.pass(200);
+    }
+
+    assertThatItReadsTheWords();
+  }
+
+  @Test
+  @KnownBug(STALLED)
+  void aWipedNewcomerAndAWipedHomeRefillFromTwoCompleteCopies() {
+    offer(a, "guilty");
+    scene.pass(2_000);
+    scene.join(d, c);
+    d.crash(true);
+    b.crash(true);
+    Placement second = scene.granted();
+    List.of(a, c).forEach(home -> nodeOf(home).learn(second));
+    scene.pass(2_000);
+    List.of(b, d).forEach(home -> scene.restartWith(home, new DurableState()));
+    scene.pass(60_000);
+
+    assertThatItReadsTheWords();
+  }
+
+  /// One disk is lost. `a` and `d` are complete, alive and connected.
+  @Test
+  @KnownBug(STALLED)
+  void aNodeThatRejoinsWithAQuarantineNeedsNoOperator() {
+    SimServer guest = scene.spareBeside(a);
+    quarantineOnlyAtC(guest);
+    scene.join(d, c);
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
+    scene.spareBeside(b).crash(false);
+    guest.start();
+    scene.mend(c, a);
+    scene.mend(c, b);
+    scene.pass(3_000);
+    scene.join(c, d);
+    scene.partition(List.of(c));
+    scene.read(guest);
+    scene.pass(1_000);
+    scene.cut(a, b);
+    scene.cut(a, d);
+    scene.cut(b, d);
+    offer(guest, "guilty");
+    assertThat(scene.isSaved(EQUIVOCATOR)).isTrue();
+    guest.crash(false);
+
+    scene.restartWith(b, new DurableState());
+    List.of(a, b, d).forEach(source -> scene.mend(c, source));
+    scene.pass(3_000);
+    scene.partition();
+    scene.pass(60_000);
+
+    assertThatItReadsTheWords();
+  }
+
+  @Test
+  @KnownBug(STALLED)
+  void clonesInDisputeAreSavedWhileOneHomeIsDown() {
+    ClonedLaptop twin = scene.startCloneAt(a);
+    ClonedLaptop clone = scene.startCloneAt(b);
+    c.crash(true);
+    scene.pass(3_000);
+    scene.cut(a, b);
+    twin.story().insert(0, "x");
+    clone.story().insert(0, "y");
+    scene.pass(1_000);
+    scene.partition();
+    scene.pass(60_000);
+
+    assertThat(scene.read(a)).as(STALLED).isNotEmpty();
+    assertThat(scene.read(a)).isIn("xy", "yx");
+  }
+
+  private void assertThatItReadsTheWords() {
+    String text = scene.read(a);
+    assertThat(text).as(STALLED).isNotEqualTo(NOT_NOW);
+    assertThat(text).isEqualTo("guilty");
+  }
+
+  /// As in `DisputeTest`.
+  private void quarantineOnlyAtC(SimServer guest) {
+    scene.partition(List.of(c, guest));
+    offer(c, "exempt");
+    offer(guest, "denied");
+    scene.restartWith(c, new DurableState());
+    scene.mend(c, a);
+    scene.mend(c, b);
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
+    scene.pass(5_000);
+    scene.world.oracle.onAllRecovered();
+    scene.cut(c, a);
+    scene.cut(c, b);
+    offer(guest, "denied");
+    forger.leave();
+    guest.crash(false);
+  }
+
+  private void offer(SimServer server, String words) {
+    forger.equivocate(STORY, server, EQUIVOCATOR, words);
+    scene.pass(200);
+  }
+}
