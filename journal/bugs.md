@@ -83,6 +83,11 @@ The README's known issues say which are still open.
 - [A tab did not notice that its storage was emptied](bug-emptied-storage-went-unnoticed.md)
 - [A browser clone's large paste was made again as two transactions](bug-clones-paste-was-split.md)
 - [A clone with two tabs was told "saved" of words that never were](bug-clones-other-tab-said-saved.md)
+- [After a restore, laptops said "Saved" of lost words, and could never save again](bug-restore-stranded-laptops.md)
+- [One exception in a Java watcher hung its laptop](bug-watcher-exception-hung-the-laptop.md)
+- [Opening a story again removed its watcher](bug-second-open-removed-the-watcher.md)
+- [A Java clone's next key landed in its twin's words](bug-clones-caret-moved.md)
+- [Three futures of the Java library never completed](bug-java-futures-never-completed.md)
 
 ## The five seconds
 

@@ -7,6 +7,8 @@ export interface LaptopContext {
   readonly user: string;
   /** Whether the user may make privileged annotations, by the token that is in use. */
   readonly isEditor: () => boolean;
+  /** The cluster that made the token that is in use. */
+  readonly issuer: () => string;
   readonly clock: BackgroundClock;
   readonly network: Network;
   readonly storage: Storage;

@@ -12,9 +12,9 @@ import { EDITOR_TOO_OLD, Protocol } from "./protocol/protocol";
 import type { Member, Role } from "./protocol/reply";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
 import { describeFailure } from "./store/persistent-replica";
-import type { Storage, StorySummary } from "./store/storage";
+import { isFromAnotherCluster, type Storage, type StorySummary } from "./store/storage";
 import { Story } from "./story";
-import { claimsOf } from "./token";
+import { claimsOf, issuerOf } from "./token";
 
 const STORY_ID = /^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$/;
 /** How often storage is searched for edits that another tab left, and how old they must be. */
@@ -54,6 +54,9 @@ export class Laptop {
   readonly #storageFailures = new Map<string, string>();
   readonly #closing = new Set<Promise<void>>();
   #role: Role;
+  #issuer: string;
+  /** The stories that only an earlier cluster is known to have, once they have been looked for. */
+  #unchecked: Promise<string[]> | undefined;
   #rejection: string | undefined;
   #deferral: string | undefined;
   #rememberedMembers = "";
@@ -64,9 +67,11 @@ export class Laptop {
     const { user, role } = claimsOf(token);
     this.user = user;
     this.#role = role;
+    this.#issuer = issuerOf(token);
     this.#context = {
       user,
       isEditor: () => this.isEditor,
+      issuer: () => this.#issuer,
       clock: new BackgroundClock(clock),
       network: network ?? probingFirst(webSockets(WebSocket)),
       storage: storage ?? new IndexedDbStorage(user),
@@ -140,7 +145,7 @@ export class Laptop {
   /** Whether stopping would lose edits, since neither storage nor a node has taken them. */
   get hasEditsOnlyInMemory(): boolean {
     const isUnsent = ({ unsavedEdits }: LocalStory) =>
-      [...unsavedEdits.unacknowledged()].length > 0;
+      unsavedEdits.unacknowledgedSteps + unsavedEdits.owed.steps > 0;
     return this.storageFailure !== undefined && [...this.#localStories.values()].some(isUnsent);
   }
 
@@ -160,6 +165,8 @@ export class Laptop {
     if (user !== this.user) throw new RangeError(`the token is not ${this.user}'s`);
     if (this.#isStopped) return;
     this.#role = role;
+    if (issuerOf(token) !== this.#issuer) this.#unchecked = undefined;
+    this.#issuer = issuerOf(token);
     this.#rejection = undefined;
     this.#failover.renew(token);
     this.#failover.connect();
@@ -286,16 +293,32 @@ export class Laptop {
     const { storage, clock } = this.#context;
     // A failure here is reported by whoever next has something to write.
     const headers = await storage.headers("unsaved").catch(() => []);
+    this.#unchecked ??= this.#findUnchecked();
+    const unchecked = await this.#unchecked;
     if (this.#isStopped || !this.#failover.current) return;
-    let hasMore = false;
+    while (unchecked.length > 0 && this.#hasRoomInBackground) {
+      const id = unchecked.pop() as string;
+      if (!this.#localStories.has(id)) this.#load(id);
+    }
+    let hasMore = unchecked.length > 0;
     for (const { id, changedAtMillis } of headers) {
       const localStory = this.#localStories.get(id);
       if (Math.abs(clock.epochMillis() - changedAtMillis) < minAgeMillis) continue;
       if (localStory) void localStory.stored.read();
-      else if (this.#localStories.size - this.#open.size < MAX_BACKGROUND_STORIES) this.#load(id);
+      else if (this.#hasRoomInBackground) this.#load(id);
       else hasMore = true;
     }
     this.#sweeping.runWithin(hasMore ? SWEEP_MILLIS / 10 : SWEEP_MILLIS);
+  }
+
+  get #hasRoomInBackground(): boolean {
+    return this.#localStories.size - this.#open.size < MAX_BACKGROUND_STORIES;
+  }
+
+  /** After a restore, any story that the user has written in may have words that were lost. */
+  async #findUnchecked(): Promise<string[]> {
+    const headers = await this.#context.storage.headers("all").catch(() => []);
+    return headers.filter((each) => isFromAnotherCluster(each, this.#issuer)).map(({ id }) => id);
   }
 
   #onStorageFailure(subject: string, reason: string | undefined): void {

@@ -11,8 +11,13 @@ export function isForFeed(token: string): boolean {
   return read(token).role === "wire";
 }
 
-function read(token: string): { user: string; role: unknown } {
-  let claims: { sub?: unknown; role?: unknown } | undefined;
+/** Names the cluster that made the token. A restored cluster has another name. */
+export function issuerOf(token: string): string {
+  return read(token).issuer;
+}
+
+function read(token: string): { user: string; role: unknown; issuer: string } {
+  let claims: { sub?: unknown; role?: unknown; iss?: unknown } | undefined;
   try {
     const payload = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
     const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
@@ -22,5 +27,5 @@ function read(token: string): { user: string; role: unknown } {
   }
   if (typeof claims?.sub !== "string" || !claims.sub)
     throw new RangeError("the token names no user");
-  return { user: claims.sub, role: claims.role };
+  return { user: claims.sub, role: claims.role, issuer: String(claims.iss ?? "") };
 }

@@ -3,10 +3,11 @@
  * stay, and are sent when that user next signs in here.
  */
 import { IndexedDbStorage, type Laptop } from "../laptop";
+import { issuerOf } from "../laptop/token";
 import { ask } from "./confirm-dialog";
 import { count } from "./format";
 import { forgetReadingPositions } from "./story/reading-position";
-import { currentUser, keepToken, onTokenChange } from "./token";
+import { currentToken, currentUser, keepToken, onTokenChange } from "./token";
 
 /** Signs out of every tab, after asking if there are unsent edits. */
 export async function signOut(): Promise<void> {
@@ -38,7 +39,9 @@ export async function unsentEditsWarning(user: string): Promise<string[]> {
  */
 export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undefined): void {
   let leaving = false;
+  let issuer = issuerOf(currentToken() ?? "");
   onTokenChange(async () => {
+    if (currentUser() === user) issuer = issuerOf(currentToken() ?? "");
     const laptop = laptopNow();
     // If storage has failed, this tab may hold the only copy of some edits, so it stays open to
     // send them.
@@ -48,7 +51,7 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     document.body.inert = true;
     forgetReadingPositions();
     await laptop?.stop();
-    await withStorage(user, (storage) => storage.eraseSaved());
+    await withStorage(user, (storage) => storage.eraseSaved(issuer));
     location.reload();
   });
 }

@@ -4,7 +4,7 @@ export { AuthorTable } from "./codec/author-table";
 export { decodeBatch, decodeRows, encodeBatch, packBatch } from "./codec/batch";
 export { ByteReader } from "./codec/byte-reader";
 export { ByteWriter } from "./codec/byte-writer";
-export { Author } from "./edit/author";
+export { Author, compareAuthors } from "./edit/author";
 export {
   type Annotation,
   type Edit,
@@ -15,7 +15,7 @@ export {
   transactionEnd,
 } from "./edit/edit";
 export { EditRows } from "./edit/edit-rows";
-export type { Id, IdRange } from "./edit/id";
+export { type Id, type IdRange, MAX_STEPS } from "./edit/id";
 export { MalformedError } from "./edit/preconditions";
 export { SECTIONS, type Section } from "./edit/section";
 export type { History } from "./history/history";

@@ -58,6 +58,7 @@ test("replies are read as Java means them", () => {
     { kind: "busy", gapMillis: 300 },
     { kind: "progress", subscriptionId: 1, savedSteps: 300, withholding: false },
     { kind: "progress", subscriptionId: 1, savedSteps: 300, withholding: true },
+    { kind: "lacks", subscriptionId: 1, firstLacked: [{ author: last, number: 300 }] },
   ];
 
   expect(golden("sync", "replies.hex").map(decodeReply)).toEqual(replies);

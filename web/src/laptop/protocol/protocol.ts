@@ -6,6 +6,8 @@ export interface FormatRange {
 
 /** The protocol's fixed numbers, which laptops and nodes must agree on. See `docs/protocol.md`. */
 export const Protocol = {
+  /** The longest that a node holds an edit of a laptop which has others' lost steps. */
+  HOLD_FOR_LOST_STEPS_MILLIS: 2_000,
   /** The versions that this editor speaks. `Formats.java` has the nodes'. */
   VERSIONS: { oldest: 1, newest: 1 },
   SOCKET_PATH: "/sync",

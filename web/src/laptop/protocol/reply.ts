@@ -1,4 +1,4 @@
-import { type Author, ByteReader, MalformedError } from "../../text";
+import { type Author, ByteReader, type Id, MalformedError } from "../../text";
 import type { FormatRange } from "./protocol";
 
 export const ROLES = ["reader", "reporter", "editor", "admin"] as const;
@@ -64,6 +64,7 @@ export type SubscriptionReply =
   | { kind: "signedOff" }
   | { kind: "receipt"; nonce: string; count: number; graceMillis: number }
   | { kind: "forked"; nonce: string; number: number }
+  | { kind: "lacks"; firstLacked: Id[] }
   | { kind: "nearer"; node: string }
   | ({ kind: "archived" } & Archived)
   | { kind: "presences"; presences: Presence[] };
@@ -139,6 +140,14 @@ function readSubscriptionReply(kind: number, input: ByteReader): SubscriptionRep
       return { kind: "signedOff" };
     case 17:
       return { kind: "forked", nonce: input.readLong(), number: input.readInt() };
+    case 107:
+      return {
+        kind: "lacks",
+        firstLacked: input.readList(() => ({
+          author: input.readAuthor(),
+          number: input.readInt(),
+        })),
+      };
     case 19:
       return { kind: "archived", successor: input.readString(), readable: input.readBoolean() };
     case 54:

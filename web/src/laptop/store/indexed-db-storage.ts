@@ -1,5 +1,5 @@
 import type { Member } from "../protocol/reply";
-import type { LogHeader, Revision, Storage } from "./storage";
+import { isFromAnotherCluster, type LogHeader, type Revision, type Storage } from "./storage";
 
 /** IndexedDB upgrades a database in an older format, and refuses to open one in a newer. */
 const FORMAT = 1;
@@ -69,14 +69,15 @@ export class IndexedDbStorage implements Storage {
     return headers.result;
   }
 
-  /** Removes every story that has no unsaved edits. */
-  async eraseSaved(): Promise<void> {
+  /** Removes every story whose edits are all saved in the cluster that is named `issuer`. */
+  async eraseSaved(issuer: string): Promise<void> {
     await this.#transact("readwrite", (store) => {
-      const saved = store("covers").index("unsaved").getAllKeys(0);
+      const saved = store("covers").index("unsaved").getAll(0);
       saved.onsuccess = () => {
-        for (const story of saved.result) {
-          store("batches").delete(entries(String(story), 0, Infinity));
-          store("covers").delete(story);
+        for (const header of saved.result as LogHeader[]) {
+          if (isFromAnotherCluster(header, issuer)) continue;
+          store("batches").delete(entries(header.id, 0, Infinity));
+          store("covers").delete(header.id);
         }
       };
     });

@@ -1,5 +1,6 @@
 import type { Member } from "../protocol/reply";
 import type { StoryState } from "../story-state";
+import type { OwedRanges } from "./owed-steps";
 import type { StepCounts } from "./unsaved-edits";
 
 /** What is known of a story on this laptop without loading it. */
@@ -31,8 +32,23 @@ export interface LogHeader extends StorySummary {
   tallies: StepCounts;
   /** How many steps of each of the user's authors the log has, typed here or sent by a node. */
   userSteps?: Record<string, number>;
+  /** The cluster with which the story last caught up, by its tokens' name for it. */
+  issuer?: string;
+  owed?: OwedRanges;
+  leftOut?: LeftOut;
   /** A tab that finds this raised has edits that the user has given up, and must not store them. */
   timesSetAside?: number;
+}
+
+/** Whether the story has steps of the user's that only another cluster is known to have saved. */
+export function isFromAnotherCluster(header: LogHeader, issuer: string): boolean {
+  return (header.issuer ?? issuer) !== issuer && Object.keys(header.userSteps ?? {}).length > 0;
+}
+
+/** Others' words that a recovery took out. This may be their last copy. */
+export interface LeftOut {
+  words: string;
+  atMillis: number;
 }
 
 /** One atomic change to a story's log. */

@@ -20,6 +20,7 @@ import { followIfArchived } from "./archived-story";
 import { download } from "./download";
 import { waitForFirstLoad } from "./first-load";
 import { Following } from "./following";
+import { reportLeftOutWords } from "./left-out-words";
 import { copyLinkButton, followPassageLink } from "./passage-link";
 import { PeoplePane } from "./people-pane";
 import { printWhole } from "./print";
@@ -164,9 +165,11 @@ function keepNamed(story: Story, heading: HTMLElement): void {
 function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void {
   const rescue = { "Download a copy": () => download(story) };
   reportLaptopTrouble(laptop, notices, rescue);
+  reportLeftOutWords(story, notices);
   story.onStatus(() => {
     const { refusal } = story;
-    if (story.isSetAside && story.unstored === 0) location.reload();
+    // After a recovery, the review's marks must be worked out again from the new history.
+    if ((story.isSetAside || story.isRecovered) && story.unstored === 0) location.reload();
     notices.set(
       "refusal",
       refusal?.retryable === false && story.unsaved > 0

@@ -1,9 +1,7 @@
 package org.quillhouse.laptop;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -20,32 +18,19 @@ final class SaveWaiters implements LaptopListener {
   private final Executor laptopThread;
   private final List<Waiter> waiters = new ArrayList<>(0);
 
-  /// By story, why its edits were refused for good. A wait may begin after that.
-  private final Map<String, String> refusals = new HashMap<>();
-
   SaveWaiters(LaptopListener listener, Executor laptopThread) {
     this.listener = listener;
     this.laptopThread = laptopThread;
   }
 
   CompletableFuture<@Nullable Void> add(String story, long edit) {
-    String refusal = refusals.get(story);
-    if (refusal != null) {
-      return CompletableFuture.failedFuture(new LaptopException(refusal));
-    }
     waiters.add(new Waiter(story, edit, new CompletableFuture<>()));
     return waiters.getLast().saved();
   }
 
-  /// Refused edits are offered again with a new token, or on a new connection.
-  void onRetry() {
-    refusals.clear();
-  }
-
   @Override
   public void onSaved(String story, long edit) {
-    listener.onSaved(story, edit);
-    refusals.remove(story);
+    Callbacks.tell(listener, it -> it.onSaved(story, edit));
     if (!waiters.isEmpty()) {
       finish(it -> it.story().equals(story) && it.edit() <= edit, null);
     }
@@ -53,21 +38,20 @@ final class SaveWaiters implements LaptopListener {
 
   @Override
   public void onRefused(String story, boolean retryable, String reason) {
-    listener.onRefused(story, retryable, reason);
+    Callbacks.tell(listener, it -> it.onRefused(story, retryable, reason));
     if (!retryable) {
-      refusals.put(story, reason);
       finish(it -> it.story().equals(story), reason);
     }
   }
 
   @Override
   public void onLink(@Nullable String node) {
-    listener.onLink(node);
+    Callbacks.tell(listener, it -> it.onLink(node));
   }
 
   @Override
   public void onDiskFailure(String reason) {
-    listener.onDiskFailure(reason);
+    Callbacks.tell(listener, it -> it.onDiskFailure(reason));
     failAll("the laptop's disk has failed: " + reason);
   }
 

@@ -8,8 +8,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.laptop.LaptopException;
+import org.quillhouse.sync.laptop.MovingCaret;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.text.Caret;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
@@ -28,11 +29,12 @@ import org.quillhouse.text.history.Version;
 public final class Story implements AutoCloseable {
   private final Laptop laptop;
   private final OpenStory story;
-  private Caret caret = Caret.START;
+  private final MovingCaret caret;
 
   Story(Laptop laptop, OpenStory story) {
     this.laptop = laptop;
     this.story = story;
+    caret = story.newCaret();
   }
 
   public String id() {
@@ -53,11 +55,11 @@ public final class Story implements AutoCloseable {
 
   /// The caret starts at 0, and sticks to the character on its left.
   public int caret() {
-    return laptop.call(() -> story.replica().positionOf(caret));
+    return laptop.call(caret::position);
   }
 
   public void moveCaret(int position) {
-    laptop.run(() -> caret = story.replica().caretAt(position));
+    laptop.run(() -> caret.moveTo(position));
   }
 
   /// Inserts at the caret.
@@ -119,12 +121,17 @@ public final class Story implements AutoCloseable {
   }
 
   /// Completes once this laptop's edits so far are saved, however long an outage lasts. It fails
-  /// with a `LaptopException` if they are refused for good, or the laptop stops.
+  /// with a `LaptopException` if they are refused for good, or the laptop stops or its disk fails.
   public CompletableFuture<@Nullable Void> saved() {
-    return laptop.call(() ->
-        story.unsaved() == 0
-            ? CompletableFuture.<@Nullable Void>completedFuture(null)
-            : laptop.saveWaiters().add(id(), story.lastEdit()));
+    return laptop.call(() -> {
+      if (story.unsaved() == 0) {
+        return CompletableFuture.<@Nullable Void>completedFuture(null);
+      }
+      String obstacle = story.whyNotSaving().orElse(null);
+      return obstacle == null
+          ? laptop.saveWaiters().add(id(), story.lastEdit())
+          : CompletableFuture.<@Nullable Void>failedFuture(new LaptopException(obstacle));
+    });
   }
 
   /// Whether it has caught up with a node, and is getting each edit as it is saved.

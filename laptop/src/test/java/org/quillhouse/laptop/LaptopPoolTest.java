@@ -13,6 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.sync.laptop.StoryWatcher;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
 
 /// The library on a real disk, from a thread of the caller's.
 class LaptopPoolTest {
@@ -73,6 +76,41 @@ class LaptopPoolTest {
 
       assertThat(failure.join()).contains("ana");
       assertThatThrownBy(() -> story.type("!")).isInstanceOf(LaptopException.class);
+      assertThat(story.saved()).isCompletedExceptionally();
+    }
+  }
+
+  @Test
+  void aWatcherThatThrowsDisturbsNeitherTheStoryNorAnotherWatcher() {
+    var heard = new StringBuilder();
+    StoryWatcher throwing =
+        (_, _, _) -> {
+          throw new IllegalStateException("a bug in the program");
+        };
+    try (var pool = new LaptopPool()) {
+      Laptop laptop = pool.start(folder, ANA, NOBODY).join();
+      Story story = laptop.open("verdict", throwing).join();
+      laptop.open("verdict", (at, _, inserted) -> heard.insert(at, inserted)).join();
+      var elsewhere = new Replica();
+
+      story.take(List.of(elsewhere.insert(new Author("ana", 1), 0, "Guilty", 0)));
+      story.take(List.of(elsewhere.insert(new Author("ana", 2), 0, "Not ", 0)));
+
+      assertThat(story.text()).isEqualTo("Not Guilty").isEqualTo(heard.toString());
+    }
+  }
+
+  @Test
+  void openingAStoryAgainLeavesItsWatcherInPlace() {
+    var heard = new StringBuilder();
+    try (var pool = new LaptopPool()) {
+      Laptop laptop = pool.start(folder, ANA, NOBODY).join();
+      laptop.open("verdict", (at, _, inserted) -> heard.insert(at, inserted)).join();
+      Story story = laptop.open("verdict").join();
+
+      story.take(List.of(new Replica().insert(new Author("ana", 1), 0, "Guilty", 0)));
+
+      assertThat(heard).hasToString("Guilty");
     }
   }
 }

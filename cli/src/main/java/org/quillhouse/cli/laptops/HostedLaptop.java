@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ final class HostedLaptop implements LaptopListener {
   private final LaptopPool pool;
   private final JsonLineWriter output;
   private final Map<String, Story> stories = new HashMap<>();
+  private final Set<String> watched = new HashSet<>();
   private final Map<String, TextDigest> digests = new HashMap<>();
   private volatile @Nullable Laptop laptop;
 
@@ -113,9 +115,13 @@ final class HostedLaptop implements LaptopListener {
   private CompletableFuture<ObjectNode> open(JsonRequest request) {
     String id = request.string("story");
     var printer = new ChangePrinter(output, running().thread(), event("changed").put("story", id));
+    boolean startsWatching = request.flag("watch") && !watched.contains(id);
     return running()
-        .open(id, request.flag("watch") ? printer : null)
+        .open(id, startsWatching ? printer : null)
         .thenApply(story -> {
+          if (startsWatching) {
+            watched.add(id);
+          }
           stories.put(id, story);
           return request.reply().put("length", story.length());
         });
@@ -138,6 +144,7 @@ final class HostedLaptop implements LaptopListener {
   private void close(Story story) {
     digests.remove(story.id());
     stories.remove(story.id());
+    watched.remove(story.id());
     story.close();
   }
 
@@ -146,6 +153,7 @@ final class HostedLaptop implements LaptopListener {
         .stop()
         .thenApply(_ -> {
           stories.clear();
+          watched.clear();
           digests.clear();
           laptop = null;
           return request.reply();

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ public final class Tokens implements Authenticator {
   private final @Nullable Revocations revocations;
   private final String nodeUrl;
 
+  /// Differs from cluster to cluster, so a laptop can tell from its token that it has been
+  /// restored.
+  private final String issuer;
+
   /// For those who only issue tokens, and so know of no revocation.
   public Tokens(ClusterSecret secret, InstantSource clock) {
     this(secret, clock, null, "");
@@ -58,6 +63,7 @@ public final class Tokens implements Authenticator {
       @Nullable Revocations revocations,
       String nodeUrl) {
     this.nodeUrl = nodeUrl;
+    issuer = HexFormat.of().formatHex(secret.keyFor("issuer"), 0, 8);
     this.clock = clock;
     this.revocations = revocations;
     try {
@@ -92,6 +98,7 @@ public final class Tokens implements Authenticator {
     Instant now = clock.instant();
     var claims =
         new JWTClaimsSet.Builder()
+            .issuer(issuer)
             .subject(user)
             .audience(audience)
             .claim("role", role.name().toLowerCase(Locale.ROOT))

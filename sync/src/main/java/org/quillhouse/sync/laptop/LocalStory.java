@@ -1,10 +1,17 @@
 package org.quillhouse.sync.laptop;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
 import org.quillhouse.sync.laptop.store.PersistentReplica;
+import org.quillhouse.sync.laptop.store.Remakes;
+import org.quillhouse.sync.laptop.store.TextSplice;
 import org.quillhouse.sync.laptop.store.UnsavedEdits;
 import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.sync.protocol.Protocol;
@@ -16,6 +23,7 @@ import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.History;
 import org.quillhouse.text.order.ChangeListener;
 
 /// A story that is in a laptop's memory, because it is open or has edits to send.
@@ -34,6 +42,9 @@ final class LocalStory {
     /// Throws a [LaptopException] if the laptop takes no edits.
     void checkWorking();
 
+    /// Why the laptop gets no edit saved, whatever the story, or null if it may.
+    @Nullable String whyNotSaving();
+
     CurrentAuthor authorOf(String story);
   }
 
@@ -45,6 +56,13 @@ final class LocalStory {
   private final PersistentReplica stored;
 
   private final UnsavedEdits unsavedEdits;
+  private final LostSteps lostSteps;
+
+  /// Each is moved by itself, so their order does not matter.
+  private final Set<MovingCaret> carets = Collections.newSetFromMap(new WeakHashMap<>(2));
+
+  /// The authors whose steps, if they come back after all, may double words that were recovered.
+  private List<Author> givenUpAuthors = List.of();
 
   private @Nullable Subscription subscription;
   private @Nullable StoryWatcher watcher;
@@ -68,6 +86,9 @@ final class LocalStory {
             () -> owner.onChange(this));
 
     unsavedEdits = stored.unsavedEdits();
+    lostSteps =
+        new LostSteps(
+            context.settings().user(), context.clock(), context.random(), this::resubscribe);
   }
 
   String story() {
@@ -83,7 +104,26 @@ final class LocalStory {
   }
 
   boolean isLive() {
-    return subscription != null && subscription.isLive();
+    return subscription != null
+        && subscription.isLive()
+        && lostSteps.phase() == LostSteps.Phase.NONE;
+  }
+
+  boolean mayOffer() {
+    return lostSteps.phase().mayOffer();
+  }
+
+  @Nullable String whyNotSaving() {
+    String reason = owner.whyNotSaving();
+    return reason != null || subscription == null ? reason : subscription.permanentRefusal();
+  }
+
+  void keepInPlace(MovingCaret caret) {
+    carets.add(caret);
+  }
+
+  @Nullable StoryWatcher watcher() {
+    return watcher;
   }
 
   /// Why the cluster will send nothing of this story, or null if it may.
@@ -126,6 +166,7 @@ final class LocalStory {
   void leave() {
     watcher = null;
     presenceBytes = null;
+    carets.clear();
   }
 
   /// Makes the edit that `make` applies to the replica, and returns its number.
@@ -186,6 +227,12 @@ final class LocalStory {
     if (!rebaseIfForked(edits)) {
       stored.recordStreamed(batch);
       apply(edits);
+      for (Edit edit : edits) {
+        if (Remakes.isRemake(edit) || givenUpAuthors.contains(edit.author())) {
+          removeSurplus();
+          return;
+        }
+      }
     }
   }
 
@@ -209,10 +256,87 @@ final class LocalStory {
     CurrentAuthor current = owner.authorOf(story);
     current.giveUp();
     Author author = current.forNextEdit(stored::stepsOf);
+    Replica before = stored.replica();
     stored.rebase(step, author, this::offerNow);
+    carets.forEach(caret -> caret.follow(before, stored.replica(), List.of()));
     current.onMade(stored.stepsOf(author));
     subscribe(connection);
     return true;
+  }
+
+  /// Takes in what the cluster has lost, just before the subscription goes live. That may replace
+  /// the subscription.
+  void onCaughtUp(List<Id> firstLacked) {
+    History history = stored.replica().history();
+    var lacked = new HashMap<Author, Integer>();
+    firstLacked.forEach(step -> lacked.put(step.author(), step.number()));
+    List<Author> own =
+        lacked.keySet().stream()
+            .filter(by -> by.user().equals(context.settings().user()))
+            .filter(by -> lacked.getOrDefault(by, 0) < history.count(by))
+            .toList();
+    stored.recordLost(own);
+    if (unsavedEdits.unsavedCount() > 0) {
+      context.folderIndex().markUnsaved(story);
+    }
+    // Such an author's steps build on nothing, so they can always be sent as they are.
+    own.stream()
+        .filter(
+            by -> history.firstEditOf(by, 0, 1) instanceof Edit.Annotation it && it.privileged())
+        .forEach(lacked::remove);
+    boolean isRemade = !lacked.isEmpty() && new Remakes(history).speakOf(lacked, history);
+    if (lostSteps.onLive(lacked, isRemade)) {
+      if (!isRemade) {
+        // The user's steps that need none of the others' are sent as they are. Beside words that
+        // were made again, they would land in the wrong order.
+        own.forEach(lacked::remove);
+      }
+      recover(lacked);
+    } else {
+      removeSurplus();
+    }
+  }
+
+  private void removeSurplus() {
+    if (lostSteps.phase() == LostSteps.Phase.NONE) {
+      var remakes = new Remakes(stored.replica().history());
+      givenUpAuthors = remakes.authorsNotedBy(context.settings().user());
+      if (stored.hasSurplus(remakes, context.settings().user())) {
+        recover(Map.of());
+      }
+    }
+  }
+
+  private void recover(Map<Author, Integer> lost) {
+    CurrentAuthor current = owner.authorOf(story);
+    current.giveUp();
+    Author author = current.forNextEdit(stored::stepsOf);
+    // The user's next edit is numbered, and this author's steps may not be.
+    current.giveUp();
+    Replica before = stored.replica();
+    List<TextSplice> changes = stored.recover(lost, author, this::offerNow);
+    carets.forEach(caret -> caret.follow(before, stored.replica(), changes));
+    if (unsavedEdits.unsavedCount() > 0) {
+      context.folderIndex().markUnsaved(story);
+    }
+    noteChange();
+    resubscribe();
+    for (int i = 0; watcher != null && i < changes.size(); i++) {
+      TextSplice change = changes.get(i);
+      if (i < changes.size() - 1) {
+        watcher.changedInPart(change.at(), change.deleted(), change.inserted());
+      } else {
+        watcher.changed(change.at(), change.deleted(), change.inserted());
+      }
+    }
+  }
+
+  private void resubscribe() {
+    if (subscription != null) {
+      NodeConnection connection = subscription.connection();
+      unsubscribe(true);
+      subscribe(connection);
+    }
   }
 
   void onLive(long downloadedBytes) {
@@ -222,7 +346,7 @@ final class LocalStory {
     if (watcher != null) {
       watcher.onLive();
     }
-    owner.onChange(this);
+    settle();
   }
 
   void onPresences(List<Presence> presences) {
@@ -232,8 +356,7 @@ final class LocalStory {
   }
 
   void settle() {
-    if (unsavedEdits.settle()) {
-      stored.recordSaved();
+    if (stored.settle()) {
       context.listener().onSaved(story, unsavedEdits.saved());
     }
     owner.onChange(this);

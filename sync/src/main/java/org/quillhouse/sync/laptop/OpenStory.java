@@ -38,6 +38,13 @@ public final class OpenStory {
     return open().stored().replica();
   }
 
+  /// A caret at position 0.
+  public MovingCaret newCaret() {
+    var caret = new MovingCaret(this);
+    open().keepInPlace(caret);
+    return caret;
+  }
+
   public long insert(int at, String text) {
     Replica replica = replica();
     checkSize(text.codePointCount(0, text.length()));
@@ -81,6 +88,11 @@ public final class OpenStory {
     return open().stored().unsavedEdits().last();
   }
 
+  /// Why waiting will not get the unsaved edits saved, if it will not.
+  public Optional<String> whyNotSaving() {
+    return Optional.ofNullable(open().whyNotSaving());
+  }
+
   /// Whether it has caught up with a node, and is getting each edit as it is saved.
   public boolean isLive() {
     return open().isLive();
@@ -94,6 +106,10 @@ public final class OpenStory {
   /// A time of day since which this replica has had the same text and fields.
   public long unchangedSinceMillis() {
     return open().unchangedSinceMillis();
+  }
+
+  public @Nullable StoryWatcher watcher() {
+    return open().watcher();
   }
 
   /// Takes the place of any watcher before.

@@ -95,6 +95,8 @@ final class Subscription implements NodeConnection.Stream {
   private @Nullable StandbyWatch watch;
   private long hedgedSinceMillis = NodeConnection.NEVER;
   private Reply.@Nullable Archived archived;
+  private List<Id> firstLacked = List.of();
+  private @Nullable String permanentRefusal;
   private int inFlightWeight;
   private int inFlightBytes;
   private long progressAtMillis;
@@ -157,6 +159,11 @@ final class Subscription implements NodeConnection.Stream {
   /// Why the node will send nothing of this story, or null if it will.
   @Nullable String whyClosed() {
     return archived == null || archived.readable() ? null : describe(archived);
+  }
+
+  /// Why the node has refused edits for good, until they are offered again.
+  @Nullable String permanentRefusal() {
+    return permanentRefusal;
   }
 
   @Override
@@ -258,6 +265,7 @@ final class Subscription implements NodeConnection.Stream {
   /// Starts again from what the node has acknowledged.
   void offerAgain() {
     refused = false;
+    permanentRefusal = null;
     forgetOffers();
     offered.replaceAll((author, _) ->
         Math.max(acknowledged(author), isLive() ? 0 : believedSaved.getOrDefault(author, 0)));
@@ -272,6 +280,7 @@ final class Subscription implements NodeConnection.Stream {
     }
     while (!ended
         && !refused
+        && localStory.mayOffer()
         && opening == null
         && inFlightWeight <= Protocol.WINDOW_WEIGHT - Protocol.OFFER_WEIGHT) {
       var ready = new HashMap<>(offered);
@@ -307,6 +316,7 @@ final class Subscription implements NodeConnection.Stream {
         download.onChunk(chunk);
         catchUpAtMillis = clock.nowMillis();
       }
+      case Reply.Lacks lacks -> firstLacked = lacks.firstLacked();
       case Reply.Live(_, var authors) -> onLive(authors);
       case Reply.Homes(_, var names) -> connection.onHomes(names);
       case Reply.Progress _ -> throw new MalformedException("a reply that is meant for a watch");
@@ -489,6 +499,10 @@ final class Subscription implements NodeConnection.Stream {
 
   private void onLive(List<Author> authors) {
     download.finish();
+    // An archived story takes no edits, so what its laptops have is left as it is.
+    if (!ended && archived == null) {
+      localStory.onCaughtUp(firstLacked);
+    }
     if (ended) {
       return;
     }
@@ -503,6 +517,8 @@ final class Subscription implements NodeConnection.Stream {
     if (!believedSaved.isEmpty()) {
       offered.putAll(believedSaved);
       offerAgain();
+    } else {
+      offer();
     }
     connection.failover().reviewBy(clock.nowMillis());
     localStory.onLive(download.bytes());
@@ -531,6 +547,7 @@ final class Subscription implements NodeConnection.Stream {
       return;
     }
     refused = true;
+    permanentRefusal = retryable ? null : reason;
     forgetOffers();
     if (retryable) {
       long mostMillis = Math.min(1_000, 25L << Math.min(++refusals, 6));

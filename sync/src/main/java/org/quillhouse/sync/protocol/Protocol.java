@@ -15,6 +15,9 @@ public final class Protocol {
   /// The largest message from a laptop.
   public static final int MAX_REQUEST_BYTES = 1 << 20;
 
+  /// The longest that a node holds an edit of a laptop which has others' lost steps.
+  public static final int HOLD_FOR_LOST_STEPS_MILLIS = 2_000;
+
   /// A laptop whose version is larger gives a part of it in Open, and is sent some edits again.
   public static final int MAX_OPEN_VERSION_BYTES = 512 << 10;
 

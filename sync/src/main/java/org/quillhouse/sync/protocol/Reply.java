@@ -7,6 +7,7 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.Version;
 
 /// What the node that was dialled says. A field named `placement` is a [Placement#fingerprint].
@@ -105,6 +106,12 @@ public sealed interface Reply {
   /// What the laptop has for this step of its user's author will never be saved, and nor will the
   /// steps after it. Those before it are saved.
   record Forked(int subscriptionId, long nonce, int number) implements OnSubscription {}
+
+  /// Comes just before [Live], if the Open named steps that are not saved though a read quorum has
+  /// answered. The cluster has lost them, as it does when it is restored from a backup.
+  ///
+  /// @param firstLacked the first such step of each author
+  record Lacks(int subscriptionId, List<Id> firstLacked) implements OnSubscription {}
 
   /// Who has come, moved or gone.
   record Presences(int subscriptionId, List<Presence> presences) implements OnSubscription {}

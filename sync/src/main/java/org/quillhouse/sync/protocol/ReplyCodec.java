@@ -24,6 +24,7 @@ import org.quillhouse.sync.protocol.Reply.Heartbeat;
 import org.quillhouse.sync.protocol.Reply.Holds;
 import org.quillhouse.sync.protocol.Reply.Homes;
 import org.quillhouse.sync.protocol.Reply.Incompatible;
+import org.quillhouse.sync.protocol.Reply.Lacks;
 import org.quillhouse.sync.protocol.Reply.Listing;
 import org.quillhouse.sync.protocol.Reply.Live;
 import org.quillhouse.sync.protocol.Reply.Members;
@@ -147,6 +148,10 @@ public final class ReplyCodec {
         out.writeVarint(count);
         out.writeVarint(graceMillis);
       }
+      case Lacks(int subscriptionId, var firstLacked) -> {
+        begin(out, 107, subscriptionId);
+        writeList(out, firstLacked, ValueCodecs::writeId);
+      }
       case Forked(int subscriptionId, long nonce, int number) -> {
         begin(out, 17, subscriptionId);
         out.writeLong(nonce);
@@ -268,6 +273,7 @@ public final class ReplyCodec {
           case 14 -> new Members(readList(in, ValueCodecs::readMember));
           case 16 -> new Receipt(in.readInt(), in.readLong(), in.readInt(), in.readInt());
           case 19 -> new Archived(in.readInt(), in.readString(), in.readBoolean());
+          case 107 -> new Lacks(in.readInt(), readList(in, ValueCodecs::readId));
           case 17 -> new Forked(in.readInt(), in.readLong(), in.readInt());
           case 32 ->
               new Greeted(

@@ -11,6 +11,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Id;
 
 /// The bytes of values that several messages, and a node's disk, have in common.
 public final class ValueCodecs {
@@ -27,6 +28,15 @@ public final class ValueCodecs {
       items.add(each.apply(in));
     }
     return items;
+  }
+
+  public static void writeId(ByteWriter out, Id id) {
+    out.writeAuthor(id.author());
+    out.writeVarint(id.number());
+  }
+
+  public static Id readId(ByteReader in) {
+    return new Id(in.readAuthor(), readBelow(in, Id.MAX_STEPS));
   }
 
   public static void writeRange(ByteWriter out, FormatRange range) {
@@ -111,7 +121,7 @@ public final class ValueCodecs {
     return value;
   }
 
-  static <E extends Enum<E>> E readEnum(ByteReader in, E[] values) {
+  public static <E extends Enum<E>> E readEnum(ByteReader in, E[] values) {
     return values[readBelow(in, values.length)];
   }
 }

@@ -51,7 +51,7 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
     final List<Request> heard = new ArrayList<>();
     final List<Edit> offered = new ArrayList<>();
     final Receiver laptop;
-    private final AuthorTable table = new AuthorTable();
+    private AuthorTable table = new AuthorTable();
     int bytes;
     boolean welcomed;
     boolean closed;
@@ -97,7 +97,9 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
     public void send(byte[] message) {
       bytes += message.length;
       heard.add(RequestCodec.decode(message));
-      if (heard.getLast() instanceof Request.Offer(_, boolean standalone, byte[] batch)) {
+      if (heard.getLast() instanceof Request.Open) {
+        table = new AuthorTable();
+      } else if (heard.getLast() instanceof Request.Offer(_, boolean standalone, byte[] batch)) {
         offered.addAll(Batch.decode(batch, standalone ? new AuthorTable() : table, 1 << 20));
       }
     }

@@ -189,6 +189,52 @@ class LaptopKeepsEditsTest {
   }
 
   @Test
+  void aRefusalStandsThoughAnEarlierEditIsSavedAfterIt() {
+    OpenStory story = fixture.open(fixture.start(false), "budget");
+    Call node = fixture.calls.getFirst();
+    fixture.syncMillis = 50;
+    story.insert(0, "Hello");
+    fixture.pass(1);
+    node.acknowledge();
+    story.insert(5, "!");
+    node.say(new Reply.Refused(1, false, "the story is full"));
+
+    fixture.pass(200);
+
+    assertThat(fixture.events).endsWith("refused: the story is full", "saved 1");
+    assertThat(story.whyNotSaving()).contains("the story is full");
+  }
+
+  @Test
+  void aLaptopStopsThoughItsDiskFailedWhileItWroteTheMembers() {
+    LaptopMachine laptop = fixture.start(false);
+    fixture.syncMillis = 1_000_000;
+    fixture.calls.getFirst().welcome();
+    laptop.onDiskFailure("it is full");
+
+    laptop.stop(() -> fixture.events.add("stopped"));
+
+    assertThat(fixture.events).endsWith("stopped");
+  }
+
+  @Test
+  void aClonesCaretStaysAfterItsOwnWordsWhenTheyGetNewIds() {
+    OpenStory story = fixture.open(fixture.start(false), "budget");
+    Call node = fixture.calls.getFirst();
+    story.insert(0, "[The jury ");
+    MovingCaret caret = story.newCaret();
+    caret.moveTo(10);
+    fixture.pass(1);
+    Edit twins = new Replica().insert(node.offered.getFirst().author(), 0, "He is guilty.", 0);
+
+    node.say(new Reply.Edits(1, Batch.encode(List.of(twins), new AuthorTable())));
+    node.say(new Reply.Chunk(2, 0, false, Batch.pack(List.of(twins))));
+    story.insert(caret.position(), "is out]");
+
+    assertThat(story.replica().text()).contains("[The jury is out]", "He is guilty.");
+  }
+
+  @Test
   void aWatchedDownloadLetsTheUserTypeAndIsAllKeptThoughTheFileIsCompactedMeanwhile() {
     LaptopMachine laptop = fixture.start(true);
     OpenStory story = fixture.open(laptop, "budget");

@@ -13,6 +13,7 @@ import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.Version;
 
 /// Holds the messages between a laptop and a node to the bytes that browsers already speak. A
@@ -72,7 +73,8 @@ class GoldenMessagesTest {
             new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))),
             new Reply.Busy(300),
             new Reply.Progress(1, 300, false),
-            new Reply.Progress(1, 300, true));
+            new Reply.Progress(1, 300, true),
+            new Reply.Lacks(1, List.of(new Id(new Author("ana", -1), 300))));
     List<byte[]> golden = read("replies.hex");
 
     assertThat(replies.stream().map(ReplyCodec::encode)).containsExactlyElementsOf(golden);

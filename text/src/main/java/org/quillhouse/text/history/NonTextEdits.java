@@ -70,6 +70,15 @@ public final class NonTextEdits {
     return all.stream().map(TimedEdit::edit).filter(Edit.SignOff.class::isInstance).toList();
   }
 
+  /// In the order of their arrival.
+  public List<Edit.Annotation> annotations() {
+    return all.stream()
+        .map(TimedEdit::edit)
+        .filter(Edit.Annotation.class::isInstance)
+        .map(Edit.Annotation.class::cast)
+        .toList();
+  }
+
   List<Edit.Field> fieldChanges() {
     return fieldChangesAmong(all);
   }

@@ -13,6 +13,7 @@ import org.quillhouse.sync.Shards;
 /// | --- | --- |
 /// | `STORY-HASH.story` | The story's [StoryFile]. The hash keeps `Vote` from `vote` on any disk. |
 /// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
+/// | `STORY-HASH.lost-N.txt` | Its text before a [Recovery] at time N, for people to read. |
 /// | `HASH.user` | Empty. Whose folder this is (R8). |
 /// | `N.format` | Empty. The highest N is the folder's format. |
 /// | `members` | The [AddressBook]. |
@@ -36,6 +37,10 @@ public final class FolderIndex {
 
   public static String fileOf(String story) {
     return stem(story) + ".story";
+  }
+
+  static String lostTextOf(String story, long epochMillis) {
+    return stem(story) + ".lost-" + epochMillis + ".txt";
   }
 
   /// Takes up a folder with these files, or else leaves it alone and says why.

@@ -1,7 +1,10 @@
 package org.quillhouse.sync.laptop.store;
 
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -19,6 +22,7 @@ import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TransactionAssembler;
 import org.quillhouse.text.history.Version;
 
@@ -44,7 +48,9 @@ public final class PersistentReplica {
   /// A page smaller than this would shrink if it were packed with others.
   private static final int PACKED_BYTES = 2 << 10;
 
+  private final String story;
   private final Clock clock;
+  private final Storage storage;
   private final int maxLooseBytes;
 
   private final UnsavedEdits unsavedEdits = new UnsavedEdits();
@@ -80,7 +86,9 @@ public final class PersistentReplica {
       int maxLooseBytes,
       LongConsumer onDurable,
       Runnable onCompacted) {
+    this.story = story;
     this.clock = clock;
+    this.storage = storage;
     this.maxLooseBytes = maxLooseBytes;
     this.onCompacted = onCompacted;
     storyFile = new StoryFile(clock, storage, folderIndex, story, onDurable);
@@ -142,6 +150,53 @@ public final class PersistentReplica {
     commitRebases(onDurable);
   }
 
+  /// The cluster lacks steps of these authors of the user's, though it once had them.
+  public void recordLost(List<Author> authors) {
+    var counts = new HashMap<Author, Integer>();
+    authors.forEach(author -> counts.put(author, replica.history().count(author)));
+    // Those that are still unacknowledged are accounted for, and may yet be withdrawn by a rebase.
+    unsavedEdits.firstUnacknowledged().forEach(counts::replace);
+    Version owed = Version.of(counts);
+    if (!owed.equals(unsavedEdits.owed())) {
+      unsavedEdits.owe(owed);
+      record(new StoryFileEntry.Owed(owed), 0);
+    }
+  }
+
+  public boolean hasSurplus(Remakes remakes, String user) {
+    return Recovery.hasSurplus(replica, remakes, user);
+  }
+
+  /// Withdraws the steps from `lost` on and all that builds on them, and has `author` make the
+  /// user's again. Returns what that did to the body.
+  public List<TextSplice> recover(Map<Author, Integer> lost, Author author, Runnable onDurable) {
+    List<Edit> all = replica.history().lacking(Version.EMPTY, Integer.MAX_VALUE);
+    var withdrawal = new Withdrawal(all, lost);
+    // The unsaved edits after a withdrawn one go too. None of them has been saved before it.
+    for (long edit = Long.MAX_VALUE; unsavedEdits.firstEditWith(withdrawal.firstSteps()) < edit; ) {
+      edit = unsavedEdits.firstEditWith(withdrawal.firstSteps());
+      var seeds = new HashMap<>(withdrawal.firstSteps());
+      unsavedEdits.stepsFrom(edit).forEach((by, step) -> seeds.merge(by, step, Math::min));
+      withdrawal = new Withdrawal(all, seeds);
+    }
+    var recovery =
+        new Recovery(replica, withdrawal, author, Math.max(0, clock.epochMillis() / 1000));
+    List<TextSplice> changes = recovery.changes();
+    if (!lost.isEmpty()) {
+      keepText();
+    }
+    List<Id> withdrawn =
+        withdrawal.firstSteps().entrySet().stream()
+            .map(first -> new Id(first.getKey(), first.getValue()))
+            .sorted()
+            .toList();
+    adoptRecovered(recovery.replica(), withdrawal.firstSteps(), author);
+    List<Edit> edits = replica.history().editsOf(author, 0, Integer.MAX_VALUE);
+    record(new StoryFileEntry.Recovered(withdrawn, author, Batch.encode(edits)), 0);
+    commitRebases(onDurable);
+    return changes;
+  }
+
   public boolean isCompacting() {
     return compacting;
   }
@@ -172,8 +227,18 @@ public final class PersistentReplica {
     return edit;
   }
 
-  public void recordSaved() {
+  /// Returns whether more edits have become saved, or the same ones have again.
+  public boolean settle() {
+    boolean wasOwing = unsavedEdits.isOwing();
+    // A recovery is saved, like an edit, only when it is on this disk too.
+    if ((wasOwing && durableRebases < rebases) || !unsavedEdits.settle()) {
+      return false;
+    }
+    if (wasOwing) {
+      record(new StoryFileEntry.Owed(Version.EMPTY), SOON_MILLIS);
+    }
     record(new StoryFileEntry.Saved(unsavedEdits.saved()), SOON_MILLIS);
+    return true;
   }
 
   /// Records a chunk, of which the caller then applies some or all. It may be called for each part.
@@ -238,6 +303,27 @@ public final class PersistentReplica {
     rebases++;
   }
 
+  private void adoptRecovered(Replica recovered, Map<Author, Integer> withdrawn, Author author) {
+    long edit = unsavedEdits.firstEditWith(withdrawn);
+    var owed = new HashMap<>(unsavedEdits.owed().counts());
+    owed.replaceAll((by, count) -> Math.min(count, recovered.history().count(by)));
+    if (edit > unsavedEdits.last()) {
+      owed.put(author, recovered.history().count(author));
+    }
+    unsavedEdits.owe(Version.of(owed));
+    adopt(recovered, edit, author);
+  }
+
+  /// This may be the last copy of words that a script wrote, or a colleague who never returns.
+  private void keepText() {
+    String file = FolderIndex.lostTextOf(story, clock.epochMillis());
+    String text =
+        String.join(
+            "\n\n", replica.text(Section.HEADLINE), replica.text(), replica.text(Section.NOTE));
+    storage.write(file, 0, text.strip().getBytes(StandardCharsets.UTF_8));
+    storage.sync(file, () -> {});
+  }
+
   private void commitRebases(Runnable onDurable) {
     int committed = rebases;
     storyFile.commit(
@@ -279,6 +365,9 @@ public final class PersistentReplica {
       StoryFileEntry.write(frame, new StoryFileEntry.Page(Batch.encode(List.of(part))));
     }
     StoryFileEntry.write(frame, unsavedEdits.numbering());
+    if (unsavedEdits.isOwing()) {
+      StoryFileEntry.write(frame, new StoryFileEntry.Owed(unsavedEdits.owed()));
+    }
     if (whole) {
       StoryFileEntry.write(frame, new StoryFileEntry.Whole());
     }
@@ -357,6 +446,15 @@ public final class PersistentReplica {
         adopt(rebased, edit, author);
         return SLICE_WEIGHT;
       }
+      case StoryFileEntry.Recovered(var withdrawn, Author author, byte[] batch) -> {
+        var firstSteps = new HashMap<Author, Integer>();
+        withdrawn.forEach(first -> firstSteps.put(first.author(), first.number()));
+        Replica recovered = new Rebase(replica, firstSteps).replica();
+        Batch.decode(batch, Integer.MAX_VALUE).forEach(recovered::apply);
+        adoptRecovered(recovered, firstSteps, author);
+        return SLICE_WEIGHT;
+      }
+      case StoryFileEntry.Owed(Version counts) -> unsavedEdits.restoreOwed(counts);
       case StoryFileEntry.Saved(long edit) -> unsavedEdits.forgetUpTo(edit);
       case StoryFileEntry.Numbering numbering -> unsavedEdits.restore(numbering);
     }

@@ -1,12 +1,10 @@
 package org.quillhouse.sync.laptop.store;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -22,13 +20,6 @@ import org.quillhouse.text.history.Version;
 /// the screen does not change. Annotations are not made again: they may name the ids. It costs
 /// O(story).
 final class Rebase {
-  /// Positions are in the text as the splices before have left it.
-  private record Splice(Section section, int at, int deleted, String inserted) {
-    int steps() {
-      return deleted + inserted.codePointCount(0, inserted.length());
-    }
-  }
-
   private final Replica before;
   private final Map<Author, Integer> withdrawn;
   private final Replica after = new Replica();
@@ -51,24 +42,11 @@ final class Rebase {
 
   /// Makes the edits that give the new replica the old one's text and fields, and returns them.
   List<Edit> redoAs(Author author, long epochSeconds) {
-    var splices = new ArrayList<Splice>();
+    var splices = new ArrayList<TextSplice>();
     for (Section section : Section.values()) {
       findSplices(section, splices);
     }
-    long steps = splices.stream().mapToLong(Splice::steps).sum();
-    // What is too much for one transaction was several to begin with.
-    if (steps > 0 && fitsOneTransaction(splices, steps)) {
-      after.beginTransaction((int) steps);
-    }
-    for (Splice splice : splices) {
-      if (splice.deleted() > 0) {
-        after.delete(
-            author, splice.section(), splice.at(), splice.at() + splice.deleted(), epochSeconds);
-      }
-      if (!splice.inserted().isEmpty()) {
-        after.insert(author, splice.section(), splice.at(), splice.inserted(), epochSeconds);
-      }
-    }
+    TextSplice.makeAll(after, splices, author, epochSeconds);
     for (String name : before.history().fields().keySet()) {
       Edit.Field field = before.history().field(name);
       if (field != null && isWithdrawn(new Id(field.author(), field.number()))) {
@@ -78,19 +56,8 @@ final class Rebase {
     return after.history().editsOf(author, 0, Integer.MAX_VALUE);
   }
 
-  private boolean fitsOneTransaction(List<Splice> splices, long steps) {
-    long deleted = splices.stream().mapToLong(Splice::deleted).sum();
-    long ranges =
-        Arrays.stream(Section.values())
-            .mapToLong(section -> after.idsBetween(section, 0, after.length(section)).size())
-            .sum();
-    // Each splice may cut one range in two, and adds an insert.
-    return steps - deleted <= Protocol.MAX_TRANSACTION_CHARACTERS
-        && Math.min(deleted, ranges) + 2L * splices.size() <= Protocol.MAX_TRANSACTION_RANGES;
-  }
-
   /// The characters that both texts have are in the same order in both.
-  private void findSplices(Section section, List<Splice> splices) {
+  private void findSplices(Section section, List<TextSplice> splices) {
     int[] text = before.text(section).codePoints().toArray();
     Iterator<Id> kept = idsOf(after, section);
     int start = 0;
@@ -105,7 +72,7 @@ final class Rebase {
         deleted++;
       }
       if (deleted > 0 || start < at) {
-        splices.add(new Splice(section, start, deleted, new String(text, start, at - start)));
+        splices.add(new TextSplice(section, start, deleted, new String(text, start, at - start)));
       }
       if (next == null) {
         return;

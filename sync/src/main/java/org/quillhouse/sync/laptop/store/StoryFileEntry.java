@@ -7,6 +7,8 @@ import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.Version;
 
 /// One thing that happened to a laptop's replica of a story. Replaying a file's entries in order
 /// gives the replica back, and so does replaying any prefix, as it then was.
@@ -44,8 +46,27 @@ sealed interface StoryFileEntry {
   /// @param batch standalone
   record Rebased(long edit, Author author, byte[] batch) implements StoryFileEntry {}
 
+  /// The cluster has lost steps of the user's, or never had a [Recovery]'s. Nothing is saved until
+  /// it has acknowledged these counts. They replace any before.
+  record Owed(Version counts) implements StoryFileEntry {}
+
+  /// The steps from `withdrawn` on were taken out by a [Recovery], in which `author` made `batch`.
+  ///
+  /// @param batch standalone
+  record Recovered(List<Id> withdrawn, Author author, byte[] batch) implements StoryFileEntry {}
+
   static void write(ByteWriter out, StoryFileEntry entry) {
     switch (entry) {
+      case Owed(Version counts) -> {
+        out.writeByte(10);
+        counts.write(out);
+      }
+      case Recovered(var withdrawn, Author author, byte[] batch) -> {
+        out.writeByte(11);
+        ValueCodecs.writeList(out, withdrawn, ValueCodecs::writeId);
+        out.writeAuthor(author);
+        out.writeBytes(batch);
+      }
       case Streamed(byte[] batch) -> writeBatch(out, 5, batch);
       case Typed(byte[] batch) -> writeBatch(out, 6, batch);
       case Page(byte[] batch) -> writeBatch(out, 2, batch);
@@ -88,6 +109,10 @@ sealed interface StoryFileEntry {
       case 7 -> new Saved(in.readVarint());
       case 8 -> new Numbering(in.readVarint(), ValueCodecs.readList(in, StoryFileEntry::readSteps));
       case 9 -> new Rebased(in.readVarint(), in.readAuthor(), in.readBytes());
+      case 10 -> new Owed(Version.read(in));
+      case 11 ->
+          new Recovered(
+              ValueCodecs.readList(in, ValueCodecs::readId), in.readAuthor(), in.readBytes());
       default -> throw new MalformedException("unknown kind of entry: " + kind);
     };
   }

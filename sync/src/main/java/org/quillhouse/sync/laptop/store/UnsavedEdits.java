@@ -8,6 +8,7 @@ import java.util.Map;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.Version;
 
 /// Numbers a laptop's own edits to one story from 1, across restarts, and knows which are saved.
 ///
@@ -32,6 +33,13 @@ public final class UnsavedEdits {
   /// The authors with unsaved edits, oldest first.
   private final Map<Author, StepCounts> countsByAuthor = new LinkedHashMap<>();
 
+  /// How many steps of these authors the cluster must acknowledge, though they belong to no edit
+  /// that is unsaved: it has lost them, or a [Recovery] made them.
+  private final Map<Author, Integer> owed = new HashMap<>();
+
+  /// Whether any were owed when the edits were last settled, or have been since.
+  private boolean wasOwing;
+
   private long saved;
   private long durable;
 
@@ -50,8 +58,9 @@ public final class UnsavedEdits {
     return saved;
   }
 
+  /// Steps that are owed count as one edit.
   public int unsavedCount() {
-    return unsaved.size();
+    return unsaved.size() + (wasOwing ? 1 : 0);
   }
 
   /// For each author with an unsaved edit, the step from which a node may lack it.
@@ -88,6 +97,9 @@ public final class UnsavedEdits {
   }
 
   public void onAcknowledged(Author author, int count) {
+    if (wasOwing) {
+      owed.computeIfPresent(author, (_, wanted) -> wanted > count ? wanted : null);
+    }
     StepCounts counts = countsByAuthor.get(author);
     if (counts != null) {
       counts.acknowledged = Math.max(counts.acknowledged, count);
@@ -98,13 +110,39 @@ public final class UnsavedEdits {
     durable = Math.max(durable, edit);
   }
 
-  /// Returns whether more edits have become saved.
+  Version owed() {
+    return Version.of(owed);
+  }
+
+  /// Replaces what was owed.
+  void owe(Version counts) {
+    owed.clear();
+    owed.putAll(counts.counts());
+    wasOwing |= !owed.isEmpty();
+  }
+
+  /// As [#owe], when the file says so.
+  void restoreOwed(Version counts) {
+    wasOwing = false;
+    owe(counts);
+  }
+
+  boolean isOwing() {
+    return wasOwing;
+  }
+
+  /// Returns whether more edits have become saved, or the same ones have again.
   public boolean settle() {
+    if (!owed.isEmpty()) {
+      return false;
+    }
+    boolean isSavedAgain = wasOwing;
+    wasOwing = false;
     long before = saved;
     while (saved < durable && !unsaved.isEmpty() && isAcknowledged(unsaved.getFirst())) {
       forgetUpTo(saved + 1);
     }
-    return saved > before;
+    return saved > before || isSavedAgain;
   }
 
   void forgetUpTo(long edit) {
@@ -125,6 +163,15 @@ public final class UnsavedEdits {
         + 1
         + unsaved.stream()
             .takeWhile(it -> !it.author().equals(step.author()) || it.to() <= step.number())
+            .count();
+  }
+
+  /// The number of the first unsaved edit with any step from these on, or else of the next edit.
+  long firstEditWith(Map<Author, Integer> firstSteps) {
+    return saved
+        + 1
+        + unsaved.stream()
+            .takeWhile(it -> it.to() <= firstSteps.getOrDefault(it.author(), Integer.MAX_VALUE))
             .count();
   }
 

@@ -147,7 +147,7 @@ public final class MessageTap implements SimSocket.Observer {
                   ? "sent: progress of a busy story"
                   : "sent: progress to a standby");
       case Reply.Forked _ -> coverage.count("sent: forked");
-      case Reply.Homes _, Reply.SignedOff _ -> {}
+      case Reply.Homes _, Reply.SignedOff _, Reply.Lacks _ -> {}
       case Reply.Report _,
           Reply.Votes _,
           Reply.Flush _,

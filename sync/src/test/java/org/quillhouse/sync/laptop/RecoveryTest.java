@@ -1,0 +1,195 @@
+package org.quillhouse.sync.laptop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.laptop.RestoredDesk.Person;
+
+/// Promise 24: the cluster has gone back to a backup, and laptops have steps that it lacks.
+class RecoveryTest {
+  private final RestoredDesk desk = new RestoredDesk(1);
+  private final Person ana = desk.arrive("ana");
+  private final Person ben = desk.arrive("ben");
+
+  RecoveryTest() {
+    desk.script(0, "Verdict: .");
+    desk.backUp();
+  }
+
+  @Test
+  void wordsTypedAfterAScriptsLostEditComeBackAndAreUnsavedUntilThen() {
+    desk.script(0, "Tally 7. ");
+    ana.typeAfter("Verdict: ", "guilty");
+    ana.story.setField("slug", "TRIAL");
+    desk.pass(20);
+    MovingCaret caret = ana.story.newCaret();
+    caret.moveTo("Tally 7. Verdict: gui".length());
+    desk.restore();
+
+    ana.laptop.online();
+    desk.pass(1_000);
+    assertThat(ana.story.unsaved()).isPositive();
+    assertThat(ana.story.isLive()).isFalse();
+    ana.fixture.events.clear();
+
+    assertThat(desk.agreedText(ana, ben)).isEqualTo("Verdict: guilty.");
+    assertThat(desk.saved().history().fields()).containsEntry("slug", "TRIAL");
+    assertThat(caret.position()).isEqualTo("Verdict: gui".length());
+    assertThat(ana.fixture.events).contains("saved 2");
+    assertThat(ana.story.insert(0, "!")).isEqualTo(3);
+    ana.fixture.list(files -> assertThat(files).anyMatch(name -> name.endsWith(".txt")));
+    ana.fixture.pass(1);
+  }
+
+  @Test
+  void colleaguesWhoReturnTogetherRestoreTheVerySameEdits() {
+    ben.typeAfter("Verdict: ", "not ");
+    ana.typeAfter("not ", "guilty");
+    ben.typeAfter("guilty", " at all");
+    var version = desk.saved().history().version();
+    desk.restore();
+
+    assertThat(desk.agreedText(ana, ben)).isEqualTo("Verdict: not guilty at all.");
+    assertThat(desk.saved().history().version()).isEqualTo(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aColleagueWhoReturnsLaterPutsHisWordsWhereTheyWere(boolean anaIsFirst) {
+    desk.script(0, "Tally 7. ");
+    ben.typeAfter("Verdict: ", "he is surely ");
+    ana.typeAfter("surely ", "guilty of theft");
+    ana.delete("surely ");
+    ben.typeAfter("he is ", "not ");
+    ben.delete("theft");
+    ben.typeAfter("guilty of ", "fraud");
+    desk.restore();
+
+    desk.agreedText(anaIsFirst ? ana : ben);
+
+    assertThat(desk.agreedText(ana, ben)).isEqualTo("Verdict: he is not guilty of fraud.");
+  }
+
+  @Test
+  void soDoesOneWhoNeverSawWhatWasTypedAmongThem() {
+    ben.typeAfter("Verdict: ", "he is surely guilty");
+    ben.laptop.offline();
+    ana.typeAfter("Verdict: ", "so ");
+    ana.typeAfter("he is ", "not ");
+    ana.delete("surely ");
+    ana.typeAfter("guilty", " at all");
+    desk.restore();
+
+    assertThat(desk.agreedText(ana)).isEqualTo("Verdict: so not  at all.");
+    ana.typeAfter(" at all", "!");
+
+    assertThat(desk.agreedText(ana, ben)).isEqualTo("Verdict: so he is not guilty at all!.");
+  }
+
+  @Test
+  void aUsersSecondLaptopDoesNotBringHerWordsAgain() {
+    Person second = desk.arrive("ana");
+    ben.typeAfter("Verdict: ", "not ");
+    ana.typeAfter("not ", "guilty");
+    desk.restore();
+
+    desk.agreedText(ana);
+    desk.agreedText(ben);
+
+    assertThat(desk.agreedText(second, ana, ben)).isEqualTo("Verdict: not guilty.");
+  }
+
+  @Test
+  void aRecoveryThatCrossesWithTheLostEditsLeavesTheWordsOnce() {
+    Person second = desk.arrive("ana");
+    ben.typeAfter("Verdict: ", "not ");
+    ana.typeAfter("not ", "guilty");
+    desk.restore();
+    ana.laptop.online();
+    ana.fixture.syncMillis = 100;
+    for (int waited = 0; waited < 10_000 && ana.screen.indexOf("not") >= 0; waited += 5) {
+      desk.pass(5);
+    }
+    ana.laptop.offline();
+
+    assertThat(desk.agreedText(second, ben)).isEqualTo("Verdict: not guilty.");
+    assertThat(desk.agreedText(ana, second, ben)).isEqualTo("Verdict: not guilty.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 10, 15, 20, 40})
+  void aPowerCutDuringTheRecoveryNeitherLosesNorDoubles(int afterMillis) {
+    desk.script(0, "Tally 7. ");
+    ana.typeAfter("Verdict: ", "guilty");
+    desk.restore();
+    ana.typeAfter("guilty", " as charged");
+    ana.fixture.syncMillis = 8;
+    ana.laptop.online();
+    for (int waited = 0; waited < 10_000 && ana.screen.indexOf("Tally") >= 0; waited += 5) {
+      desk.pass(5);
+    }
+
+    desk.pass(afterMillis);
+    ana.cutPower();
+
+    assertThat(ana.story.lastEdit()).isEqualTo(2);
+    assertThat(desk.agreedText(ana)).isEqualTo("Verdict: guilty as charged.");
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("recoveries", 25));
+  }
+
+  /// Every character is different, so that one which is lost, doubled or back from the dead shows.
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void howeverLaptopsReturnAndFailEachWordEndsUpThereOnce(int seed) {
+    var random = new SplittableRandom(seed);
+    var storm = new RestoredDesk(seed);
+    List<Person> all = List.of("ana", "ben", "cleo", "ana").stream().map(storm::arrive).toList();
+    storm.script(0, "backup");
+    storm.backUp();
+    var expected = new HashSet<Integer>("backup".chars().boxed().toList());
+    var scripted = new ArrayList<Integer>();
+    for (int turn = 0; turn < 80; turn++) {
+      Person person = all.get(random.nextInt(all.size()));
+      int at = random.nextInt(person.screen.length() + 1);
+      int letter = 0x4e00 + turn;
+      int act = random.nextInt(10);
+      if (turn == 40) {
+        storm.restore();
+      } else if (turn < 40 && act == 0) {
+        storm.script(0, Character.toString(letter));
+        scripted.add(letter);
+      } else if (turn > 40 && act < 3) {
+        person.laptop.online();
+      } else if (turn > 40 && act == 3) {
+        person.laptop.offline();
+      } else if (turn > 40 && act == 4) {
+        person.cutPower();
+      } else if (turn < 40 && act < 3 && at < person.screen.length()) {
+        expected.remove((int) person.screen.charAt(at));
+        person.delete(at, at + 1);
+      } else {
+        person.type(at, Character.toString(letter));
+        expected.add(letter);
+      }
+      storm.pass(turn > 40 ? 10 + random.nextInt(2_000) : 20);
+    }
+
+    storm.agreedText(all.toArray(Person[]::new));
+
+    assertThat(storm.saved().text().chars().boxed())
+        .as("seed %d", seed)
+        .doesNotContainAnyElementsOf(scripted.isEmpty() ? List.of(0) : scripted)
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+}

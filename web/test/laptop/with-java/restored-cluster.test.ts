@@ -1,0 +1,198 @@
+import { randomUUID } from "node:crypto";
+import { beforeEach, expect, inject, test, vi } from "vitest";
+import type { Network } from "../../../src/laptop";
+import { issuerOf } from "../../../src/laptop/token";
+import { Cluster } from "../../browser/support/cluster";
+import { type Editor, Line, Machine, type Tab } from "../support/machine";
+
+const { dir, tokens } = inject("cluster");
+const { url } = new Cluster(dir).node(0);
+const until = (check: () => unknown) => vi.waitFor(check, { timeout: 60_000, interval: 5 });
+const saved = ({ story }: Editor) =>
+  until(() => expect([story.unsaved, story.live]).toEqual([0, true]));
+
+/**
+ * A restore is staged on the way to the cluster: what laptops call `id` is one story there before it,
+ * and another after it.
+ */
+let id: string;
+let idAtCluster: string;
+let tabs: Tab[];
+let backup: Tab;
+
+function renaming({ network }: Line): Network {
+  return (target, receiver) => {
+    const connection = network(target, receiver);
+    return {
+      close: () => connection.close(),
+      send(message) {
+        const renamed = Buffer.from(message);
+        const at = renamed.indexOf(id);
+        if (at >= 0) renamed.write(idAtCluster, at);
+        connection.send(new Uint8Array(renamed));
+      },
+    };
+  };
+}
+
+async function arrive(user: string, machine = new Machine(tokens[user], url)) {
+  const line = new Line();
+  const tab = await machine.tab(line, { network: renaming(line) });
+  tabs.push(tab);
+  const editor = await tab.open(id);
+  await saved(editor);
+  return Object.assign(editor, { tab, machine });
+}
+
+async function savedText(): Promise<string> {
+  const headers = { authorization: `Bearer ${tokens.ana}` };
+  return (await fetch(`${url}/api/stories/${idAtCluster}/text`, { headers })).text();
+}
+
+async function typeAfter(editor: Editor, before: string, text: string): Promise<void> {
+  await until(() => expect(editor.shown).toContain(before));
+  editor.type(text, editor.shown.indexOf(before) + before.length);
+  await saved(editor);
+}
+
+async function remove(editor: Editor, words: string): Promise<void> {
+  await until(() => expect(editor.shown).toContain(words));
+  const at = editor.shown.indexOf(words);
+  editor.delete(at, at + words.length);
+  await saved(editor);
+}
+
+async function putAsScript(text: string): Promise<void> {
+  const headers = { authorization: `Bearer ${tokens.dev}`, "content-type": "text/plain" };
+  const put = { method: "PUT", headers, body: text };
+  expect((await fetch(`${url}/api/stories/${idAtCluster}/text`, put)).status).toBe(200);
+}
+
+/** Every tab is offline afterwards. */
+async function restore(): Promise<void> {
+  for (const { line } of tabs) line.cut();
+  idAtCluster = randomUUID();
+  backup.line.mend();
+  await until(async () => expect(await savedText()).toBe("Verdict: ."));
+}
+
+async function expectAgreement(text: string, ...editors: (Editor & { tab: Tab })[]): Promise<void> {
+  for (const { tab } of editors) tab.line.mend();
+  await until(async () => {
+    expect(await savedText()).toBe(text);
+    for (const { shown, story } of editors)
+      expect([shown, story.text(), story.unsaved, story.live]).toEqual([text, text, 0, true]);
+  });
+}
+
+beforeEach(async () => {
+  [id, idAtCluster, tabs] = [randomUUID(), randomUUID(), []];
+  const cleo = await arrive("cleo");
+  await typeAfter(cleo, "", "Verdict: .");
+  backup = cleo.tab;
+  backup.line.cut();
+});
+
+test("words typed after a script's lost edit are unsaved, survive a sign-out, and come back", async () => {
+  const ana = await arrive("ana");
+  await putAsScript("Tally 😀. Verdict: .");
+  await typeAfter(ana, "😀. Verdict: ", "guilty 😀");
+  ana.story.setField("slug", "TRIAL");
+  ana.story.section("headline").insert(0, "Guilty");
+  const caret = ana.story.caretAt(ana.shown.indexOf("ilty"));
+  await saved(ana);
+  await until(async () => {
+    expect(await ana.tab.laptop.stories()).toMatchObject([{ headline: "Guilty", unsaved: 0 }]);
+  });
+  await restore();
+
+  ana.tab.line.mend();
+  await until(async () => expect(await ana.tab.storage.headers("unsaved")).toHaveLength(1));
+  ana.tab.line.cut();
+  await ana.tab.storage.eraseSaved(issuerOf(ana.machine.token));
+  const { story } = await (await ana.machine.offlineTab()).open(id);
+  expect([story.text(), story.unsaved]).toEqual(["Tally 😀. Verdict: guilty 😀.", 15]);
+
+  await expectAgreement("Verdict: guilty 😀.", ana);
+  expect(ana.story.positionOf(caret)).toBe("Verdict: gu".length);
+  const { story: bens } = await arrive("ben");
+  expect([bens.field("slug"), bens.field("headline")]).toEqual(["TRIAL", "Guilty"]);
+  expect(story.isSetAside).toBe(true);
+  const reloaded = (await arrive("ana", ana.machine)).story;
+  expect([reloaded.text(), reloaded.leftOut?.words]).toEqual([ana.shown, "Tally 😀. "]);
+  await until(async () => expect(await ana.tab.storage.headers("unsaved")).toEqual([]));
+});
+
+test("a colleague who returns later puts his words back where they were", async () => {
+  const [ana, ben, anasOther] = [await arrive("ana"), await arrive("ben"), await arrive("ana")];
+  await typeAfter(ben, "Verdict: ", "he is surely ");
+  await typeAfter(ana, "surely ", "guilty of theft");
+  await remove(ben, "theft");
+  await typeAfter(ben, "guilty of ", "fraud");
+  ben.tab.line.cut();
+  await remove(ana, "surely ");
+  await typeAfter(ana, "he is ", "not ");
+  await typeAfter(ana, "Verdict: ", "so ");
+  await until(() => expect(anasOther.shown).toBe("Verdict: so he is not guilty of fraud."));
+  await restore();
+
+  await expectAgreement("Verdict: so not guilty of .", ana);
+
+  await expectAgreement("Verdict: so he is not guilty of fraud.", ben, ana);
+  await expectAgreement("Verdict: so he is not guilty of fraud.", anasOther, ben, ana);
+});
+
+test("a recovery that crosses with the lost edits leaves the words once", async () => {
+  const [ana, ben, anasOther] = [await arrive("ana"), await arrive("ben"), await arrive("ana")];
+  await typeAfter(ben, "Verdict: ", "not ");
+  await typeAfter(ana, "not ", "guilty");
+  await until(() => expect(anasOther.shown).toBe("Verdict: not guilty."));
+  ben.tab.line.cut();
+  await restore();
+  const stop = ana.story.onChange(() => ana.tab.line.cut());
+  ana.tab.line.mend();
+  await until(() => expect(ana.shown).toBe("Verdict: guilty."));
+  stop();
+
+  await expectAgreement("Verdict: not guilty.", ben, anasOther);
+
+  await expectAgreement("Verdict: not guilty.", ana, ben, anasOther);
+});
+
+test("of two tabs, one brings the words back", async () => {
+  const one = await arrive("ana");
+  const other = await arrive("ana", one.machine);
+  await putAsScript("Tally. Verdict: .");
+  await typeAfter(one, "Tally. Verdict: ", "guilty");
+  await typeAfter(other, "guilty", " as charged");
+  await restore();
+
+  for (const { tab } of [one, other]) tab.line.mend();
+  await until(() => expect(one.story.isSetAside).not.toBe(other.story.isSetAside));
+
+  const reloaded = await arrive("ana", one.machine);
+  await expectAgreement(
+    "Verdict: guilty as charged.",
+    one.story.isSetAside ? other : one,
+    reloaded,
+  );
+});
+
+test("a story that nobody opens again survives a sign-out, and its words come back", async () => {
+  const ana = await arrive("ana");
+  await putAsScript("Tally. Verdict: .");
+  await typeAfter(ana, "Tally. Verdict: ", "guilty");
+  await ana.tab.laptop.stop();
+  await restore();
+  const line = new Line(() => "refused");
+  const { laptop, storage } = await ana.machine.tab(line, { network: renaming(line) });
+  await storage.write(id, (header) => {
+    return header && { header: { ...header, issuer: "the old one" }, removeBelow: 0, entries: [] };
+  });
+
+  await storage.eraseSaved(issuerOf(ana.machine.token));
+  line.mend();
+
+  await until(async () => expect(await savedText()).toBe("Verdict: guilty."));
+  await laptop.stop();
+});
