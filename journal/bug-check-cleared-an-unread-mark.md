@@ -10,8 +10,8 @@ soon as it was drawn.
 That holds for marked fields too. "Check all" leaves what arrived in the last second, and "Keep"
 does nothing if the sentence has changed since it was drawn.
 
-**Test.** `web/test/browser/review.test.ts`, for the double click and for the two editors. The
-fields, "Check all" and "Keep" have no test of their own for this.
+**Test.** `web/test/browser/review.test.ts`, for the double click, the two editors, the fields,
+"Check all" and "Keep".
 
 **Cost.** A second for each mark. A mark that never stands still for a second cannot be checked
 until it does. No format changed.

@@ -12,6 +12,7 @@ people who changed "12" to "14" would not get "1414".
 leaves the characters that arrived after the selection was made, and has the sentence marked. The
 result is what it would have been had the two edits crossed on the network. We considered letting a
 selection grow by one word. That still deletes a word that its user never chose.
+An undo or a restore leaves a caret, if the selection that it would leave might hold such words.
 
 **Test.** `web/test/browser/exact-deletes.test.ts`, for typing, pasting, Backspace, a cut, input
 methods, the headline and the note. One [older

@@ -308,6 +308,20 @@ test("a redone delete leaves what a colleague has typed among its words", async 
   await agreeOn(DRAFT.replace("him guilty ", "not "), ana, ben);
 });
 
+test("an undo does not leave a colleague's word selected for the next key", async () => {
+  const [ana, ben] = await twoWith(DRAFT);
+  await ana.select("him guilty ");
+  await addNot(ben);
+  await ana.shows(ACQUITTED);
+  await ana.press("Delete");
+  await ana.press("ControlOrMeta+z");
+
+  await ana.type("!");
+
+  await expect.poll(() => savedText()).toContain("!");
+  expect((await savedText()).replace("!", "")).toBe(ACQUITTED);
+});
+
 test.each(["Restore this version", "Restore selection"])(
   "%s leaves what was written after History was opened, and marks the merged sentence",
   async (action) => {
@@ -331,6 +345,9 @@ test.each(["Restore this version", "Restore selection"])(
 
     await agreeOn(`${ACQUITTED}\nHe is free.`, ana, ben);
     await ben.marks([VERDICT.replace("guilty", "not guilty")]);
+    await ana.type("!");
+    await expect.poll(() => savedText()).toContain("!");
+    expect((await savedText()).replace("!", "")).toBe(`${ACQUITTED}\nHe is free.`);
   },
 );
 

@@ -164,3 +164,68 @@ test("two editors who check the same mark do not clear the next one", async () =
   await ana.page.locator("[data-clicked]").waitFor({ state: "attached" });
   await expectSecondMarkAlone(ana, ben);
 });
+
+/** Clicks a button in the very turn in which the body first shows `text`. */
+function clickOnShowing(tab: Tab, name: string | RegExp, text: string): Promise<void> {
+  return tab
+    .button(name)
+    .first()
+    .evaluate((button: HTMLElement, text) => {
+      const editor = document.querySelector(".sheet")?.shadowRoot as ShadowRoot;
+      const observer = new MutationObserver(() => {
+        if (!editor.textContent?.includes(text)) return;
+        observer.disconnect();
+        button.click();
+        document.body.dataset.clicked = "yes";
+      });
+      observer.observe(editor, { subtree: true, childList: true, characterData: true });
+    }, text);
+}
+
+test("Check all does not cover a change that arrives as it is pressed", async () => {
+  const [ana, ben] = await twoWithTwoMarks();
+  ben.proxy.cut();
+  await ben.caretAfter("She");
+  await ben.paste(" never");
+  await ana.caretAfter("stayed");
+  await ana.paste(" on");
+  await ana.button("Check all").click({ trial: true });
+  await clickOnShowing(ana, "Check all", "never");
+
+  ben.proxy.mend();
+
+  await ben.marks(["She never stayed on too too."]);
+});
+
+test("keeping a wording does not delete a word that arrives as it is pressed", async () => {
+  const [ana, ben] = await twoWithTwoMarks();
+  await clickOnShowing(ana, /^Keep/, "too too late");
+
+  await ben.caretAfter("left too too");
+  await ben.paste(" late");
+
+  await ana.page.locator("[data-clicked]").waitFor();
+  expect(await ana.text()).toBe("He left too too late.\nShe stayed too too.");
+});
+
+test("a double click on a marked field does not settle the next one", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  ana.proxy.cut();
+  for (const [tab, words] of [
+    [ana, "Lisbon"],
+    [ben, "Lagos"],
+  ] as const) {
+    for (const name of ["Byline", "Dateline"])
+      await tab.page.getByRole("textbox", { name }).fill(words);
+  }
+  ana.proxy.mend();
+  await expect.poll(() => ana.markCount()).toBe(2);
+  await ana.button(/^Review/).click();
+  await ana.button("Keep this").first().click({ trial: true });
+
+  await ana.page.getByRole("region", { name: "Marked fields" }).evaluate((cards) => {
+    for (let click = 0; click < 2; click++) cards.querySelector<HTMLElement>(".primary")?.click();
+  });
+
+  expect(await ana.markCount()).toBe(1);
+});

@@ -104,13 +104,15 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
 
   return [
     EditorState.transactionFilter.of(filter),
-    EditorView.updateListener.of(({ transactions, state }) => {
+    EditorView.updateListener.of(({ transactions, state, view }) => {
       for (const each of transactions) {
         if (each.annotation(Transaction.remote) || !(each.selection || each.docChanged)) continue;
         if (!each.docChanged) onLook();
         // An edit elsewhere, such as Replace all, leaves the selection as it was chosen.
         if (each.selection) sinceSelected = state.selection.main.empty ? undefined : new Map();
         else if (state.selection.main.empty) sinceSelected = undefined;
+        if (reselectsMore(each))
+          view.dispatch({ selection: { anchor: state.selection.main.head } });
       }
     }),
     EditorView.domEventObservers({
@@ -171,6 +173,20 @@ function endOfSeen(stretch: AttributedText, firstUnseen: FirstUnseen): number {
   const first = firstUnseen(typed.author);
   if (length === 0 || first > typedLast.step) return at + length;
   return at + [...stretch.text].slice(0, Math.max(0, first - typed.step)).join("").length;
+}
+
+/**
+ * Whether an undo or a redo has brought back a selection that holds more than the words that it put
+ * back. The rest may be a colleague's, which the user never selected.
+ */
+function reselectsMore(transaction: Transaction): boolean {
+  if (!transaction.isUserEvent("undo") && !transaction.isUserEvent("redo")) return false;
+  const { from, to } = transaction.newSelection.main;
+  let putBack = 0;
+  transaction.changes.iterChangedRanges((_from, _to, start, end) => {
+    putBack += Math.max(0, Math.min(to, end) - Math.max(from, start));
+  });
+  return putBack < to - from;
 }
 
 /** CodeMirror deletes a dragged passage as it is now, and inserts it as it was at the start. */
