@@ -93,6 +93,9 @@ The README's known issues say which are still open.
 
 - [A page on a slow line never caught up](bug-a-page-on-a-slow-line-never-caught-up.md)
 - [A paste on a slow line was sent five to eight times](bug-a-paste-on-a-slow-line-was-sent-many-times.md)
+- [A key waited for a minute behind big stories in which nobody typed](bug-a-key-waited-behind-idle-big-stories.md)
+- [One reader kept editors from saving in big stories](bug-a-reader-kept-editors-out-of-big-stories.md)
+- [A read was forgotten when its node joined or left the shard](bug-a-read-was-forgotten-when-its-shard-moved.md)
 
 ## Search
 

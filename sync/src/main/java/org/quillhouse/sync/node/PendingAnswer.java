@@ -24,9 +24,12 @@ final class PendingAnswer<T> {
 
   /// Runs `onQuorum` once the story has all that was saved before now, unless the answer is given
   /// first.
-  void awaitReadQuorum(HostedStory story, Runnable onQuorum) {
+  ///
+  /// @param startOver runs instead if the story leaves memory, as when its homes change
+  void awaitReadQuorum(HostedStory story, Runnable onQuorum, Runnable startOver) {
     if (isPending()) {
-      cancelWait = story.whenCurrent(onQuorum);
+      cancelWait.run();
+      cancelWait = story.whenCurrent(onQuorum, startOver);
     }
   }
 

@@ -55,8 +55,12 @@ final class SignOffWriter {
   private void awaitSaved(HostedStory story, Edit edit, PendingAnswer<Boolean> answer) {
     if (isSaved(story, edit)) {
       answer.give(true);
-    } else if (!story.isDropped()) {
-      answer.awaitReadQuorum(story, () -> onReadQuorum(story, edit, answer));
+    } else if (story.isDropped()) {
+      // The edit may have reached the homes, so it is looked for and not made again.
+      stories.with(story.id(), answer::isPending, loaded -> awaitSaved(loaded, edit, answer));
+    } else {
+      answer.awaitReadQuorum(
+          story, () -> onReadQuorum(story, edit, answer), () -> awaitSaved(story, edit, answer));
     }
   }
 

@@ -28,14 +28,20 @@ final class StoryReads {
   /// Gives `part` of a story once it has all that was saved before.
   <T> void saved(String id, Function<HostedStory, T> part, Consumer<ReadResult<T>> asker) {
     if (admits(asker)) {
-      var read = begin(asker);
-      stories.with(
-          id,
-          read::isPending,
-          story ->
-              read.awaitReadQuorum(
-                  story, () -> read.give(resultOf(story.saved().weight() > 0, part.apply(story)))));
+      awaitSaved(id, part, begin(asker));
     }
+  }
+
+  private <T> void awaitSaved(
+      String id, Function<HostedStory, T> part, PendingAnswer<ReadResult<T>> read) {
+    stories.with(
+        id,
+        read::isPending,
+        story ->
+            read.awaitReadQuorum(
+                story,
+                () -> read.give(resultOf(story.saved().weight() > 0, part.apply(story))),
+                () -> awaitSaved(id, part, read)));
   }
 
   void local(String id, Consumer<ReadResult<List<byte[]>>> asker) {

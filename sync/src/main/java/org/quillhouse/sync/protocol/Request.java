@@ -90,6 +90,10 @@ public sealed interface Request {
   /// edits to its next heartbeat.
   record Pace(int subscriptionId, boolean awaited) implements OnSubscription, FromNode {}
 
+  /// An edit, a read or a repair at the asker is waiting for the story. For the next second, it
+  /// goes ahead of stories that are only watched if the receiver is short of memory.
+  record Need(int subscriptionId) implements OnSubscription, FromNode {}
+
   /// A guest says that `user`, whose edits it is about to offer, has an editor's token.
   record Editor(int subscriptionId, String user) implements OnSubscription, FromNode {}
 

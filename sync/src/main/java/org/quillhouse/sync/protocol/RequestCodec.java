@@ -18,6 +18,7 @@ import org.quillhouse.sync.protocol.Request.Hello;
 import org.quillhouse.sync.protocol.Request.Here;
 import org.quillhouse.sync.protocol.Request.ListBucket;
 import org.quillhouse.sync.protocol.Request.More;
+import org.quillhouse.sync.protocol.Request.Need;
 import org.quillhouse.sync.protocol.Request.Offer;
 import org.quillhouse.sync.protocol.Request.Open;
 import org.quillhouse.sync.protocol.Request.Pace;
@@ -106,6 +107,7 @@ public final class RequestCodec {
         begin(out, 38, subscriptionId);
         out.writeBoolean(awaited);
       }
+      case Need(int subscriptionId) -> begin(out, 93, subscriptionId);
       case Editor(int subscriptionId, String user) -> {
         begin(out, 49, subscriptionId);
         out.writeString(user);
@@ -176,6 +178,7 @@ public final class RequestCodec {
           case 49 -> new Editor(in.readInt(), in.readString());
           case 50 -> new CountAudience(in.readString());
           case 66 -> new TellSaved(in.readInt(), readList(in, ReplyCodec::readVote));
+          case 93 -> new Need(in.readInt());
           default -> throw new MalformedException("unknown kind of request: " + kind);
         };
     in.expectEnd();

@@ -52,6 +52,10 @@ public final class HeapReservation {
         || tryHold(usedBytes + BYTES_PER_WEIGHT * backlogWeight);
   }
 
+  public boolean wasDeniedAsBig() {
+    return deniedBytes > HeapBudget.SMALL_BYTES;
+  }
+
   /// Asks again for what was last denied, and says whether nothing is lacking now.
   public boolean tryAgain() {
     return tryHold(deniedBytes);

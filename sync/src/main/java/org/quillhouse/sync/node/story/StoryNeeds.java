@@ -1,0 +1,53 @@
+package org.quillhouse.sync.node.story;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/// Decides which laptops make their story *needed* in the [MemoryQueue]: those that have an edit
+/// waiting, or that may lack something. Only four of a user's subscriptions do so at a time, so
+/// nobody gains by opening hundreds of stories. For the node's thread.
+final class StoryNeeds {
+  private static final int MAX_PER_USER = 4;
+  private static final int MAX_REMEMBERED_STORIES = 10_000;
+
+  private final Map<String, List<Subscriber>> needyByUser = new HashMap<>();
+
+  /// How many saved steps each story had when it was evicted, or when a home last reported. Without
+  /// this, the laptops of an evicted story would evict another as they reopened it, and so for
+  /// ever.
+  private final SequencedMap<String, Long> savedSteps = new LinkedHashMap<>();
+
+  void remember(String story, long steps) {
+    savedSteps.putLast(story, Math.max(steps, savedSteps.getOrDefault(story, 0L)));
+    if (savedSteps.size() > MAX_REMEMBERED_STORIES) {
+      savedSteps.pollFirstEntry();
+    }
+  }
+
+  /// Whether a laptop that has this many steps of the story may lack some.
+  boolean mayLack(String story, long steps) {
+    return steps < savedSteps.getOrDefault(story, Long.MAX_VALUE);
+  }
+
+  /// Whether `laptop` is waiting, and it is its turn among its user's subscriptions.
+  boolean isNeedy(Subscriber laptop) {
+    if (!laptop.isWaitingForStory()) {
+      return false;
+    }
+    List<Subscriber> needy = needyByUser.computeIfAbsent(laptop.caller(), _ -> new ArrayList<>());
+    needy.removeIf(other -> !other.isWaitingForStory());
+    if (needy.size() < MAX_PER_USER && !needy.contains(laptop)) {
+      needy.add(laptop);
+    }
+    return needy.contains(laptop);
+  }
+
+  void sweep() {
+    needyByUser.values().forEach(needy -> needy.removeIf(it -> !it.isWaitingForStory()));
+    needyByUser.values().removeIf(List::isEmpty);
+  }
+}

@@ -1,0 +1,228 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.sync.laptop.LaptopMachine;
+import org.quillhouse.sync.laptop.LaptopSettings;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.laptop.store.Storage;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.NodeListener;
+import org.quillhouse.sync.node.env.NodePorts;
+import org.quillhouse.sync.node.env.NodeSettings;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.world.EventQueue;
+import org.quillhouse.trials.simulator.world.SeededRandom;
+import org.quillhouse.trials.simulator.world.SimHost;
+import org.quillhouse.trials.simulator.world.SimNetwork;
+import org.quillhouse.trials.simulator.world.SimProcess;
+import org.quillhouse.trials.simulator.world.SimSocket;
+
+/// Nodes and laptops on the simulator's clock and network, with no `Oracle`, which would be too
+/// slow for megabytes of stories. Work takes no time here, so a test sees the waits that timers and
+/// queues cause, the same on any machine.
+final class UncheckedCluster {
+  private static final Shards SHARDS = new Shards(16);
+  private static final int DISK_MILLIS = 2;
+
+  final List<Server> servers = new ArrayList<>();
+  private final EventQueue time = new EventQueue(null);
+  private final SeededRandom random = new SeededRandom(1);
+  private final SimNetwork network = new SimNetwork(time, random.fork());
+  private final List<Member> members;
+  private final long heapBytes;
+
+  UncheckedCluster(int nodes, long heapBytes) {
+    Simulation.silenceLogs();
+    this.heapBytes = heapBytes;
+    members =
+        IntStream.range(0, nodes)
+            .mapToObj(i -> new Member("n" + i, "rack" + i % 3, "http://n" + i))
+            .toList();
+    for (Member member : members) {
+      var disk = new DurableState();
+      disk.apply(DiskLayout.firstMarks(member.name(), SHARDS, members));
+      servers.add(new Server(member, disk));
+    }
+    pass(2_000);
+  }
+
+  void pass(int millis) {
+    time.runFor(millis * EventQueue.MILLI);
+  }
+
+  /// How long it takes until `isDone`, to the next 10 ms. The test fails after five minutes.
+  int millisUntil(BooleanSupplier isDone) {
+    int millis = 0;
+    for (; !isDone.getAsBoolean(); millis += 10) {
+      assertThat(millis).as("the wait for what may never happen").isLessThan(300_000);
+      pass(10);
+    }
+    return millis;
+  }
+
+  /// Kills the server, and starts it again with an empty disk.
+  Server wipe(Server server) {
+    server.process.end();
+    server.host.onDeath(false);
+    var fresh = new Server(server.member, new DurableState());
+    servers.set(servers.indexOf(server), fresh);
+    return fresh;
+  }
+
+  /// A laptop that knows `server` first.
+  ///
+  /// @param only whether it may use no other
+  Laptop laptop(String user, Server server, boolean only) {
+    return new Laptop(user, server, only);
+  }
+
+  final class Laptop implements LaptopListener {
+    final LaptopMachine machine;
+    final List<String> refusals = new ArrayList<>();
+
+    private Laptop(String user, Server server, boolean only) {
+      var process = new SimProcess(new SimHost(user, true, 1_000, 50_000), time, random);
+      var urls = List.of(server.member.url());
+      var settings =
+          new LaptopSettings(user, user, urls, only, false, 1 << 30, Protocol.OFFER_WEIGHT);
+      machine =
+          new LaptopMachine(
+              settings, process, random.fork(), network.networkOf(process), new NoStorage(), this);
+      machine.start(() -> {}, UncheckedCluster::fail);
+      pass(1);
+    }
+
+    OpenStory open(String story) {
+      var opened = new ArrayList<OpenStory>();
+      machine.open(story, opened::add, UncheckedCluster::fail);
+      millisUntil(() -> !opened.isEmpty());
+      return opened.getFirst();
+    }
+
+    @Override
+    public void onRefused(String story, boolean retryable, String reason) {
+      refusals.add(reason);
+    }
+  }
+
+  final class Server implements SimHost.Listener, NodeListener, Disk {
+    final Member member;
+    final Node node;
+    int diskReads;
+    private final SimHost host;
+    private final SimProcess process;
+    private final DurableState disk;
+
+    private Server(Member member, DurableState disk) {
+      this.member = member;
+      this.disk = disk;
+      host = new SimHost(member.name(), false, 100, 100_000);
+      network.add(member.url(), host);
+      process = new SimProcess(host, time, random);
+      node =
+          new Node(
+              new NodeSettings(
+                  member,
+                  SHARDS,
+                  members,
+                  members,
+                  1,
+                  heapBytes,
+                  Map.of(),
+                  NodeSettings.LARGE_AUDIENCE),
+              new NodePorts(
+                  process,
+                  random.fork(),
+                  this,
+                  network.networkOf(process),
+                  user -> new Authenticator.Pass(user, UserRole.EDITOR, Long.MAX_VALUE),
+                  (_, _, _) -> {},
+                  this));
+      host.listener = this;
+      node.start();
+    }
+
+    boolean isHomeOf(String story) {
+      return node.placementOf(story).hasHome(member.name());
+    }
+
+    @Override
+    public SimProcess process() {
+      return process;
+    }
+
+    @Override
+    public Receiver accept(SimSocket socket) {
+      return socket.remote().isLaptop ? node.acceptLaptop(socket) : node.acceptNode(socket);
+    }
+
+    @Override
+    public void write(List<Change> changes, Runnable whenDurable) {
+      disk.apply(changes);
+      process.schedule(DISK_MILLIS, whenDurable);
+    }
+
+    @Override
+    public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
+      diskReads++;
+      process.schedule(DISK_MILLIS, () -> then.accept(decode.apply(disk.read(prefix).iterator())));
+    }
+
+    @Override
+    public void onSaved(long waitedMillis) {}
+
+    @Override
+    public void onFailure(String reason) {
+      throw new AssertionError(reason);
+    }
+  }
+
+  private static void fail(RuntimeException failure) {
+    throw failure;
+  }
+
+  /// These laptops never restart, and never reopen a story that they have closed.
+  private final class NoStorage implements Storage {
+    @Override
+    public void list(Consumer<List<String>> done) {
+      time.after(0, () -> done.accept(List.of()));
+    }
+
+    @Override
+    public void read(String file, Consumer<byte[]> done) {
+      time.after(0, () -> done.accept(new byte[0]));
+    }
+
+    @Override
+    public void write(String file, int offset, byte[] bytes) {}
+
+    @Override
+    public void sync(String file, Runnable done) {
+      time.after(0, done);
+    }
+
+    @Override
+    public void rename(String from, String to) {}
+
+    @Override
+    public void delete(String file) {}
+  }
+}
