@@ -96,6 +96,9 @@ The README's known issues say which are still open.
 - [A key waited for a minute behind big stories in which nobody typed](bug-a-key-waited-behind-idle-big-stories.md)
 - [One reader kept editors from saving in big stories](bug-a-reader-kept-editors-out-of-big-stories.md)
 - [A read was forgotten when its node joined or left the shard](bug-a-read-was-forgotten-when-its-shard-moved.md)
+- [After a cut, dead connections stopped their laptops' downloads](bug-dead-connections-stopped-downloads.md)
+- [A Java laptop that knew its server by name needed 10 s after a heal](bug-a-java-laptop-waited-for-dns-after-a-heal.md)
+- [An idle robot used up its own rate limit](bug-an-idle-robot-used-up-its-rate-limit.md)
 
 ## Search
 

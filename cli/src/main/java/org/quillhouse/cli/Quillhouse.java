@@ -1,5 +1,6 @@
 package org.quillhouse.cli;
 
+import java.security.Security;
 import org.quillhouse.cli.archive.ArchiveCommand;
 import org.quillhouse.cli.archive.HistoryCommand;
 import org.quillhouse.cli.backup.BackupCommand;
@@ -75,6 +76,8 @@ public final class Quillhouse {
   private Quillhouse() {}
 
   public static void main(String[] args) {
+    // The JDK would remember a failed look-up for ten seconds after the network has returned.
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     System.exit(commandLine().execute(args));
   }
 

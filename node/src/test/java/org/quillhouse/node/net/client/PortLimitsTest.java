@@ -63,6 +63,8 @@ final class PortLimitsTest {
   private final List<Socket> sockets = new ArrayList<>();
   private final NodeConfig config;
   private PublicPort port;
+  private Quotas quotas;
+  private long unsentLimitBytes = BYTES;
 
   PortLimitsTest(@TempDir Path dir) {
     config = TestConfigs.found(dir, false).getFirst();
@@ -164,6 +166,23 @@ final class PortLimitsTest {
   }
 
   @Test
+  @Timeout(60) // Half of the time after which a silent laptop is dropped in any case.
+  void deadConnectionsAreDroppedBeforeTheyStopOthersDownloads() throws Exception {
+    unsentLimitBytes = 128 << 20;
+    listen(NO_HURRY_MILLIS);
+    laptop();
+    Connection dead = accepted.take();
+    core.execute(() -> dead.send(new byte[30 << 20]));
+
+    // The core counts what waits for laptops, and stops their downloads short of either limit.
+    quotas.get(Limit.QUEUED_BYTES).add("others", 110 << 20);
+
+    while (drops.count(DropReason.NOT_READING) == 0) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
   void requestsMayNotBePipelinedWithoutEnd() throws IOException {
     listen(NO_HURRY_MILLIS);
 
@@ -192,7 +211,7 @@ final class PortLimitsTest {
             Route.open("/small", _ -> ApiResponse.text("")),
             Route.open("/large", _ -> ApiResponse.text("x".repeat(BYTES / 2))));
     // One user may have half, and to the edge all these laptops are one user's.
-    var quotas = new Quotas(Map.of(Limit.UNFINISHED_BYTES, 2L * BYTES), 512L << 20, () -> 0);
+    quotas = new Quotas(Map.of(Limit.UNFINISHED_BYTES, 2L * BYTES), 512L << 20, () -> 0);
     var router = new Router(routes, new Tokens(config.secret(), InstantSource.system()), quotas);
     var plan =
         new PublicPort.Plan(
@@ -204,7 +223,8 @@ final class PortLimitsTest {
             },
             quotas,
             drops);
-    var limits = new PortLimits(UNAUTHENTICATED, LAPTOPS, BYTES, timeoutMillis, timeoutMillis);
+    var limits =
+        new PortLimits(UNAUTHENTICATED, LAPTOPS, unsentLimitBytes, timeoutMillis, timeoutMillis);
     port = new PublicPort(core, plan, 1, limits);
     port.listen(config.address());
   }
