@@ -99,6 +99,8 @@ The README's known issues say which are still open.
 - [After a cut, dead connections stopped their laptops' downloads](bug-dead-connections-stopped-downloads.md)
 - [A Java laptop that knew its server by name needed 10 s after a heal](bug-a-java-laptop-waited-for-dns-after-a-heal.md)
 - [An idle robot used up its own rate limit](bug-an-idle-robot-used-up-its-rate-limit.md)
+- [Users were told "the desk is busy" with no fault](bug-users-were-told-the-desk-is-busy-with-no-fault.md)
+- [A silent standby was kept for up to seven seconds](bug-a-silent-standby-was-kept-for-seven-seconds.md)
 
 ## Search
 

@@ -95,6 +95,31 @@ test.each([
   expect(first.isClosed).toBe(isLeft);
 });
 
+test("a restored home that is busy, refuses a key and points elsewhere is left at once", async () => {
+  const [offer, live, refused, elsewhere] = [6, 6, 9, 11];
+  const busyForASecond = [62, 0xe8, 0x07];
+  const fixture = new LaptopFixture();
+  const tab = await fixture.tab(new Machine(undefined, "a1"));
+  const { story } = await tab.open("budget");
+  const home = fixture.last;
+  home.welcome();
+  home.say(live, 1, 0);
+  home.say(...busyForASecond);
+  for (let beats = 0; beats < 10; beats++) {
+    home.answerPing();
+    fixture.pass(400);
+  }
+  story.insert(0, "R");
+  fixture.pass(1);
+
+  home.say(refused, 1, 1, 0);
+  home.say(elsewhere, 1);
+  fixture.passWithHealthyOthers(20);
+
+  expect(tab.laptop.node).not.toBe("a1");
+  expect(fixture.openCalls.find(({ node }) => node === tab.laptop.node)?.count(offer)).toBe(1);
+});
+
 test("when a cut heals, only the first of a tab's dials goes on to a handshake", async () => {
   const fixture = new LaptopFixture();
   await fixture.tab(new Machine(undefined, "a1"));

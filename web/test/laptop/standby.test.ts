@@ -89,6 +89,24 @@ test("while its node is busy, a tab neither compares nor moves", async () => {
   expect([laptop.node, standby.count(CLOSE)]).toEqual(["a1", 1]);
 });
 
+test.each([
+  { who: "the tab stands still", isTabsFault: true, reason: undefined },
+  { who: "a busy node is slow", isTabsFault: false, reason: "the desk is busy" },
+])("a key that waits because $who is explained by $reason", async ({ isTabsFault, reason }) => {
+  const { fixture, story, current } = await tabWithStandby();
+  current.say(BUSY, 1);
+  story.insert(0, "R");
+  fixture.pass(10);
+
+  for (let turns = 0; turns < 2; turns++) {
+    if (isTabsFault) fixture.freeze(400);
+    else fixture.pass(400);
+    fixture.pass(1);
+  }
+
+  expect(story.refusal?.reason).toBe(reason);
+});
+
 test("a busy node that does not hear is left within four seconds", async () => {
   const { fixture, laptop, story, current } = await tabWithStandby();
 
@@ -159,7 +177,7 @@ test("sent to its standby's rack, a tab keeps the node that it left as the stand
 test("a silent standby is replaced by one in the third rack", async () => {
   const { fixture, current } = await tabWithStandby();
 
-  for (let beats = 0; beats < 24; beats++) {
+  for (let beats = 0; beats < 8; beats++) {
     fixture.pass(400);
     current.answerPing();
   }

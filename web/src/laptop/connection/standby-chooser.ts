@@ -94,9 +94,12 @@ export class StandbyChooser {
     return waitMillis;
   }
 
-  /** When to replace a standby that looks dead from `deadAtMillis`, unless it has answered by then. */
+  /**
+   * When to replace a standby that looks dead from `deadAtMillis`, unless it has answered by then.
+   * Its silence has taken two seconds to notice, so these turns are packed into one.
+   */
   replaceAtMillis(deadAtMillis: number): number {
-    return deadAtMillis + this.#turnMillis - FIRST_TURN_MILLIS;
+    return deadAtMillis + (this.#turnMillis - FIRST_TURN_MILLIS) / 5;
   }
 
   get #now(): number {

@@ -60,8 +60,15 @@ final class Subscription implements NodeConnection.Stream {
 
   /// @param dueAtMillis when it has surely arrived, behind all that went up before it
   /// @param isPart whether it ends inside a transaction, and so is answered by a receipt
+  /// @param stalledMillis the [StallMeter]'s reading when it was sent
   private record Offer(
-      Version ends, int weight, int bytes, long sentAtMillis, long dueAtMillis, boolean isPart) {}
+      Version ends,
+      int weight,
+      int bytes,
+      long sentAtMillis,
+      long dueAtMillis,
+      boolean isPart,
+      long stalledMillis) {}
 
   private final LaptopContext context;
   private final Clock clock;
@@ -71,7 +78,7 @@ final class Subscription implements NodeConnection.Stream {
   private final int number;
   private final Download download;
   private final CoalescingTimer afterGap;
-  private final CoalescingTimer reminding;
+  private final StallMeter stalls;
   private final AuthorTable offerTable = new AuthorTable();
   private final ArrayDeque<Offer> inFlight = new ArrayDeque<>();
 
@@ -118,7 +125,7 @@ final class Subscription implements NodeConnection.Stream {
     number = connection.add(this);
     download = new Download(clock, connection, number, localStory);
     afterGap = new CoalescingTimer(clock, this::offer);
-    reminding = new CoalescingTimer(clock, this::remindIfBusy);
+    stalls = new StallMeter(clock, this::remindIfBusy);
     progressAtMillis = clock.nowMillis();
     catchUpAtMillis = progressAtMillis;
     history
@@ -353,7 +360,7 @@ final class Subscription implements NodeConnection.Stream {
   /// If so, an acknowledgement or a timer will call [#offer] again.
   private boolean mustHoldSmallOffer() {
     // Even if the node is not busy, since it may say so only after this key has gone.
-    reminding.runWithin(NOTICEABLE_GAP_MILLIS);
+    stalls.start();
     long waitMillis = offeredAtMillis + connection.offerGapMillis() - clock.nowMillis();
     if (waitMillis > 0) {
       afterGap.runWithin(waitMillis);
@@ -364,19 +371,27 @@ final class Subscription implements NodeConnection.Stream {
         >= MAX_SMALL_OFFERS;
   }
 
-  private void remindIfBusy() {
-    if (!ended && !refused && localStory.hasEditsToSend()) {
-      if (connection.offerGapMillis() > 0) {
-        tellIfBusy();
-      }
-      reminding.runWithin(NOTICEABLE_GAP_MILLIS / 2);
+  /// Says whether keys are still waiting.
+  private boolean remindIfBusy() {
+    boolean isWaiting = !ended && !refused && localStory.hasEditsToSend();
+    if (isWaiting && connection.offerGapMillis() > 0) {
+      tellIfBusy();
     }
+    return isWaiting;
+  }
+
+  /// How long the node has kept the oldest offer waiting, apart from this laptop's own stalls.
+  private long lateMillis() {
+    Offer oldest = inFlight.peekFirst();
+    return oldest == null
+        ? 0
+        : clock.nowMillis()
+            - oldest.dueAtMillis()
+            - (stalls.stalledMillis() - oldest.stalledMillis());
   }
 
   private void tellIfBusy() {
-    long lateMillis =
-        inFlight.isEmpty() ? 0 : clock.nowMillis() - inFlight.getFirst().dueAtMillis();
-    if (Math.max(connection.offerGapMillis(), lateMillis) >= NOTICEABLE_GAP_MILLIS
+    if (Math.max(connection.offerGapMillis(), lateMillis()) >= NOTICEABLE_GAP_MILLIS
         && clock.nowMillis() - toldBusyAtMillis >= REMINDER_MILLIS) {
       toldBusyAtMillis = clock.nowMillis();
       context.listener().onRefused(localStory.story(), true, BUSY);
@@ -416,7 +431,15 @@ final class Subscription implements NodeConnection.Stream {
     long now = clock.nowMillis();
     long dueAtMillis = now + connection.uploadMillis();
     offeredAtMillis = now;
-    inFlight.add(new Offer(Version.EMPTY.with(edits), weight, bytes, now, dueAtMillis, isPart));
+    inFlight.add(
+        new Offer(
+            Version.EMPTY.with(edits),
+            weight,
+            bytes,
+            now,
+            dueAtMillis,
+            isPart,
+            stalls.stalledMillis()));
     if (opens) {
       opening = inFlight.getLast();
     }
@@ -478,7 +501,7 @@ final class Subscription implements NodeConnection.Stream {
       offered.put(author, count);
       if (count == end) {
         // The node had all the rest, and now owes an acknowledgement.
-        inFlight.add(new Offer(received, 0, 0, now, now, false));
+        inFlight.add(new Offer(received, 0, 0, now, now, false, stalls.stalledMillis()));
       }
     }
     progressAtMillis = Math.max(progressAtMillis, now + receipt.graceMillis());

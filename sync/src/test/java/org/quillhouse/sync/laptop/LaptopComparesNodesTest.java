@@ -213,7 +213,7 @@ class LaptopComparesNodesTest {
 
   @Test
   void aSilentStandbyIsReplacedByOneInTheThirdRack() {
-    for (int beats = 0; beats < 24; beats++) {
+    for (int beats = 0; beats < 8; beats++) {
       fixture.pass(400);
       current.answerPing();
     }

@@ -51,6 +51,22 @@ class LaptopMergesKeysTest {
   }
 
   @Test
+  void aLaptopThatStandsStillDoesNotCallTheDeskBusy() {
+    node.answerPing();
+    node.say(new Reply.Busy(1));
+    type("M");
+
+    // Timers run before the acknowledgement, which has been waiting in the socket, is read.
+    for (int turns = 0; turns < 2; turns++) {
+      fixture.freeze(400);
+      fixture.pass(0);
+    }
+    node.acknowledge();
+
+    assertThat(fixture.events).containsExactly("link a1", "saved 1");
+  }
+
+  @Test
   void aPasteIsNotHeldBackSinceWaitingCouldNotMakeItCheaper() {
     node.say(new Reply.Busy(1_000));
     type("M");

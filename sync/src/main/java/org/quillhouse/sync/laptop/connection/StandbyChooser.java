@@ -104,8 +104,9 @@ final class StandbyChooser {
   }
 
   /// When to replace a standby that looks dead from `deadAtMillis`, unless it has answered by then.
+  /// Its silence has taken two seconds to notice, so these turns are packed into one.
   long replaceAtMillis(long deadAtMillis) {
-    return deadAtMillis + turnMillis - FIRST_TURN_MILLIS;
+    return deadAtMillis + (turnMillis - FIRST_TURN_MILLIS) / 5;
   }
 
   /// The first recommended home that may be dialled, and is in another rack than `current`.

@@ -6,9 +6,15 @@ package org.quillhouse.sync.node.pacing;
 ///
 /// It is an integral controller. The gap grows while the delay is above its target, and shrinks
 /// while it is below. A queue counts only if it stood for two samples in a row, so a pause of the
-/// process is not taken for load. For the node's thread.
+/// process is not taken for load.
+///
+/// A gap helps only if there are many offers to merge. With few, the delay has another cause, such
+/// as a crowded machine, and the gap would grow to its limit for nothing. So it then grows only
+/// while the delay is ten times the target. For the node's thread.
 public final class LoadShedder {
   private static final int TARGET_DELAY_MILLIS = 25;
+  private static final int FEW_OFFERS_TARGET_DELAY_MILLIS = 250;
+  private static final int FEW_OFFERS_A_SECOND = 250;
   private static final int MAX_GAP_MILLIS = 1_500;
   private static final int MAX_BATCH_MILLIS = 500;
 
@@ -28,6 +34,7 @@ public final class LoadShedder {
   private static final int GRAIN_MILLIS = 20;
 
   private double pressureMillis;
+  private double offersASecond = FEW_OFFERS_A_SECOND;
   private long delayMillis;
   private long sampledAtMillis;
   private boolean sampledSinceTick;
@@ -50,13 +57,23 @@ public final class LoadShedder {
 
   /// @param latestMillis how long a user's message has lately waited for its turn
   public void onQueueingDelay(long nowMillis, long latestMillis) {
-    double excess = (double) Math.min(delayMillis, latestMillis) / TARGET_DELAY_MILLIS - 1;
+    long standingMillis = Math.min(delayMillis, latestMillis);
     long elapsedMillis = Math.min(nowMillis - sampledAtMillis, LONGEST_STEP_MILLIS);
-    pressureMillis += elapsedMillis * Math.min(GAIN * excess, FASTEST_GROWTH);
-    pressureMillis = Math.clamp(pressureMillis, 0, BURST_MILLIS + MAX_GAP_MILLIS);
+    double next = pressureAfter(elapsedMillis, standingMillis, TARGET_DELAY_MILLIS);
+    if (offersASecond < FEW_OFFERS_A_SECOND && next > BURST_MILLIS) {
+      double tolerant =
+          pressureAfter(elapsedMillis, standingMillis, FEW_OFFERS_TARGET_DELAY_MILLIS);
+      next = Math.max(BURST_MILLIS, tolerant);
+    }
+    pressureMillis = Math.clamp(next, 0, BURST_MILLIS + MAX_GAP_MILLIS);
     delayMillis = latestMillis;
     sampledAtMillis = nowMillis;
     sampledSinceTick = true;
+  }
+
+  /// Called ten times a second. The rate is averaged over about half a second.
+  public void onOfferRate(long latestASecond) {
+    offersASecond += (latestASecond - offersASecond) / 5;
   }
 
   /// A node that is sent nothing gets no samples, and has no queue.
@@ -65,5 +82,10 @@ public final class LoadShedder {
       onQueueingDelay(nowMillis, 0);
     }
     sampledSinceTick = false;
+  }
+
+  private double pressureAfter(long elapsedMillis, long standingMillis, int targetMillis) {
+    double excess = (double) standingMillis / targetMillis - 1;
+    return pressureMillis + elapsedMillis * Math.min(GAIN * excess, FASTEST_GROWTH);
   }
 }
