@@ -110,7 +110,8 @@ final class HostileCallersTest {
             (pipeline, client) -> {
               pipeline.channel().config().setAllocator(buffers);
               router.serve(pipeline, client);
-              pipelines.add(pipeline);
+              // The only I/O loop is the core's, so by then the socket is registered.
+              core.eventLoop().execute(() -> pipelines.add(pipeline));
             },
             _ -> ear,
             quotas,
