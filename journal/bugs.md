@@ -71,6 +71,7 @@ The README's known issues say which are still open.
 - [A change that came in a catch-up left a merged sentence unmarked](bug-catch-up-left-a-clash-unmarked.md)
 - ["Checked" cleared a mark that nobody had read](bug-check-cleared-an-unread-mark.md)
 - [A cloned browser hung for good at Sign off](bug-clone-hung-at-sign-off.md)
+- [A cloned browser's edits lost their marks](bug-clone-lost-its-marks.md)
 - [A rolling upgrade left a browser with a blank page](bug-upgrade-left-a-blank-page.md)
 - [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md)
 

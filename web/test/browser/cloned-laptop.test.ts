@@ -93,3 +93,41 @@ test("a cloned browser whose unsaved check is dropped shows the mark again, and 
   await clone.button("Send to the wire").waitFor();
   await twin.marks(await clone.page.locator(".cm-line .clash").allTextContents());
 });
+
+test("a sentence that a cloned browser and a colleague changed at once stays marked", async () => {
+  const ben = await arrive("ben");
+  await ben.paste("He said he would go.");
+  await ben.says("Saved");
+  const [twin, clone] = [await arriveAsClone("Saved"), await arriveAsClone("Saved")];
+  clone.proxy.cut();
+  await clone.caretAfter("would");
+  await clone.type(" not");
+  await ben.select("said");
+  await ben.paste("denied");
+  await twin.shows("He denied he would go.");
+  await twin.headline.fill("Twin");
+  await ben.shows("Twin", ben.headline);
+
+  clone.proxy.mend();
+
+  for (const tab of [ben, clone]) await tab.marks(["He denied he would not go."]);
+});
+
+test("a cloned browser's edit over words that it had not noticed stays marked", async () => {
+  const ben = await arrive("ben");
+  await ben.paste("He said he would go.");
+  await ben.says("Saved");
+  const [twin, clone] = [await arriveAsClone("Saved"), await arriveAsClone("Saved")];
+  await clone.select("would go");
+  await ben.caretAfter("would ");
+  await ben.paste("not ");
+  await clone.shows("He said he would not go.");
+  clone.proxy.cut();
+  await clone.paste("will ");
+  await twin.headline.fill("Twin");
+  await ben.shows("Twin", ben.headline);
+
+  clone.proxy.mend();
+
+  for (const tab of [ben, clone]) await tab.marks(["He said he will not ."]);
+});
