@@ -9,6 +9,9 @@ write, which needed a key. A read that found no log did nothing.
 **Fix.** When the browser takes the database away, each story in memory reads its log. One that
 finds it gone writes it again.
 
+In Chromium that read alone was not enough: it fails while the clearing goes on. So a failed read is
+followed by a write, which is tried until it works.
+
 **Test.** `storage.test.ts`: "a tab puts its story back into emptied storage without waiting for a
 key".
 

@@ -9,6 +9,9 @@ import { count } from "./format";
 import { forgetReadingPositions } from "./story/reading-position";
 import { currentToken, currentUser, keepToken, onTokenChange } from "./token";
 
+/** What a restored cluster says to an old token. What the old cluster saved may then be lost. */
+const TOKEN_OF_ANOTHER_CLUSTER = "the token is not one of this cluster";
+
 /** Signs out of every tab, after asking if there are unsent edits. */
 export async function signOut(): Promise<void> {
   const user = currentUser();
@@ -51,7 +54,8 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     document.body.inert = true;
     forgetReadingPositions();
     await laptop?.stop();
-    await withStorage(user, (storage) => storage.eraseSaved(issuer));
+    const savedAt = laptop?.rejection === TOKEN_OF_ANOTHER_CLUSTER ? "" : issuer;
+    await withStorage(user, (storage) => storage.eraseSaved(savedAt));
     location.reload();
   });
 }

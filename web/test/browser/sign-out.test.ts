@@ -61,6 +61,25 @@ test("signing out erases saved stories from every tab, and a made-up token opens
   await thief.page.getByText("Sign in to the desk").waitFor();
 });
 
+test("signing out of a desk that no longer knows her token keeps what it may have lost", async () => {
+  const ana = await arrive("ana");
+  await ana.type("Acme buys Zenith.");
+  await ana.says("Saved");
+  // A restored cluster has a new secret, so to it the old signature is a false one.
+  const stale = tokenOf("ana").replace(/[^.]+$/, "A".repeat(43));
+  await ana.page.evaluate((token) => localStorage.setItem("quillhouse.token", token), stale);
+  await ana.page.close();
+  // The home page's list would be refused too, any number of times.
+  await ana.machine.context.route("**/api/**", (route) => route.abort());
+  const home = await ana.machine.visit(desk);
+  await home.page.getByText("The token is not one of this cluster").first().waitFor();
+
+  await home.button("Sign out").click();
+
+  await home.page.getByText("Sign in to the desk").waitFor();
+  expect(await storedStories(home, "ana")).toEqual([story]);
+});
+
 test("signing out with unsent edits asks first, and they are sent at her next sign-in", async () => {
   const ana = await arrive("ana");
   await ana.readyForOffline();

@@ -143,9 +143,12 @@ test("storage that is emptied under an open tab gets the whole story back", asyn
 
 test("a tab puts its story back into emptied storage without waiting for a key", async () => {
   const machine = new Machine();
-  const editor = await afterReload(machine);
+  const tab = await machine.offlineTab();
+  const editor = await tab.open("budget");
   editor.type("Written on a train.");
   await stored(editor);
+  // Chromium refuses to open the database while it is still clearing it.
+  tab.storage.beforeRead = vi.fn().mockRejectedValueOnce(new Error("not now"));
 
   await new Promise((done) => {
     indexedDB.deleteDatabase(`quillhouse/${machine.storageName}`).onsuccess = done;
