@@ -182,3 +182,9 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | Change | Verdict |
 | --- | --- |
 | `ShardTest.anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation` required that a summary made before the source knew of the start should count afterwards, which is [the bug](bug-proof-before-the-news.md). It now requires that it does not, and that the next summary does. | Awaits a second reader. |
+
+## A silent standby
+
+| Change | Verdict |
+| --- | --- |
+| `LaptopComparesNodesTest` and `standby.test.ts` again give a silent standby 3.2 s to be replaced, not 9.6. [The laptops were changed](bug-a-silent-standby-was-kept-for-seven-seconds.md) to meet it. | Awaits a second reader. |

@@ -40,9 +40,12 @@ import org.quillhouse.trials.simulator.world.SimSocket;
 /// queues cause, the same on any machine.
 final class UncheckedCluster {
   private static final Shards SHARDS = new Shards(16);
-  private static final int DISK_MILLIS = 2;
 
   final List<Server> servers = new ArrayList<>();
+
+  /// How long each read or write of a node's disk takes.
+  int diskMillis = 2;
+
   private final EventQueue time = new EventQueue(null);
   private final SeededRandom random = new SeededRandom(1);
   private final SimNetwork network = new SimNetwork(time, random.fork());
@@ -177,13 +180,13 @@ final class UncheckedCluster {
     @Override
     public void write(List<Change> changes, Runnable whenDurable) {
       disk.apply(changes);
-      process.schedule(DISK_MILLIS, whenDurable);
+      process.schedule(diskMillis, whenDurable);
     }
 
     @Override
     public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
       diskReads++;
-      process.schedule(DISK_MILLIS, () -> then.accept(decode.apply(disk.read(prefix).iterator())));
+      process.schedule(diskMillis, () -> then.accept(decode.apply(disk.read(prefix).iterator())));
     }
 
     @Override

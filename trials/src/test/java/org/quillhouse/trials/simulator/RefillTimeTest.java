@@ -1,0 +1,44 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+
+/// Promise 7 for a node that has lost its disk, when neither processors nor network are short.
+class RefillTimeTest {
+  private static final int LAPTOPS = 12;
+  private static final int STORIES_EACH = 500;
+
+  @Test
+  @KnownBug("until the empty disk has 6,000 one-line stories")
+  void anEmptyDiskIsRefilledWithinFiveSeconds() {
+    var cluster = new UncheckedCluster(3, 512 << 20);
+    cluster.diskMillis = 10;
+    for (int i = 0; i < LAPTOPS; i++) {
+      Laptop laptop = cluster.laptop("u" + i, cluster.servers.get(i % 3), true);
+      var stories = new ArrayList<OpenStory>();
+      for (int j = 0; j < STORIES_EACH; j++) {
+        laptop.machine.open("s" + i + "-" + j, stories::add, _ -> {});
+      }
+      cluster.millisUntil(() -> stories.size() == STORIES_EACH);
+      stories.forEach(story -> story.insert(0, "Guilty."));
+      cluster.millisUntil(() -> stories.stream().allMatch(story -> story.unsaved() == 0));
+      laptop.machine.stop(() -> {});
+    }
+    cluster.pass(30_000);
+
+    Node node = cluster.wipe(cluster.servers.get(1)).node;
+
+    assertThat(
+            cluster.millisUntil(
+                () -> node.isReady() && node.shards().stream().allMatch(ShardStatus::vouches)))
+        .as("the milliseconds until the empty disk has 6,000 one-line stories")
+        .isLessThan(5_000);
+  }
+}
