@@ -12,6 +12,8 @@ The README's known issues say which are still open.
 - [A newcomer that restarted was complete without its sources' pledges](bug-newcomer-missed-a-pledge.md)
 - [A newcomer inherited a quarantine before the saved steps, and went without them](bug-quarantine-before-the-steps.md)
 - [A refilled home counted what a source said before it knew of the new disk](bug-proof-before-the-news.md)
+- [A home dropped steps for a held edit, and left its subscriptions open](bug-dropped-steps-left-subscriptions-open.md)
+- [A large story might never load again](bug-large-story-never-loaded.md)
 - [Open: two complete copies need an operator when a newcomer and a home are lost](bug-two-copies-need-an-operator.md)
 - [Open: a node that rejoins with a quarantine needs an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bug-clone-waits-for-the-third-home.md)

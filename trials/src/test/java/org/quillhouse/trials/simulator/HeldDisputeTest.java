@@ -29,40 +29,43 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.SimHost;
 import org.quillhouse.trials.simulator.world.SimProcess;
 
-/// R8. A node acknowledges as many steps as it has compared with a subscription's offers. So when it
-/// drops steps, every subscription must start again, or other content would be acknowledged.
+/// R8. A node acknowledges as many steps as it has compared with a subscription's offers. So when
+/// it drops steps, every subscription must start again, or other content would be acknowledged.
 class HeldDisputeTest {
   private static final Author EQUIVOCATOR = new Author("forger", 100);
 
   @Test
   void subscriptionsStartAgainWhenAHeldEditMakesAHomeDropSteps() {
-    inEachThatCanBeStaged(3, 3, scene -> {
-      Author earlier = scene.offer(scene.a, "Verdict: ");
-      scene.pass(1_000);
-      var atA = new Laptop(scene, scene.a);
-      var atB = new Laptop(scene, scene.b);
-      scene.pass(1_000);
+    inEachThatCanBeStaged(
+        3,
+        3,
+        scene -> {
+          Author earlier = scene.offer(scene.a, "Verdict: ");
+          scene.pass(1_000);
+          var atA = new Laptop(scene, scene.a);
+          var atB = new Laptop(scene, scene.b);
+          scene.pass(1_000);
 
-      // The empty disk hears its sources' reports and offers, but its download is held up.
-      scene.c.host.clogBytes = 16 << 20;
-      scene.restartWith(scene.c, new DurableState());
-      scene.pass(500);
-      var atC = new Laptop(scene, scene.c);
-      scene.pass(2_000);
-      scene.cut(scene.a, scene.b);
-      atA.offer(new Id(earlier, 8), "guilty");
-      scene.pass(100);
-      atB.offer(null, "exempt");
-      scene.pass(100);
-      scene.stagedIf(scene.isOnDisk(scene.c, EQUIVOCATOR) && !scene.isOnDisk(scene.c, earlier));
-      scene.stagedIf(nodeOf(scene.c).meter(Meter.HELD_BYTES) > 0);
+          // The empty disk hears its sources' reports and offers, but its download is held up.
+          scene.c.host.clogBytes = 16 << 20;
+          scene.restartWith(scene.c, new DurableState());
+          scene.pass(500);
+          var atC = new Laptop(scene, scene.c);
+          scene.pass(2_000);
+          scene.cut(scene.a, scene.b);
+          atA.offer(new Id(earlier, 8), "guilty");
+          scene.pass(100);
+          atB.offer(null, "exempt");
+          scene.pass(100);
+          scene.stagedIf(scene.isOnDisk(scene.c, EQUIVOCATOR) && !scene.isOnDisk(scene.c, earlier));
+          scene.stagedIf(nodeOf(scene.c).meter(Meter.HELD_BYTES) > 0);
 
-      scene.c.host.clogBytes = 0;
-      scene.passUntil(() -> nodeOf(scene.c).meter(Meter.DISPUTES_TOTAL) > 0);
-      scene.pass(100);
+          scene.c.host.clogBytes = 0;
+          scene.passUntil(() -> nodeOf(scene.c).meter(Meter.DISPUTES_TOTAL) > 0);
+          scene.pass(100);
 
-      assertThat(atC.replies).hasAtLeastOneElementOfType(Reply.Reopen.class);
-    });
+          assertThat(atC.replies).hasAtLeastOneElementOfType(Reply.Reopen.class);
+        });
   }
 
   private static final class Laptop implements Receiver {

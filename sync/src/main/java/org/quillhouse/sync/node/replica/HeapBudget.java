@@ -4,7 +4,9 @@ package org.quillhouse.sync.node.replica;
 /// running out of memory.
 ///
 /// Stories may fill half of it. Big ones are let in only up to three eighths, so they cannot crowd
-/// out the ordinary ones. Any thread may call it, since stories are read from disk off the node's.
+/// out the ordinary ones. A story whose saved edits fit in that is let in regardless once the
+/// others have made room, or it might never be: a log is read as unsaved, which takes several times
+/// as much. Any thread may call it, since stories are read from disk off the node's.
 public final class HeapBudget {
   public static final long SMALL_BYTES = 512 << 10;
 
@@ -57,6 +59,11 @@ public final class HeapBudget {
     return storiesBytes() > heapBytes / 8 * 5;
   }
 
+  /// The most that a story with this much unsaved can be given.
+  long mostBytesFor(long unsavedBytes) {
+    return Math.min(heapBytes / 8 * 3 + unsavedBytes, heapBytes / 8 * 5);
+  }
+
   /// Changes what one story takes, if there is room.
   synchronized boolean tryResize(long fromBytes, long toBytes) {
     long more = toBytes - fromBytes;
@@ -64,6 +71,19 @@ public final class HeapBudget {
         toBytes <= SMALL_BYTES
             ? storiesBytes + more <= heapBytes / 2
             : storiesBytes + more <= heapBytes / 8 * 3 && leavesAQuarter(more);
+    storiesBytes += fits ? more : 0;
+    return fits;
+  }
+
+  /// The same beyond the big stories' share, if the others have made what room they can.
+  ///
+  /// @param unsavedBytes how much of `toBytes` is for unsaved edits
+  synchronized boolean tryResizeAlone(long fromBytes, long toBytes, long unsavedBytes) {
+    long more = toBytes - fromBytes;
+    boolean fits =
+        storiesBytes - fromBytes <= heapBytes / 8
+            && toBytes <= mostBytesFor(unsavedBytes)
+            && leavesAQuarter(more);
     storiesBytes += fits ? more : 0;
     return fits;
   }

@@ -16,6 +16,7 @@ public final class HeapReservation {
   private long usedBytes = EMPTY_BYTES;
   private long unsavedBytes;
   private long deniedBytes;
+  private boolean hasWaited;
 
   public HeapReservation(HeapBudget heapBudget) {
     this.heapBudget = heapBudget;
@@ -58,14 +59,16 @@ public final class HeapReservation {
 
   /// Asks again for what was last denied, and says whether nothing is lacking now.
   public boolean tryAgain() {
+    hasWaited = true;
     return tryHold(deniedBytes);
   }
 
   /// A read from disk has been abandoned. The next asks for a quarter more at its start, so that
-  /// few are wasted.
+  /// few are wasted, but not for more than it can be given.
   void startOver() {
     release();
-    deniedBytes += deniedBytes / 4;
+    deniedBytes +=
+        Math.clamp(heapBudget.mostBytesFor(unsavedBytes) - deniedBytes, 0, deniedBytes / 4);
     usedBytes = EMPTY_BYTES;
   }
 
@@ -86,7 +89,9 @@ public final class HeapReservation {
   }
 
   private boolean tryHold(long bytes) {
-    if (bytes > heldBytes && !heapBudget.tryResize(heldBytes, bytes)) {
+    if (bytes > heldBytes
+        && !heapBudget.tryResize(heldBytes, bytes)
+        && !(hasWaited && heapBudget.tryResizeAlone(heldBytes, bytes, unsavedBytes))) {
       deniedBytes = bytes;
       return false;
     }

@@ -47,6 +47,44 @@ class HeapReservationTest {
     assertThat(reservation.isBig()).isTrue();
   }
 
+  /// A log is read as unsaved, which takes several times what it will once it is saved.
+  @Test
+  void aStoryWhoseLogTakesMoreThanItsShareIsLoadedOnceItIsAlone() {
+    var heapBudget = new HeapBudget(8 << 20);
+    var other = new HeapReservation(heapBudget);
+    var reservation = new HeapReservation(heapBudget);
+    assertThat(other.tryExpect(600_000)).isTrue();
+    assertThat(isRead(DiskLayout.Section.LOG, reservation)).isFalse();
+    assertThat(reservation.tryAgain()).isFalse();
+
+    other.release();
+
+    assertThat(reservation.tryAgain()).isTrue();
+    assertThat(isRead(DiskLayout.Section.LOG, reservation)).isTrue();
+    assertThat(reservation.tryExpect(HALF / 4)).as("room to learn what is saved").isTrue();
+  }
+
+  @Test
+  void aStoryThatNearlyFillsItsShareDoesNotAskForMoreThanThatAfterWaiting() {
+    var unbounded = new HeapReservation(new HeapBudget(1 << 30));
+    assertThat(isRead(DiskLayout.Section.PAGE, unbounded)).isTrue();
+    var heapBudget = new HeapBudget(unbounded.usedBytes() / 11 * 32);
+    var other = new HeapReservation(heapBudget);
+    var reservation = new HeapReservation(heapBudget);
+    assertThat(other.tryExpect(unbounded.usedBytes() / 5)).isTrue();
+    assertThat(isRead(DiskLayout.Section.PAGE, reservation)).isFalse();
+
+    other.release();
+
+    assertThat(reservation.tryAgain()).isTrue();
+    assertThat(isRead(DiskLayout.Section.PAGE, reservation)).isTrue();
+  }
+
+  private static boolean isRead(DiskLayout.Section section, HeapReservation reservation) {
+    Iterator<Disk.Entry> halves = List.of(half(section, 0), half(section, 1)).iterator();
+    return LoadedReplica.read(halves, CHECKSUM, reservation, 0).isPresent();
+  }
+
   private static Disk.Entry half(DiskLayout.Section section, int index) {
     return new Disk.Entry(
         DiskLayout.batch("archive", section, index),
