@@ -15,6 +15,9 @@ between were on no page and not in the tail, and the snapshot deleted the log th
 **The fix.** Each page knows what must come before it: its authors' earlier steps, and other
 authors' steps that it refers to. The steps of a page that is not taken are sealed locally.
 
-**The tests.** `PageGapTest` for a home and a guest, and `SnapshotPagesTest`.
+**The tests.** `PageGapTest` for a home and a guest, and `SnapshotPagesTest`. No seed had found it,
+since the longest paste was three pages. One seed in 100 now pastes five to ten (`LongPaste`), and with
+the fix taken out 2 of the first 61 such seeds failed. On real nodes, 90 pastes on a busy machine had
+stopped a node in 3 of 8 runs, and with the fix they did so in 0 of 24.
 
 **The cost.** A few look-ups for each edit when a page is made or loaded. Not measured.

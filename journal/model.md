@@ -32,18 +32,21 @@ that it stays on a disk, and that the shard can heal from every state with no op
 
 | Scenario | States | Verdict |
 | --- | --: | --- |
-| Read, two lost disks in turn | 225,264 | holds |
-| The same, with a move | 1,663,580 | holds |
-| Read, a guest, a lost disk | 7,451,370 | holds |
-| Read, a move, a disk that is put back | 5,216,881 | holds, if the newcomer has heard of its replacement |
-| A forger, two lost disks in turn | 3,141,864 | holds |
-| A forger, a move, a lost disk | 14,961,920 | holds |
-| A forger, a guest, a lost disk | 13,807,940 | holds |
+| Read, two lost disks in turn | 225,984 | holds |
+| The same, with a move | 1,577,340 | holds |
+| Read, a guest, a lost disk | 7,465,086 | holds |
+| Read, a move, a disk that is put back | 4,825,787 | holds, if the newcomer has heard of its replacement |
+| A forger, two lost disks in turn | 3,143,304 | holds |
+| A forger, a move, a lost disk | 14,455,868 | holds |
+| A forger, a guest, a lost disk | 13,813,385 | holds |
+| A forger, a move and a move back, a rebase | 9,664,905 | holds |
+| Read, a move and a move back, a lost disk | 7,542,148 | No wrong answer, but the shard can need an operator |
 
 | Taken out | What it finds |
 | --- | --- |
 | Pledges (R5) | What was shown is on no disk |
 | News of a restart (R15) | A stale read, in 19 steps |
+| Each part of [the rule for a home that is copying](disputes.md#one-rule-for-a-home-that-is-copying) (R5) | What was shown is on no disk, is missing from a read, or is saved twice |
 | The seal (R16) | What was shown is on one disk; with a forger, on none |
 | The seal, with `restoresSnapshots` on | No wrong answer, but the shard can need an operator |
 
@@ -55,9 +58,12 @@ shown that.
 
 - Nothing but review ties it to the code. Its counterexamples for lost and rolled-back disks are
   therefore also staged on the real code, in the simulator's world.
-- It has one step of one author, and no digests, ZooKeeper or rival placements. A guest and a move
-  are never explored together, nor are two moves. [Two wrong
-  answers](disputes.md#two-more-wrong-answers) hid there.
+- It has one step of one author, and no ZooKeeper or rival placements. A guest and a move are never
+  explored together. The only second move is the slot going back, so there is no third node for it.
+- It has no rounds of anti-entropy. `trust_digests` shows what trusting an equal digest would do, but
+  not that the code compares the right stories instead.
+- An old disk comes back without its pledges. `StalePledgeTest` stages one that has them.
+- The three final quarantines of a rebase hold at one moment. The code collects them over time.
 - A disk that is put back with its seal is explored only as the second of two losses.
 - A home that is copying sees at once what its other source has. The code goes by that source's last
   report, and by the steps that it has offered.

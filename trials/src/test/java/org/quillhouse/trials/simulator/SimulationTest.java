@@ -36,6 +36,7 @@ class SimulationTest {
     // A run that passes shows nothing about the paths that it never took.
     assertThat(seedRunner.seedsWith())
         .containsKeys(
+            "checked: a long paste is read while it is sealed",
             "checked: a sign-off is confirmed",
             "checked: nodes fall idle",
             "checked: two lost disks",

@@ -232,6 +232,16 @@ public final class SimUser {
     oracleFor(story.id()).type(story, 3, random);
   }
 
+  /// Pastes into one of its open stories, and returns that. Returns nothing if none is open.
+  public Optional<String> paste(int characters) {
+    if (!working || !started || process().filter(SimProcess::isRunning).isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<OpenStory> story = open.values().stream().findFirst();
+    story.ifPresent(it -> oracleFor(it.id()).type(it, characters, random));
+    return story.map(OpenStory::id);
+  }
+
   public void check(OpenStory story) {
     oracleFor(story.id()).check(story.replica(), user);
   }

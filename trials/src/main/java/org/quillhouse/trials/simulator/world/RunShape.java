@@ -109,6 +109,11 @@ public record RunShape(
     return 8 * (128 + 2 * laptops);
   }
 
+  /// Whether one laptop also makes a paste of five to ten pages, as in one run in 100.
+  public boolean hasLongPaste() {
+    return pasteCharacters > 200_000;
+  }
+
   public boolean hasEquivocators() {
     return allows(FaultKind.FORGERY)
         || allows(FaultKind.SPLIT_VOTE)
