@@ -59,6 +59,16 @@ The README's known issues say which are still open.
 - [One sign-off stopped the feed for good](bug-one-sign-off-stopped-the-feed.md)
 - [Sending a sign-off again broke a new embargo](bug-retry-broke-a-new-embargo.md)
 - [A customer's made-up cursors slowed every key](bug-made-up-cursors-slowed-every-key.md)
+- [An abandoned PUT replaced a later text](bug-abandoned-put-replaced-a-later-text.md)
+- [A PUT of the headline, or one that got 412, changed the text](bug-refused-put-changed-the-text.md)
+- [A revoked admin read and archived stories through a node that was down](bug-revoked-admin-gave-orders.md)
+- [A revoked user's edits are saved through a node that has not heard (open)](bug-revoked-users-edits-saved.md)
+- [A backup exited with 0 and lacked every archiving](bug-backup-lacked-every-archiving.md)
+- [A backup could leave a gap in the feed](bug-backup-left-a-gap-in-the-feed.md)
+- [One story that was too large to load failed every backup](bug-large-story-failed-every-backup.md)
+- [`cat` waited for ever if its node stopped in the middle of the answer](bug-cat-hung-in-an-answer.md)
+- [Junk in a story's history stops every PUT to it (partly open)](bug-junk-stopped-every-put.md)
+- [Three things that the operations guide said were not so](bug-operations-guide-was-untrue.md)
 
 ## The editor
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.cli.common.HistoryReader;
 import org.quillhouse.cli.scripts.ScriptLaptop;
 import org.quillhouse.node.archive.ArchiveRoutes;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
@@ -114,13 +115,29 @@ public final class ArchiveCommand implements Callable<Integer> {
   }
 
   private ArchiveRoutes.Outcome archive(AdminClient admin, HistoryReader reader) {
-    List<Succession> known = admin.archivedStories();
+    List<Succession> known =
+        admin
+            .archivedStories()
+            .orElseThrow(
+                () -> new SetupException("nodes in two racks do not answer; run it again"));
     Optional<String> earlier =
         known.stream()
             .filter(it -> it.story().equals(story))
             .map(Succession::successor)
             .findFirst();
     String successor = earlier.filter(_ -> !again).orElseGet(() -> unusedId(reader, known));
+    if (again && earlier.isPresent()) {
+      // Otherwise it would stay open to everybody, with the words that were to be left out.
+      String replaced = earlier.get();
+      if (known.stream().noneMatch(it -> it.story().equals(replaced))) {
+        admin.order(
+            ArchiveRoutes.PATH,
+            new ArchiveRoutes.Order(replaced, successor),
+            ArchiveRoutes.Outcome.class);
+      }
+      System.err.println(
+          replaced + " is archived too. What people have written there is not carried on.");
+    }
     return admin.order(
         ArchiveRoutes.PATH, new ArchiveRoutes.Order(story, successor), ArchiveRoutes.Outcome.class);
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.cli.common.HistoryReader;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Names;
 import org.quillhouse.text.history.History;

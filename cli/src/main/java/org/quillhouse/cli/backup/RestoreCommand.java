@@ -45,14 +45,21 @@ public final class RestoreCommand implements Runnable {
   public void run() {
     List<ClusterFile.Entry> nodes = new ClusterFolder(dir).clusterFile().nodes();
     try {
-      // Read through once, so that a damaged file changes nothing.
+      claimAll(nodes);
+      List<ClusterFile.Entry> startable =
+          nodes.stream().filter(it -> Files.exists(Path.of(it.config()))).toList();
+      for (ClusterFile.Entry node : startable) {
+        DurableFiles.move(Path.of(node.config()), hidden(node));
+      }
+      // Read through once, so that a damaged file leaves the cluster as it was.
       var orders = new HashMap<String, GossipMap.Entry>();
-      BackupFile.read(path, archived -> archived.asOrder().forEach(orders::putIfAbsent), _ -> {});
-      nodes.forEach(this::claim);
-      for (ClusterFile.Entry node : nodes) {
-        if (Files.exists(Path.of(node.config()))) {
-          DurableFiles.move(Path.of(node.config()), hidden(node));
+      try {
+        BackupFile.read(path, archived -> archived.asOrder().forEach(orders::putIfAbsent), _ -> {});
+      } catch (IOException e) {
+        for (ClusterFile.Entry node : startable) {
+          DurableFiles.move(hidden(node), Path.of(node.config()));
         }
+        throw e;
       }
       long stories = load(configOf(nodes.getFirst()));
       for (ClusterFile.Entry node : nodes) {
@@ -64,6 +71,16 @@ public final class RestoreCommand implements Runnable {
       throw new SetupException("cannot restore " + path, e);
     } finally {
       disks.values().forEach(BulkLoader::close);
+    }
+  }
+
+  private void claimAll(List<ClusterFile.Entry> nodes) throws IOException {
+    try {
+      nodes.forEach(this::claim);
+    } catch (SetupException e) {
+      // Nobody should set up a new cluster, only to hear then that the file will not do.
+      BackupFile.read(path, _ -> {}, _ -> {});
+      throw e;
     }
   }
 

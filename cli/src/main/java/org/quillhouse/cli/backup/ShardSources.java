@@ -1,5 +1,7 @@
 package org.quillhouse.cli.backup;
 
+import static org.quillhouse.text.edit.Preconditions.checkState;
+
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -19,7 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.HistoryReader;
 import org.quillhouse.node.api.NodeStatus;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
@@ -29,39 +33,43 @@ import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.Backups.Inventory;
 import org.quillhouse.sync.protocol.Reply.StoryDigest;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
 
 /// The homes of each shard, as a backup asks them. Where they are is only a hint: a node that is
 /// not a home gives no inventory. Those that have failed to answer are asked last. Any thread may
 /// call it.
-final class ShardSources {
+final class ShardSources implements BackupSource {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   /// So that the numbers fit in a name in a URL.
   private static final int MAX_GROUP = 16;
 
-  /// Some shards' stories, and a home to get them from.
-  record Contents(String url, List<Wanted> stories) {}
+  private static final int BATCH_WEIGHT = 256 << 10;
 
   private final AdminClient admin;
+  private final HistoryReader reader;
   private final Map<String, String> urls = new ConcurrentHashMap<>();
   private final Map<Integer, NodeStatus.Shard> shards = new ConcurrentHashMap<>();
   private final Map<String, Integer> failures = new ConcurrentHashMap<>();
 
   ShardSources(AdminClient admin, ClusterFile cluster) {
     this.admin = admin;
+    this.reader = new HistoryReader(admin, cluster);
     cluster.nodes().forEach(node -> urls.put(node.name(), node.url()));
   }
 
-  /// Asks every node where the shards are now.
-  void locate() {
+  @Override
+  public void locate() {
     var answers = urls.values().stream().collect(Collectors.toMap(url -> url, admin::view));
     answers.forEach(
         (url, answer) -> answer.join().ifPresentOrElse(this::learn, () -> countFailure(url)));
   }
 
-  /// Every shard, in groups that have the same homes, of at most 1/64 of the shards. Empty until a
-  /// node has answered.
-  List<List<Integer>> groups() {
+  /// A group has at most 1/64 of the shards.
+  @Override
+  public List<List<Integer>> groups() {
     return new TreeMap<>(shards)
         .values().stream()
             .collect(
@@ -76,9 +84,13 @@ final class ShardSources {
             .toList();
   }
 
-  /// Every story that was in these shards at this call. Empty unless two homes answer under the
-  /// same placement number.
-  Optional<Contents> contentsOf(List<Integer> group, String prefix) {
+  @Override
+  public Optional<List<Succession>> archivedStories() {
+    return admin.archivedStories();
+  }
+
+  @Override
+  public Optional<Contents> contentsOf(List<Integer> group, String prefix) {
     String numbers = group.stream().map(String::valueOf).collect(Collectors.joining("-"));
     var inventories = new ArrayList<Inventory>();
     for (String url : bestFirst(group.getFirst())) {
@@ -98,8 +110,8 @@ final class ShardSources {
     return Optional.empty();
   }
 
-  /// The first few of `wanted`, in order, or none if the node does not give them.
-  List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException {
+  @Override
+  public List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException {
     var body = BodyPublishers.ofString(Json.MAPPER.writeValueAsString(wanted));
     var request = admin.request(url + BackupRoutes.STORIES).timeout(TIMEOUT).POST(body).build();
     var in =
@@ -118,7 +130,26 @@ final class ShardSources {
     return entries;
   }
 
-  List<String> bestFirst(int shard) {
+  /// One at a time, since each is large.
+  @Override
+  public synchronized Optional<BackupEntry> fetchFromDisks(String story) {
+    return reader.fromDisks(story).map(history -> new BackupEntry(story, batchesOf(history)));
+  }
+
+  private static List<byte[]> batchesOf(History history) {
+    var batches = new ArrayList<byte[]>();
+    var copied = new History();
+    while (!copied.version().equals(history.version())) {
+      List<Edit> page = history.lacking(copied.version(), BATCH_WEIGHT);
+      checkState(!page.isEmpty(), "a history gives none of the edits that it has");
+      page.forEach(copied::apply);
+      batches.add(Batch.pack(page));
+    }
+    return batches;
+  }
+
+  @Override
+  public List<String> bestFirst(int shard) {
     NodeStatus.Shard known = shards.get(shard);
     var homes = new ArrayList<>(known == null ? List.<String>of() : known.homes());
     // Each rack gets its share of the work.

@@ -55,7 +55,8 @@ public final class PutCommand implements Callable<Integer> {
           case PutAttempt.Write write ->
               write.values().forEach(it -> story.setField(PutAttempt.FIELD, it));
           case PutAttempt.Send send -> story.take(send.edits());
-          case PutAttempt.Conflict _ -> throw new IllegalStateException("it has no precondition");
+          case PutAttempt.Conflict _, PutAttempt.Wait _, PutAttempt.Overtaken _ ->
+              throw new IllegalStateException("it has no precondition, and no time of arrival");
           case PutAttempt.Done done -> {
             System.err.println(done.changed() ? "Saved." : "Unchanged.");
             return 0;

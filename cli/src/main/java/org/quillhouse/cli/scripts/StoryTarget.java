@@ -1,10 +1,13 @@
 package org.quillhouse.cli.scripts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
@@ -16,6 +19,8 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +78,8 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
   /// Adds to `troubles` what was wrong with each server that gave no answer.
   private Optional<Answer> ask(String what, List<String> troubles) throws InterruptedException {
     int misconfigured = 0;
-    try (var http = NodeClient.builder(ca).build()) {
+    HttpClient http = NodeClient.builder(ca).build();
+    try {
       for (String server : options.servers()) {
         var request =
             HttpRequest.newBuilder(URI.create(server + "/api/stories/" + story + "/" + what))
@@ -81,11 +87,11 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
                 .header("Authorization", "Bearer " + options.token())
                 .build();
         try {
-          var answer = http.send(request, HttpResponse.BodyHandlers.ofString(UTF_8));
-          if (answer.statusCode() < 500) {
-            return Optional.of(new Answer(answer.statusCode(), answer.body()));
+          Answer answer = fetch(http, request);
+          if (answer.status() < 500) {
+            return Optional.of(answer);
           }
-          troubles.add(server + " answered " + answer.statusCode());
+          troubles.add(server + " answered " + answer.status());
         } catch (IOException e) {
           // Any other node will do, but waiting will not mend a certificate or a URL.
           String mistake = mistakeIn(server, e);
@@ -95,8 +101,36 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
           troubles.add(mistake != null ? mistake : server + " " + describe(e));
         }
       }
+    } finally {
+      // Closing it would wait for an answer that has stalled.
+      http.shutdownNow();
     }
     return Optional.empty();
+  }
+
+  /// A request's own timeout covers only the headers. A long text on a slow line may take any time,
+  /// so long as some of it keeps coming.
+  private static Answer fetch(HttpClient http, HttpRequest request)
+      throws IOException, InterruptedException {
+    var body = new ByteArrayOutputStream();
+    var answer =
+        http.sendAsync(
+            request,
+            HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                part -> part.ifPresent(body::writeBytes)));
+    while (true) {
+      int before = body.size();
+      try {
+        return new Answer(
+            answer.get(TIMEOUT.toMillis(), MILLISECONDS).statusCode(), body.toString(UTF_8));
+      } catch (TimeoutException _) {
+        if (body.size() == before) {
+          throw new HttpTimeoutException("nothing has come for " + TIMEOUT.toSeconds() + " s");
+        }
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+      }
+    }
   }
 
   /// A laptop waits for a new token when its own is turned down. A script has none to give it.

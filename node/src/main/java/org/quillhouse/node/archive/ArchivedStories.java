@@ -21,9 +21,14 @@ public record ArchivedStories(GossipMap orders) {
   /// @param origin the first story of their line, under whose id the sign-offs of all are kept
   public record Succession(String story, String successor, String origin, long epochSeconds) {
     public Map<String, GossipMap.Entry> asOrder() {
-      return Map.of(
-          SUCCESSOR + story, new GossipMap.Entry(epochSeconds, successor),
-          ORIGIN + successor, new GossipMap.Entry(epochSeconds, origin));
+      var order = new HashMap<String, GossipMap.Entry>();
+      order.put(SUCCESSOR + story, new GossipMap.Entry(epochSeconds, successor));
+      order.put(ORIGIN + successor, new GossipMap.Entry(epochSeconds, origin));
+      if (!origin.equals(story)) {
+        // A backup lacks the succession that began this story, if that was later replaced.
+        order.put(ORIGIN + story, new GossipMap.Entry(epochSeconds, origin));
+      }
+      return order;
     }
   }
 

@@ -1,8 +1,11 @@
 package org.quillhouse.node.backup;
 
+import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +28,34 @@ public record BackupEntry(String story, List<byte[]> batches) {
       batches.add(batch);
     }
     return new BackupEntry(story, batches);
+  }
+
+  /// `heading` and then each entry, in one array that is never copied. Ids are ASCII.
+  public static byte[] join(byte[] heading, List<BackupEntry> entries) {
+    long bytes = heading.length + entries.stream().mapToLong(BackupEntry::sizeBytes).sum();
+    var buffer =
+        new ByteArrayOutputStream(Math.toIntExact(bytes)) {
+          byte[] whole() {
+            return count == buf.length ? buf : toByteArray();
+          }
+        };
+    try (var out = new DataOutputStream(buffer)) {
+      out.write(heading);
+      for (BackupEntry entry : entries) {
+        entry.write(out);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return buffer.whole();
+  }
+
+  /// What [#write] writes.
+  long sizeBytes() {
+    return Short.BYTES
+        + story.length()
+        + Integer.BYTES
+        + batches.stream().mapToLong(batch -> Integer.BYTES + (long) batch.length).sum();
   }
 
   public void write(DataOutput out) throws IOException {

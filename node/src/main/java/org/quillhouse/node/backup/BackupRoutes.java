@@ -1,9 +1,6 @@
 package org.quillhouse.node.backup;
 
-import java.io.ByteArrayOutputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +55,7 @@ public final class BackupRoutes {
   public List<Route> routes() {
     return List.of(
         Route.get(SHARDS + "{shards}", UserRole.ADMIN, concurrencyLimit.serving(this::inventory)),
-        Route.post(STORIES, UserRole.ADMIN, concurrencyLimit.serving(this::entries)));
+        Route.query(STORIES, UserRole.ADMIN, concurrencyLimit.serving(this::entries)));
   }
 
   /// Under way or waiting. Any thread may ask.
@@ -91,20 +88,34 @@ public final class BackupRoutes {
   }
 
   private ApiResponse entries(ApiRequest request) throws InterruptedException, CoreBusyException {
-    var bytes = new ByteArrayOutputStream();
+    var entries = new ArrayList<BackupEntry>();
+    long bytes = 0;
     long startNanos = System.nanoTime();
-    try (var out = new DataOutputStream(bytes)) {
-      out.writeInt(Formats.BACKUP.newest());
-      for (Wanted wanted : request.json(Wanted[].class)) {
-        entryFor(wanted).write(out);
-        if (bytes.size() >= FULL_BYTES || System.nanoTime() - startNanos >= FULL_NANOS) {
-          break;
+    for (Wanted wanted : request.json(Wanted[].class)) {
+      try {
+        entries.add(entryFor(wanted));
+      } catch (HttpProblem problem) {
+        if (entries.isEmpty()) {
+          throw problem;
         }
+        // It will be the first of the next request, and so the caller learns which story it is.
+        break;
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      bytes += entries.getLast().sizeBytes();
+      if (bytes >= FULL_BYTES || System.nanoTime() - startNanos >= FULL_NANOS) {
+        break;
+      }
     }
-    return ApiResponse.of("application/octet-stream", bytes.toByteArray());
+    // The batches and the answer.
+    if (!node.heapBudget().tryBorrow(2 * bytes)) {
+      throw HttpProblem.notNow("This node is short of memory.");
+    }
+    try {
+      byte[] format = ByteBuffer.allocate(Integer.BYTES).putInt(Formats.BACKUP.newest()).array();
+      return ApiResponse.of("application/octet-stream", BackupEntry.join(format, entries));
+    } finally {
+      node.heapBudget().giveBack(2 * bytes);
+    }
   }
 
   private BackupEntry entryFor(@Nullable Wanted wanted)

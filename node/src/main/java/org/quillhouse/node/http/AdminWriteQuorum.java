@@ -7,13 +7,36 @@ import java.util.Set;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 
 /// Writes a revocation or an archiving to the [GossipMap]. Like an edit, it is confirmed once it is
 /// on disks in two racks.
 public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /// Has a route for admins take no POST before this node has heard of revocations from another
+  /// rack. Nothing that it then does need reach another node, as a story's read or a sign-off must.
+  ///
+  /// A token for one request is exempt, so that an operator can mend a node that is alone. Whoever
+  /// made that has the cluster's secret, which no revocation can stop.
+  public Route guarding(Route route) {
+    if (route.role() != UserRole.ADMIN || route.method().equals("GET")) {
+      return route;
+    }
+    Route.Handler guarded =
+        request -> {
+          if (!Tokens.isForOneRequest(request.token())) {
+            // Each node confirms an order with all the orders that it has.
+            save(Map.of());
+            request.checkTokenAgain().run();
+          }
+          return route.handler().answer(request);
+        };
+    return new Route(route.method(), route.pattern(), route.role(), route.onlyReads(), guarded);
+  }
 
   /// Returns the nodes that have not confirmed, and will learn of it when they are back. Throws a
   /// 503 if fewer than two racks confirm within two seconds.

@@ -8,7 +8,9 @@ import org.quillhouse.sync.UserRole;
 ///
 /// @param pattern a path in which a segment such as `{story}` stands for any one valid name
 /// @param role the least that will do. Routes under `/api` have one, and no others do.
-public record Route(String method, String pattern, @Nullable UserRole role, Handler handler) {
+/// @param onlyReads whether it changes nothing, so that its answer can still be withheld
+public record Route(
+    String method, String pattern, @Nullable UserRole role, boolean onlyReads, Handler handler) {
   /// Runs on a virtual thread, so it may block, but must leave long computations to other threads.
   /// It may throw a [HttpProblem].
   @FunctionalInterface
@@ -24,18 +26,23 @@ public record Route(String method, String pattern, @Nullable UserRole role, Hand
 
   /// A GET that needs no token.
   public static Route open(String pattern, Handler handler) {
-    return new Route("GET", pattern, null, handler);
+    return new Route("GET", pattern, null, true, handler);
   }
 
   public static Route get(String pattern, UserRole role, Handler handler) {
-    return new Route("GET", pattern, role, handler);
+    return new Route("GET", pattern, role, true, handler);
+  }
+
+  /// A read whose question is too long for a URL.
+  public static Route query(String pattern, UserRole role, Handler handler) {
+    return new Route("POST", pattern, role, true, handler);
   }
 
   public static Route post(String pattern, UserRole role, Handler handler) {
-    return new Route("POST", pattern, role, handler);
+    return new Route("POST", pattern, role, false, handler);
   }
 
   public static Route put(String pattern, UserRole role, Handler handler) {
-    return new Route("PUT", pattern, role, handler);
+    return new Route("PUT", pattern, role, false, handler);
   }
 }

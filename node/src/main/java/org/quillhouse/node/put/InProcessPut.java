@@ -32,6 +32,7 @@ import org.quillhouse.sync.quota.Limit;
 /// any other. It has a thread of its own, on which it builds the text and compares it.
 final class InProcessPut {
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int PAUSE_MILLIS = 250;
 
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(
@@ -123,6 +124,11 @@ final class InProcessPut {
     laptop.offline();
     switch (attempt.next(story.replica())) {
       case PutAttempt.LookAgain _ -> {}
+      case PutAttempt.Wait _ -> {
+        whyWaiting = "an earlier PUT of this user is unfinished";
+        clock.schedule(PAUSE_MILLIS, laptop::online);
+        return;
+      }
       case PutAttempt.Write write ->
           write.values().forEach(it -> story.setField(PutAttempt.FIELD, it));
       case PutAttempt.Send send -> story.take(send.edits());

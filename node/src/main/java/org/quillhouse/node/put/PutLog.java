@@ -5,7 +5,9 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -16,10 +18,12 @@ import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
 /// A small consensus log, kept in the story's field [PutAttempt#FIELD], that keeps one user's puts
-/// in order, so that two never both make the same change. Each slot of the log is a *turn*.
+/// to one section in order, so that two never both make the same change. Each slot of the log is a
+/// *turn*.
 ///
 /// A *plan* is the edits of one put, under an author of their own. It is written down here before
 /// any is sent, so whoever finds it chosen can send the very same edits. A turn chooses one plan by
@@ -33,8 +37,9 @@ final class PutLog {
   /// More than the largest transaction weighs. Its user may have written anything in the field.
   private static final int MAX_PLAN_WEIGHT = 32 << 20;
 
-  private static final int PART_LENGTH = Edit.Field.MAX_VALUE_BYTES - 32;
+  private static final int PART_LENGTH = Edit.Field.MAX_VALUE_BYTES - 48;
   private static final Pattern PART = Pattern.compile("part (\\p{XDigit}{1,16}) (\\S+)");
+  private static final Pattern ARRIVAL = Pattern.compile("arrived (\\d{1,18})");
   private static final Pattern VOTE =
       Pattern.compile("vote (\\d{1,9}) (\\d{1,9}) (\\p{XDigit}{1,16})");
 
@@ -48,18 +53,32 @@ final class PutLog {
   private final Map<String, List<String>> parts = new HashMap<>();
   private final Set<Vote> votes = new HashSet<>();
   private final Map<Integer, Set<Integer>> roundsByTurn = new HashMap<>();
+  private final NavigableSet<Long> arrivalsMillis = new TreeSet<>();
+
+  /// Begins each of this section's values. A put of the headline never finishes one of the body.
+  private final String prefix;
+
   private int turn;
 
-  PutLog(History history, String user) {
+  PutLog(History history, String user, Section section) {
+    prefix = section == Section.BODY ? "" : section.name().toLowerCase(Locale.ROOT) + " ";
     for (Edit.Field change : history.fieldChanges()) {
-      if (change.name().equals(PutAttempt.FIELD) && change.author().user().equals(user)) {
-        note(change.value());
+      if (change.name().equals(PutAttempt.FIELD)
+          && change.author().user().equals(user)
+          && change.value().startsWith(prefix)) {
+        note(change.value().substring(prefix.length()));
       }
     }
     // No put skips a turn or a round. A forged vote that did could leave no number for the next.
     while (hasVotes(turn + 1, 1)) {
       turn++;
     }
+  }
+
+  /// Whether a put that arrived after `fromMillis`, and by `toMillis`, has proposed a plan.
+  boolean hasArrivalBetween(long fromMillis, long toMillis) {
+    Long latest = arrivalsMillis.floor(toMillis);
+    return latest != null && latest > fromMillis;
   }
 
   Set<Vote> votes() {
@@ -88,12 +107,12 @@ final class PutLog {
 
   /// The value of the field that takes the latest turn nearer to a choice.
   String nextVote() {
-    return new Vote(turn, lastRound() + 1, plansIn(lastRound()).first()).spelled();
+    return prefix + new Vote(turn, lastRound() + 1, plansIn(lastRound()).first()).spelled();
   }
 
   /// The values of the field that put a packed `plan` forward for the next turn. The vote comes
   /// last, so whoever has it has the parts.
-  List<String> proposalOf(Author author, byte[] plan) {
+  List<String> proposalOf(Author author, byte[] plan, long arrivedMillis) {
     String name = Long.toHexString(author.nonce());
     String packed = Base64.getEncoder().encodeToString(plan);
     var values = new ArrayList<String>();
@@ -101,14 +120,18 @@ final class PutLog {
       int end = Math.min(packed.length(), at + PART_LENGTH);
       values.add("part " + name + " " + packed.substring(at, end));
     }
+    values.add("arrived " + arrivedMillis);
     values.add(new Vote(turn + 1, 1, name).spelled());
-    return values;
+    return values.stream().map(prefix::concat).toList();
   }
 
   private void note(String value) {
     Matcher part = PART.matcher(value);
     Matcher vote = VOTE.matcher(value);
-    if (part.matches()) {
+    Matcher arrival = ARRIVAL.matcher(value);
+    if (arrival.matches()) {
+      arrivalsMillis.add(Long.parseLong(arrival.group(1)));
+    } else if (part.matches()) {
       parts.computeIfAbsent(part.group(1), _ -> new ArrayList<>()).add(part.group(2));
     } else if (vote.matches()) {
       int its = Integer.parseInt(vote.group(1));

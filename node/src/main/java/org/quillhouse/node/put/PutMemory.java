@@ -60,6 +60,8 @@ final class PutMemory {
   }
 
   private static long bytesFor(History history) {
-    return 2 * history.sizeBytes() + (long) BYTES_PER_SPAN * history.spanCount();
+    // A piece of the order has at least one character, however often that has been deleted.
+    long pieces = Math.min(history.spanCount(), history.slotCount());
+    return 2 * history.sizeBytes() + BYTES_PER_SPAN * pieces;
   }
 }

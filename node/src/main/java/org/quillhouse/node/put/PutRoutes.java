@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.config.SetupException;
@@ -32,7 +34,7 @@ public final class PutRoutes {
   /// Each may keep a processor busy for a second or two. One user gets at most half.
   private static final int MAX_PUTS = 4;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern CHARSET = Pattern.compile("(?i);\\s*charset=\"?([^\\s\";]+)");
 
   private record Saved(boolean changed) {}
 
@@ -42,6 +44,7 @@ public final class PutRoutes {
   private final ArchivedStories archived;
   private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
   private final MemoryLoans loans;
+  private final StallWatch stalls;
   private final SecureRandom random = new SecureRandom();
 
   public PutRoutes(CoreLoop core, Node node, String nodeUrl, ArchivedStories archived) {
@@ -49,6 +52,8 @@ public final class PutRoutes {
     this.node = node;
     this.nodeUrl = nodeUrl;
     this.archived = archived;
+    stalls = new StallWatch(core);
+    core.execute(stalls::keepSampling);
     long heapBytes = Runtime.getRuntime().maxMemory();
     loans = new MemoryLoans(node.heapBudget(), heapBytes, () -> System.nanoTime() / 1_000_000);
   }
@@ -66,14 +71,20 @@ public final class PutRoutes {
     return Route.put(
         "/api/stories/{story}/" + name,
         UserRole.REPORTER,
-        puts.serving(request -> {
-          try (var loan = loans.open(request.user())) {
-            return put(request, section, loan);
-          }
-        }));
+        request -> {
+          Arrival arrival = stalls.arrivalNow();
+          return puts.serve(
+              request,
+              () -> {
+                try (var loan = loans.open(request.user())) {
+                  return put(request, section, arrival, loan);
+                }
+              });
+        });
   }
 
-  private ApiResponse put(ApiRequest request, Section section, MemoryLoans.Loan loan)
+  private ApiResponse put(
+      ApiRequest request, Section section, Arrival arrival, MemoryLoans.Loan loan)
       throws InterruptedException, CoreBusyException {
     String story = request.name("story");
     archived.refuseIfArchived(story);
@@ -93,12 +104,16 @@ public final class PutRoutes {
     var clock = InstantSource.system();
     var attempt =
         new PutAttempt(request.user(), section, wanted, mayReplace, loan::growTo, random, clock);
+    attempt.setArrival(arrival);
     return switch (run(request, attempt)) {
       // The tag is of what was sent, so it never vouches for words that the caller has not seen.
       case PutAttempt.Done done ->
           ApiResponse.json(new Saved(done.changed())).with("ETag", EntityTags.of(request.body()));
       case PutAttempt.Conflict _ ->
           throw new HttpProblem(412, "It is not the text that the request expects. Read it again.");
+      case PutAttempt.Overtaken _ ->
+          throw HttpProblem.notNow(
+              "Another PUT of this user came between. If this text is still wanted, send it again.");
     };
   }
 
@@ -111,7 +126,8 @@ public final class PutRoutes {
   private PutAttempt.Outcome run(ApiRequest request, PutAttempt attempt)
       throws InterruptedException {
     try {
-      return new InProcessPut(core, node::acceptLaptop, nodeUrl, request, attempt).run(TIMEOUT);
+      return new InProcessPut(core, node::acceptLaptop, nodeUrl, request, attempt)
+          .run(PutAttempt.TIMEOUT);
     } catch (SetupException tooLarge) {
       throw new HttpProblem(413, "Too large: " + tooLarge.getMessage() + ".");
     } catch (HttpProblem refusal) {
@@ -131,6 +147,14 @@ public final class PutRoutes {
       text = UTF_8.newDecoder().decode(ByteBuffer.wrap(request.body())).toString();
     } catch (CharacterCodingException _) {
       throw HttpProblem.badRequest("The body is not UTF-8.");
+    }
+    for (String type : request.headers("Content-Type")) {
+      Matcher named = CHARSET.matcher(type);
+      if (named.find()
+          && !text.equals(new String(request.body(), Charset.forName(named.group(1), UTF_8)))) {
+        throw HttpProblem.badRequest(
+            "The body must be UTF-8, and its Content-Type says otherwise.");
+      }
     }
     if (text.codePointCount(0, text.length()) > Protocol.MAX_TRANSACTION_CHARACTERS) {
       throw new HttpProblem(413, "A text is at most 4,000,000 characters.");

@@ -57,7 +57,7 @@ final class SearchRoutes {
   List<Route> routes() {
     return List.of(
         Route.get("/api/stories", UserRole.READER, this::list),
-        Route.post(PART_PATH, UserRole.ADMIN, this::part));
+        Route.query(PART_PATH, UserRole.ADMIN, this::part));
   }
 
   int underWay() {

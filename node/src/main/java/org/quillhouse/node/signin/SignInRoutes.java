@@ -52,8 +52,8 @@ public final class SignInRoutes {
         Route.open(
             "/sign-in/provider",
             _ -> ApiResponse.json(new Offer(Files.exists(path) ? file().name() : null))),
-        new Route("POST", "/sign-in/begin", null, limit.serving(this::begin)),
-        new Route("POST", "/sign-in/finish", null, limit.serving(this::finish)));
+        new Route("POST", "/sign-in/begin", null, false, limit.serving(this::begin)),
+        new Route("POST", "/sign-in/finish", null, false, limit.serving(this::finish)));
   }
 
   /// Under way or waiting. Any thread may ask.

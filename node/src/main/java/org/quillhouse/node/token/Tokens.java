@@ -94,6 +94,15 @@ public final class Tokens implements Authenticator {
     return issue(user, UserRole.ADMIN, REQUEST_LIFETIME, audience);
   }
 
+  /// Whether a token that has passed its check came from [#issueFor].
+  public static boolean isForOneRequest(String token) {
+    try {
+      return !SignedJWT.parse(token).getJWTClaimsSet().getAudience().isEmpty();
+    } catch (ParseException _) {
+      return false;
+    }
+  }
+
   private String issue(String user, UserRole role, Duration lifetime, @Nullable String audience) {
     Instant now = clock.instant();
     var claims =

@@ -76,7 +76,8 @@ class PutAttemptTest {
           send.edits().forEach(replica::apply);
           unsaved.addAll(send.edits());
         }
-        case PutAttempt.Conflict _ -> throw new AssertionError("a conflict, with seed " + seed);
+        case PutAttempt.Conflict _, PutAttempt.Wait _, PutAttempt.Overtaken _ ->
+            throw new AssertionError("a conflict, with seed " + seed);
         case PutAttempt.Done _ -> {
           done = true;
           assertThat(saved.text()).as("seed %d", seed).isEqualTo(WANTED);
@@ -175,6 +176,19 @@ class PutAttemptTest {
     }
 
     assertThatThrownBy(() -> attemptWithin(16 << 20).next(saved)).hasMessage("no room");
+  }
+
+  @Test
+  void deletingOneLetterAgainAndAgainTakesLittleOfAPutsMemory() {
+    var mallory = new Author("mallory", 1);
+    saved.insert(mallory, 0, "x", 0);
+    Edit.Delete first = (Edit.Delete) saved.delete(mallory, 0, 1, 0).getFirst();
+    for (int number = 2; number < 100_000; number++) {
+      saved.apply(new Edit.Delete(mallory, number, null, first.target(), false));
+    }
+    assertThat(saved.history().spanCount()).isGreaterThan(90_000);
+
+    assertThat(attemptWithin(16 << 20).next(saved)).isInstanceOf(PutAttempt.LookAgain.class);
   }
 
   private PutAttempt attemptWithin(long mostBytes) {

@@ -112,7 +112,23 @@ public final class Backups {
 
   private List<byte[]> batchesIf(long digest, Iterator<Disk.Entry> cursor) {
     var entries = new ArrayList<Disk.Entry>();
-    cursor.forEachRemaining(entries::add);
+    long borrowedBytes = 0;
+    try {
+      while (cursor.hasNext()) {
+        Disk.Entry entry = cursor.next();
+        if (!heapBudget.tryBorrow(entry.value().length)) {
+          return List.of();
+        }
+        borrowedBytes += entry.value().length;
+        entries.add(entry);
+      }
+      return batchesIf(digest, entries);
+    } finally {
+      heapBudget.giveBack(borrowedBytes);
+    }
+  }
+
+  private List<byte[]> batchesIf(long digest, List<Disk.Entry> entries) {
     var reservation = new HeapReservation(heapBudget);
     Optional<LoadedReplica> loaded;
     try {

@@ -142,6 +142,11 @@ public final class History implements KnownSteps {
     return logs.stream().mapToLong(AuthorLog::sizeBytes).sum();
   }
 
+  /// At least the number of characters that were ever typed. O(authors).
+  public long slotCount() {
+    return logs.stream().mapToLong(log -> log.slots.count()).sum();
+  }
+
   /// About how much memory `author`'s steps take. O(1).
   public long sizeBytes(Author author) {
     AuthorLog log = logs.find(author);

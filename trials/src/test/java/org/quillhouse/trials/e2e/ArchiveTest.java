@@ -64,6 +64,12 @@ class ArchiveTest {
       assertThat(desk.fetch(n1, "trial", updated, "text").body()).isEqualTo(expected);
       assertThat(desk.post(n1, desk.editorToken, "trial", SignOffFixture.release(eves)).status())
           .isEqualTo(403);
+
+      String third = run(cluster, "archive trial --without mallory --again").orThrow().strip();
+      var replaced = desk.get(n1, "/api/stories/" + next + "/text");
+      assertThat(replaced.status()).isEqualTo(403);
+      assertThat(replaced.body()).contains(third);
+      assertThat(desk.signOffs(n1, third)).hasSize(2);
     }
   }
 
@@ -140,6 +146,15 @@ class ArchiveTest {
       String next = run(cluster, "archive results --without mallory").orThrow().strip();
 
       assertThat(cluster.text(cluster.node("n1"), next).body()).isEqualTo("Turnout 61%.");
+
+      Path backup = dir.resolve("backup");
+      run(cluster, "backup " + backup).orThrow();
+      try (var restored = LocalCluster.brief(3).init()) {
+        run(restored, "restore " + backup).orThrow();
+        assertThat(
+                restored.inspect(restored.node("n1"), "results").orElseThrow().codePoints().count())
+            .isEqualTo(18_000_012);
+      }
     }
   }
 

@@ -84,6 +84,22 @@ class BackupTest {
     }
   }
 
+  @Test
+  void noNodeCanStartWhileARestoreFirstReadsItsFile() throws Exception {
+    Path pipe = scratch.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try (LocalCluster fresh = LocalCluster.brief(3).init()) {
+      var restoring = CompletableFuture.supplyAsync(() -> run("restore", fresh, pipe));
+
+      try (var _ = Files.newOutputStream(pipe)) {
+        assertThat(fresh.nodes()).noneMatch(node -> Files.exists(node.config()));
+      }
+
+      assertThat(restoring.join().status()).isEqualTo(1);
+      assertThat(fresh.nodes()).allMatch(node -> Files.exists(node.config()));
+    }
+  }
+
   private void readAndKillWithoutLoadingTheDraft(LocalCluster cluster, Node node, String signOff) {
     try (var wire = new SignOffFixture(cluster, scratch.resolve("wire"))) {
       assertThat(SignOffFixture.ids(wire.poll(node))).containsExactly(signOff);

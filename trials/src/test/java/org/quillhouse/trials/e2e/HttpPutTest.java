@@ -21,6 +21,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
@@ -171,6 +176,44 @@ class HttpPutTest {
     assertThat(get("late/text").body()).isEqualTo("Toll: 12.");
   }
 
+  /// As behind a balancer that keeps its own connection to the node open.
+  @Test
+  void norDoesOneWhoseConnectionStaysOpen() throws IOException, InterruptedException {
+    put(n1, "later/text", "Toll: 10.");
+    try (var socket =
+        new Socket(InetAddress.getLoopbackAddress(), URI.create(n1.url()).getPort())) {
+      cluster.pause(n1);
+      try {
+        String request =
+            "PUT /api/stories/later/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\nToll: 11."
+                .formatted(robot);
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        // The script's timeout.
+        Thread.sleep(1_500);
+        put(n2, "later/text", "Toll: 12.");
+      } finally {
+        cluster.resume(n1);
+      }
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 503");
+    }
+    assertThat(get("later/text").body()).isEqualTo("Toll: 12.");
+    assertThat(put(n1, "later/text", "Toll: 13.").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aBodyInAnotherCharsetIsRefused() {
+    assertThat(
+            put(n1, "coded/text", "Guilty", "Content-Type", "text/plain; charset=utf-16le")
+                .status())
+        .isEqualTo(400);
+    assertThat(
+            put(n1, "coded/text", "Guilty", "Content-Type", "text/plain; charset=ISO-8859-1")
+                .status())
+        .isEqualTo(200);
+  }
+
   @Test
   void aNodeThatIsAloneNeverSaysSaved() {
     put(n1, "alone/text", "Before.");
@@ -252,6 +295,33 @@ class HttpPutTest {
 
     assertThat(send(n1, "tiny/text", lines, token).join().status()).isEqualTo(200);
     assertThat(send(n2, "tiny/text", "a ".repeat(2_000_000), token).join().status()).isEqualTo(200);
+  }
+
+  /// With the default heap it takes 550,000 pieces.
+  @Test
+  @KnownBug("needs more memory than this node gives one user")
+  void lettersThatWereTypedApartDoNotStopAPut() {
+    try (var small = LocalCluster.brief(3).start();
+        var desk = new SignOffFixture(small, scratch)) {
+      Story story = desk.laptop.open("results").join();
+      var replica = new Replica();
+      var eve = new Author("eve", 1);
+      // Each goes before the last, so no two are one piece.
+      story.take(
+          IntStream.range(0, 120_000).<Edit>mapToObj(_ -> replica.insert(eve, 0, "x", 0)).toList());
+      SignOffFixture.awaitSaved(story);
+      small.kill(small.node("n1"));
+      small.start(small.node("n1"), List.of("-Xmx96m"));
+      var request =
+          small
+              .request(small.node("n1"), "/api/stories/results/text")
+              .PUT(BodyPublishers.ofString("Two"));
+
+      Answer answer =
+          SignOffFixture.firstAnswer(() -> small.send(request.copy(), desk.editorToken).join());
+
+      assertThat(answer.status()).as(answer.body()).isEqualTo(200);
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.UserRole;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -93,6 +94,69 @@ class RevocationTest {
 
       assertThat(List.of(read.join().status(), signing.join().status())).isSubsetOf(0, 401, 503);
       assertThat(desk.signOffs(away, "verdict")).isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeThatWasAwayTakesNoOrderFromARevokedAdminAndGivesHerNoStory()
+      throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      Node away = cluster.node("n3");
+      List<Node> others = cluster.nodes().subList(0, 2);
+      String old = cluster.token("mallory", "admin");
+      String anas = cluster.token("ana", "reporter");
+      cluster.kill(away);
+      Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+      cluster.pause(others);
+      cluster.start(away);
+      cluster.awaitStarted(away);
+
+      var asked =
+          Map.of(
+                  "/api/revocations", "{\"user\":\"ana\"}",
+                  "/api/backup/stories", "[{\"story\":\"verdict\",\"digest\":null}]",
+                  "/api/cluster/recover", "[]")
+              .entrySet()
+              .stream()
+              .map(it ->
+                  cluster.send(
+                      cluster
+                          .request(away, it.getKey())
+                          .POST(BodyPublishers.ofString(it.getValue())),
+                      old))
+              .toList();
+      Thread.sleep(300);
+      cluster.resume(others);
+
+      assertThat(asked).map(it -> it.join().status()).isSubsetOf(0, 401, 503);
+      assertThat(firstAnswer(cluster, away, "verdict", anas)).isEqualTo(404);
+    }
+  }
+
+  @Test
+  @KnownBug("what was typed after the revocation")
+  void aNodeThatWasAwayTakesNoEditsFromARevokedUser() throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start();
+        var users = new LaptopUsers(cluster, scratch.resolve("laptops"))) {
+      Node away = cluster.node("n3");
+      List<Node> others = cluster.nodes().subList(0, 2);
+      users.startLaptop("mallory", away, "verdict");
+      users.appendAndSave("mallory", "verdict", "Guilty.");
+      users.agreedText("verdict", List.of("mallory"));
+      cluster.kill(away);
+      Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+      users.append("mallory", "verdict", " Junk.");
+      cluster.pause(others);
+      cluster.start(away);
+      eventually(() -> assertThat(cluster.metric(away, "quillhouse_offers_total")).isPositive());
+      cluster.resume(others);
+
+      eventually(() ->
+          assertThat(LaptopUsers.savedText(cluster, away, "verdict"))
+              .isEqualTo(cluster.localText(away, "verdict").body()));
+      assertThat(LaptopUsers.savedText(cluster, away, "verdict"))
+          .as("what was typed after the revocation")
+          .isEqualTo("Guilty.");
     }
   }
 

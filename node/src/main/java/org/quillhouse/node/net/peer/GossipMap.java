@@ -137,10 +137,11 @@ public final class GossipMap {
     for (int left = in.readInt(); left > 0; left--) {
       theirs.put(in.readString(), new Entry(in.readVarint(), in.readString()));
     }
-    confirm(sender, theirs);
     if (!covers(entries, theirs)) {
       take(theirs);
     }
+    // Only now, so that whoever is waiting finds the sender's own orders here.
+    confirm(sender, theirs);
   }
 
   private void take(Map<String, Entry> news) {

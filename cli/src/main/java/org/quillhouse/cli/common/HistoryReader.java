@@ -1,4 +1,4 @@
-package org.quillhouse.cli.archive;
+package org.quillhouse.cli.common;
 
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -7,11 +7,13 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.quillhouse.cli.common.AdminClient;
+import java.util.zip.CRC32C;
 import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes;
@@ -20,34 +22,69 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.history.History;
 
 /// Brings a story's whole history into this process, which may have more memory than a node.
-record HistoryReader(AdminClient admin, ClusterFile cluster) {
+public record HistoryReader(AdminClient admin, ClusterFile cluster) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /// All that was saved before the call. It is empty if there is no such story.
-  History read(String story) {
-    List<String> homes = homesInSync(story);
-    for (String home : homes) {
+  public History read(String story) {
+    for (String home : homesInSync(story)) {
       Optional<byte[]> saved = fetch(savedRead(home, story));
       if (saved.isPresent()) {
-        return historyOf(List.of(entryIn(afterFormat(home, saved.get()))));
+        return historyOf(entryIn(afterFormat(home, saved.get())));
       }
     }
-    // No node can load the story, so read the raw disks. Any two homes together have every saved
-    // edit.
-    List<BackupEntry> disks =
-        homes.stream()
-            .map(home -> admin.request(home + "/api/stories/" + story + "/edits"))
-            .flatMap(request -> fetch(request).stream())
-            .map(HistoryReader::entryIn)
+    return fromDisks(story)
+        .orElseThrow(() ->
+            new SetupException("two homes of " + story + " do not answer for it; run it again"));
+  }
+
+  /// For a story that no node can load. Any two homes together have every saved edit. It is empty
+  /// if fewer answer, or if they differ on an edit, since only a node can tell which was saved.
+  public Optional<History> fromDisks(String story) {
+    List<History> disks =
+        homesInSync(story).stream()
+            .flatMap(home -> diskOf(home, story).stream())
+            .map(HistoryReader::historyOf)
+            .limit(2)
             .toList();
-    if (disks.size() < 2) {
-      throw new SetupException("two homes of " + story + " do not answer for it; run it again");
+    if (disks.size() < 2 || !agree(disks.getFirst(), disks.getLast())) {
+      return Optional.empty();
     }
-    return historyOf(disks);
+    History both = disks.getFirst();
+    disks.getLast().lacking(both.version(), Integer.MAX_VALUE).forEach(both::apply);
+    return Optional.of(both);
+  }
+
+  /// Whether the steps that both have are the same.
+  private static boolean agree(History one, History other) {
+    var checksum = new Checksum(new SecureRandom().nextLong());
+    return one.version().counts().keySet().stream()
+        .allMatch(author -> {
+          int count = Math.min(one.count(author), other.count(author));
+          return one.editsOf(author, 0, count).stream().mapToLong(checksum::of).sum()
+              == other.editsOf(author, 0, count).stream().mapToLong(checksum::of).sum();
+        });
+  }
+
+  private Optional<BackupEntry> diskOf(String home, String story) {
+    var batches = new ArrayList<byte[]>();
+    var checksum = new CRC32C();
+    while (true) {
+      String query = "?from=" + batches.size() + "&checksum=" + checksum.getValue();
+      Optional<BackupEntry> page =
+          fetch(admin.request(home + "/api/stories/" + story + "/edits" + query))
+              .map(HistoryReader::entryIn);
+      if (page.isEmpty() || page.get().batches().isEmpty()) {
+        return page.map(_ -> new BackupEntry(story, batches));
+      }
+      page.get().batches().forEach(checksum::update);
+      batches.addAll(page.get().batches());
+    }
   }
 
   /// The URLs of the homes that have caught up under the latest placement.
@@ -99,11 +136,9 @@ record HistoryReader(AdminClient admin, ClusterFile cluster) {
     }
   }
 
-  private static History historyOf(List<BackupEntry> entries) {
+  private static History historyOf(BackupEntry entry) {
     var history = new History();
-    for (BackupEntry entry : entries) {
-      entry.batches().forEach(it -> Batch.decode(it, Integer.MAX_VALUE).forEach(history::apply));
-    }
+    entry.batches().forEach(it -> Batch.decode(it, Integer.MAX_VALUE).forEach(history::apply));
     return history;
   }
 }

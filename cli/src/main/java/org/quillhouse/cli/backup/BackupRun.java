@@ -1,0 +1,185 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.backup.BackupRoutes.Wanted;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Names;
+
+/// One backup: what is copied in which order, and how long it is waited for. Used once.
+final class BackupRun {
+  private static final String FEED = "_wire.";
+
+  /// So many failures in a row, and the story may be too large for any node.
+  private static final int TRIES_BEFORE_DISKS = 3;
+
+  private static final int GROUPS_AT_ONCE = 4;
+  private static final int STORIES_A_REQUEST = 256;
+
+  /// Stories are copied at different moments, one id prefix after another. This is the reverse of
+  /// the order in which a sign-off is written. So every sign-off that a story lists is in the
+  /// copied feed, and every one in the feed has its text and its embargo entry. A story is copied
+  /// with the longest prefix that matches it.
+  private static final List<String> PREFIXES = List.of("_signoffs", FEED, "_", "");
+
+  private interface Task {
+    void run(int shard, BackupSource.Contents contents) throws IOException, InterruptedException;
+  }
+
+  private final BackupSource source;
+  private final Duration timeout;
+  private final ExecutorService workers = Executors.newFixedThreadPool(GROUPS_AT_ONCE);
+
+  BackupRun(BackupSource source, Duration timeout) {
+    this.source = source;
+    this.timeout = timeout;
+  }
+
+  /// Returns how many stories the file has.
+  long writeTo(Path path, Instant began) throws IOException, InterruptedException {
+    source.locate();
+    await(() -> Optional.of(source.groups()).filter(it -> !it.isEmpty()), "no node answers");
+    List<Succession> archived = awaitArchived();
+    try (var file = new BackupFile(path, archived)) {
+      for (String prefix : PREFIXES) {
+        Predicate<String> isWanted = prefix.equals(FEED) ? volumesSoFar() : it -> isFor(prefix, it);
+        forEachGroup(prefix, (shard, contents) -> copy(shard, contents, isWanted, file));
+      }
+      // The first to answer may have had empty disks. By now two homes of every shard have caught
+      // up.
+      for (Succession it : awaitArchived()) {
+        if (!archived.contains(it) && it.epochSeconds() <= began.getEpochSecond()) {
+          throw new SetupException(
+              "the nodes told too late that " + it.story() + " is archived; run it again");
+        }
+      }
+      return file.finish();
+    } finally {
+      workers.shutdownNow();
+    }
+  }
+
+  private List<Succession> awaitArchived() throws InterruptedException {
+    return await(
+        source::archivedStories, "nodes in two racks do not say which stories are archived");
+  }
+
+  private static boolean isFor(String prefix, String story) {
+    return PREFIXES.stream().noneMatch(it -> it.length() > prefix.length() && story.startsWith(it));
+  }
+
+  /// The feed's volumes, up to the last that has been begun. All before that one are full by now. A
+  /// later one could be copied after its predecessor had been copied half full, and the restored
+  /// feed would hide its entries behind that gap.
+  private Predicate<String> volumesSoFar() throws InterruptedException {
+    var numbers = ConcurrentHashMap.<Long>newKeySet();
+    forEachGroup(
+        FEED, (_, contents) -> contents.stories().forEach(it -> numbers.add(numberOf(it.story()))));
+    long last = numbers.stream().max(Long::compare).orElse(-1L);
+    return volume -> numberOf(volume) <= last;
+  }
+
+  private static long numberOf(String volume) {
+    return Long.parseLong(volume.substring(FEED.length()));
+  }
+
+  private void forEachGroup(String prefix, Task task) throws InterruptedException {
+    var runs = new ArrayList<Future<List<Integer>>>();
+    for (List<Integer> group : source.groups()) {
+      runs.add(
+          workers.submit(() -> {
+            forGroup(group, prefix, task);
+            return group;
+          }));
+    }
+    try {
+      for (Future<List<Integer>> run : runs) {
+        run.get();
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof SetupException cause
+          ? cause
+          : new SetupException(
+              "cannot copy a story", e.getCause() instanceof Exception cause ? cause : e);
+    }
+  }
+
+  private void forGroup(List<Integer> group, String prefix, Task task)
+      throws IOException, InterruptedException {
+    Optional<BackupSource.Contents> contents = source.contentsOf(group, prefix);
+    if (contents.isPresent()) {
+      task.run(group.getFirst(), contents.get());
+      return;
+    }
+    // They may no longer have the same homes.
+    for (int shard : group) {
+      String trouble = "two homes of shard " + shard + " do not answer for it";
+      task.run(shard, await(() -> source.contentsOf(List.of(shard), prefix), trouble));
+    }
+  }
+
+  private void copy(
+      int shard, BackupSource.Contents contents, Predicate<String> isWanted, BackupFile file)
+      throws IOException, InterruptedException {
+    List<Wanted> wanted =
+        contents.stories().stream().filter(it -> isWanted.test(it.story())).toList();
+    String url = contents.url();
+    Instant progressAt = Instant.now();
+    int failures = 0;
+    int done = 0;
+    while (done < wanted.size()) {
+      String first = wanted.get(done).story();
+      // After a failure only one is asked for, in case a later one was the trouble.
+      int end = Math.min(wanted.size(), done + (failures == 0 ? STORIES_A_REQUEST : 1));
+      List<BackupEntry> entries = source.fetch(url, wanted.subList(done, end));
+      if (entries.isEmpty() && ++failures >= TRIES_BEFORE_DISKS && Names.isValid(first)) {
+        entries = source.fetchFromDisks(first).stream().toList();
+      }
+      if (entries.isEmpty()) {
+        pause(progressAt, "two homes of shard " + shard + " do not give its story " + first);
+        url = source.bestFirst(shard).getFirst();
+        continue;
+      }
+      for (BackupEntry entry : entries) {
+        if (!entry.batches().isEmpty()) {
+          file.add(entry);
+        }
+      }
+      done += entries.size();
+      failures = 0;
+      progressAt = Instant.now();
+    }
+  }
+
+  private <T> T await(Supplier<Optional<T>> question, String trouble) throws InterruptedException {
+    Instant since = Instant.now();
+    Optional<T> answer = question.get();
+    while (answer.isEmpty()) {
+      pause(since, trouble);
+      answer = question.get();
+    }
+    return answer.get();
+  }
+
+  private void pause(Instant progressAt, String trouble) throws InterruptedException {
+    if (Instant.now().isAfter(progressAt.plus(timeout))) {
+      throw new SetupException(trouble);
+    }
+    Thread.sleep(500);
+    source.locate();
+  }
+}

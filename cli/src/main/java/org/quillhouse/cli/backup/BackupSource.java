@@ -1,0 +1,36 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.backup.BackupRoutes.Wanted;
+
+/// A running cluster, as a [BackupRun] asks it. Any thread may call it.
+interface BackupSource {
+  /// Some shards' stories, and a home to get them from.
+  record Contents(String url, List<Wanted> stories) {}
+
+  /// Asks every node where the shards are now.
+  void locate();
+
+  /// Every shard, in groups that have the same homes. Empty until a node has answered.
+  List<List<Integer>> groups();
+
+  /// Empty unless nodes in two racks answer.
+  Optional<List<Succession>> archivedStories();
+
+  /// Every story that was in these shards at this call. Empty unless two homes answer under the
+  /// same placement number.
+  Optional<Contents> contentsOf(List<Integer> group, String prefix);
+
+  /// The first few of `wanted`, in order, or none if the node does not give them.
+  List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException;
+
+  /// A story as two homes' disks have it, which no node has to load.
+  Optional<BackupEntry> fetchFromDisks(String story);
+
+  /// The URLs of a shard's homes, those that have failed to answer last.
+  List<String> bestFirst(int shard);
+}

@@ -1,0 +1,137 @@
+package org.quillhouse.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.backup.BackupRoutes.Wanted;
+
+/// A backup at the moments that real processes seldom hit. `BackupTest` runs the real thing.
+final class BackupRunTest {
+  private static final Succession TRIAL = new Succession("trial", "trial.2", "trial", 7);
+
+  /// Two shards. The second has only `_wire.1`, once that exists.
+  private static class Desk implements BackupSource {
+    final Set<String> stories = new ConcurrentSkipListSet<>(List.of("_wire.0", "trial"));
+
+    /// The last is repeated.
+    final ArrayDeque<Optional<List<Succession>>> archived =
+        new ArrayDeque<>(List.of(Optional.of(List.of(TRIAL))));
+
+    @Override
+    public void locate() {}
+
+    @Override
+    public List<List<Integer>> groups() {
+      return List.of(List.of(0), List.of(1));
+    }
+
+    @Override
+    public Optional<List<Succession>> archivedStories() {
+      return archived.size() > 1 ? archived.remove() : archived.getFirst();
+    }
+
+    @Override
+    public Optional<Contents> contentsOf(List<Integer> group, String prefix) {
+      List<Wanted> found =
+          stories.stream()
+              .filter(it -> it.startsWith(prefix) && it.equals("_wire.1") == group.contains(1))
+              .map(it -> new Wanted(it, null))
+              .toList();
+      return Optional.of(new Contents("home", found));
+    }
+
+    @Override
+    public List<BackupEntry> fetch(String url, List<Wanted> wanted) {
+      return wanted.stream().map(it -> new BackupEntry(it.story(), List.of(new byte[1]))).toList();
+    }
+
+    @Override
+    public Optional<BackupEntry> fetchFromDisks(String story) {
+      return Optional.empty();
+    }
+
+    @Override
+    public List<String> bestFirst(int shard) {
+      return List.of("home");
+    }
+  }
+
+  private final Path path;
+  private final List<Succession> archived = new ArrayList<>();
+  private final List<String> copied = new ArrayList<>();
+
+  BackupRunTest(@TempDir Path dir) {
+    path = dir.resolve("backup");
+  }
+
+  @Test
+  void silenceIsNotTakenToMeanThatNothingIsArchived() throws Exception {
+    var desk = new Desk();
+    desk.archived.addFirst(Optional.empty());
+
+    backUp(desk);
+
+    assertThat(archived).containsExactly(TRIAL);
+  }
+
+  @Test
+  void norIsTheAnswerOfNodesThatHadNotCaughtUp() {
+    var desk = new Desk();
+    desk.archived.addFirst(Optional.of(List.of()));
+
+    assertThatThrownBy(() -> backUp(desk)).hasMessageContaining("trial is archived");
+    assertThat(path).doesNotExist();
+  }
+
+  @Test
+  void aVolumeThatIsBegunAfterTheOneBeforeWasCopiedIsLeftOut() throws Exception {
+    var firstIsCopied = new CountDownLatch(1);
+    var listings = new AtomicInteger();
+    backUp(
+        new Desk() {
+          @Override
+          public List<BackupEntry> fetch(String url, List<Wanted> wanted) {
+            if (wanted.getFirst().story().equals("_wire.0")) {
+              stories.add("_wire.1");
+              firstIsCopied.countDown();
+            }
+            return super.fetch(url, wanted);
+          }
+
+          @Override
+          public Optional<Contents> contentsOf(List<Integer> group, String prefix) {
+            if (prefix.equals("_wire.") && group.contains(1) && listings.incrementAndGet() > 1) {
+              try {
+                firstIsCopied.await();
+              } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+              }
+            }
+            return super.contentsOf(group, prefix);
+          }
+        });
+
+    assertThat(copied).containsExactly("_wire.0", "trial");
+  }
+
+  private void backUp(Desk desk) throws IOException, InterruptedException {
+    new BackupRun(desk, Duration.ofMinutes(1)).writeTo(path, Instant.now());
+    BackupFile.read(path, archived::add, entry -> copied.add(entry.story()));
+  }
+}
