@@ -85,6 +85,7 @@ The README's known issues say which are still open.
 - [A cloned browser hung for good at Sign off](bug-clone-hung-at-sign-off.md)
 - [A cloned browser's edits lost their marks](bug-clone-lost-its-marks.md)
 - [A rolling upgrade left a browser with a blank page](bug-upgrade-left-a-blank-page.md)
+- [A colleague's selection was drawn twice](bug-selection-drawn-twice.md)
 - [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md)
 
 ## The client libraries

@@ -56,7 +56,14 @@ export class PresenceTracker {
 
   /** O(people). */
   people(): Person[] {
-    return Array.from(this.#windows, ([key, { user, reported, reportedAtMillis }]) => {
+    // A window that has moved to another node is reported by both for a while. The later one counts.
+    const latest = new Map<Author | string, [string, RemoteWindow]>();
+    for (const [key, window] of this.#windows) {
+      const identity = window.reported?.author ?? key;
+      if (window.reportedAtMillis >= (latest.get(identity)?.[1].reportedAtMillis ?? 0))
+        latest.set(identity, [key, window]);
+    }
+    return Array.from(latest.values(), ([key, { user, reported, reportedAtMillis }]) => {
       const author = reported?.author ?? this.#latestAuthorOf.get(user);
       const editedAtMillis = (author && this.#editedAtMillis.get(author)) ?? 0;
       const { anchor, head } = selectionOf(
