@@ -74,10 +74,16 @@ public sealed interface Request {
   /// A node's first message. Every version of the protocol writes it in the same way.
   ///
   /// @param shards how many the sender was configured with
+  /// @param to the name of the node that it means to reach, whose address another may have by now
   /// @param incarnation of the sender, as in its [DiskProgress]
   /// @param remembered how far the greeted node's disk had got, as the sender remembers
   record Greet(
-      FormatRange protocols, int shards, Member from, long incarnation, DiskProgress remembered)
+      FormatRange protocols,
+      int shards,
+      Member from,
+      String to,
+      long incarnation,
+      DiskProgress remembered)
       implements FromNode {}
 
   /// Asks for a [Reply.Report].

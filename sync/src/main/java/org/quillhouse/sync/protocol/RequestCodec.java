@@ -90,11 +90,12 @@ public final class RequestCodec {
         begin(out, 40, subscriptionId);
         out.writeAuthor(author);
       }
-      case Greet(var protocols, int shards, var from, long incarnation, var remembered) -> {
+      case Greet(var protocols, int shards, var from, var to, long incarnation, var remembered) -> {
         out.writeByte(32);
         ValueCodecs.writeRange(out, protocols);
         out.writeVarint(shards);
         ValueCodecs.writeMember(out, from);
+        out.writeString(to);
         out.writeVarint(incarnation);
         ValueCodecs.writeProgress(out, remembered);
       }
@@ -161,6 +162,7 @@ public final class RequestCodec {
                   ValueCodecs.readRange(in),
                   in.readInt(),
                   ValueCodecs.readMember(in),
+                  in.readString(),
                   in.readVarint(),
                   ValueCodecs.readProgress(in));
           case 33 -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());

@@ -277,6 +277,7 @@ final class HostileInputTest {
             Formats.PROTOCOL,
             Shards.DEFAULT.count(),
             new Member("n2", "r2", cluster.node("n2").url()),
+            target.name(),
             0,
             DiskProgress.NONE);
     try (var raw = RawSocket.signedIn(target, token("mallory", UserRole.ADMIN))) {
