@@ -3,8 +3,11 @@ package org.quillhouse.node.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.helix.PropertyPathBuilder;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -104,6 +107,70 @@ final class BadDisksTest {
       assertThat(failing.exitValue()).isEqualTo(1);
       // Its session would have lasted ten seconds more.
       assertThat(exists(witness, presence)).isFalse();
+    }
+  }
+
+  @Test
+  void aWipedMemberRejoinsWhileTheOthersAreBeingWrittenTo() throws Exception {
+    cluster.kill(forgetful);
+    cluster.wipe(forgetful);
+    var done = new AtomicBoolean();
+    Question writeUntilDone =
+        session -> {
+          while (!done.get()) {
+            session.update(
+                "/busy-" + Thread.currentThread().threadId(),
+                Integer.class,
+                held -> held.orElse(0) + 1);
+          }
+          return true;
+        };
+    var writers = new ArrayList<Thread>();
+    try {
+      for (int i = 0; i < 4; i++) {
+        writers.add(Thread.ofPlatform().daemon().start(() -> ask(witness, writeUntilDone)));
+      }
+      cluster.start(forgetful);
+      assertThat(exists(forgetful, HelixLayout.FOUNDED)).isTrue();
+    } finally {
+      done.set(true);
+      for (Thread writer : writers) {
+        writer.join();
+      }
+    }
+  }
+
+  /// That is what a node meets on a member that lacks an entry which its leader has.
+  @Test
+  void aCompareAndSetThatAlwaysLosesGivesUp() {
+    var tries = new AtomicInteger();
+    Question givesUp =
+        session -> {
+          try {
+            session.update(
+                "/contested",
+                Integer.class,
+                _ -> {
+                  assertThat(tries.incrementAndGet()).isLessThan(1_000);
+                  overwrite(session, "/contested", tries.get());
+                  return 0;
+                });
+            return false;
+          } catch (KeeperException.BadVersionException _) {
+            return true;
+          }
+        };
+
+    assertThat(ask(witness, givesUp)).isTrue();
+  }
+
+  private static void overwrite(ZooKeeperSession session, String entry, int value) {
+    try {
+      session.update(entry, Integer.class, _ -> value);
+    } catch (KeeperException _) {
+      // The session has broken, which the caller's next request finds too.
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
     }
   }
 

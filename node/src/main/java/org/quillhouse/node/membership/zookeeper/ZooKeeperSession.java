@@ -30,6 +30,9 @@ import org.quillhouse.node.config.NodeAddress;
 public final class ZooKeeperSession implements AutoCloseable {
   private static final int DIAL_MILLIS = 1_000;
 
+  /// More than there are nodes, each of which may get in first once.
+  private static final int MAX_TRIES = 100;
+
   private final NodeAddress server;
   private final CountDownLatch connected = new CountDownLatch(1);
   private final Runnable onBreak;
@@ -123,10 +126,11 @@ public final class ZooKeeperSession implements AutoCloseable {
     }
   }
 
-  /// Changes an entry by compare-and-set, trying until it wins, and returns what it then holds.
+  /// Changes an entry by compare-and-set, and returns what it then holds. Throws if it keeps
+  /// losing, so that the node goes on to another member: this one may not have what its leader has.
   public <T> T update(String path, Class<T> type, Function<Optional<T>, T> change)
       throws KeeperException, InterruptedException {
-    while (true) {
+    for (int tries = 1; ; tries++) {
       var stat = new Stat();
       Optional<T> held = read(path, type, stat);
       T next = change.apply(held);
@@ -137,8 +141,11 @@ public final class ZooKeeperSession implements AutoCloseable {
           client.setData(path, Json.MAPPER.writeValueAsBytes(next), stat.getVersion());
         }
         return next;
-      } catch (KeeperException.NodeExistsException | KeeperException.BadVersionException _) {
+      } catch (KeeperException.NodeExistsException | KeeperException.BadVersionException e) {
         // Somebody else wrote first, so look again.
+        if (tries == MAX_TRIES) {
+          throw e;
+        }
       }
     }
   }
