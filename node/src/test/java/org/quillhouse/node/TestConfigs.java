@@ -35,14 +35,16 @@ public final class TestConfigs {
         .toList();
   }
 
-  /// The first of two, below those that the kernel hands to outgoing connections.
+  /// The first of five, below those that the kernel hands to outgoing connections.
   private static int freePorts(int host) {
     IOException last = null;
     for (int tries = 0; tries < 100; tries++) {
       int port = ThreadLocalRandom.current().nextInt(11_400, 11_990);
       var address = InetAddress.ofLiteral("127.0.0." + host);
-      try (var _ = new ServerSocket(port, 1, address);
-          var _ = new ServerSocket(port + 1, 1, address)) {
+      try {
+        for (int next = port; next < port + 5; next++) {
+          new ServerSocket(next, 1, address).close();
+        }
         return port;
       } catch (IOException taken) {
         last = taken;

@@ -1,6 +1,8 @@
 package org.quillhouse.node.membership.zookeeper;
 
 import java.io.IOException;
+import java.net.BindException;
+import java.net.ServerSocket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.NodeAddress;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.sync.Member;
 
@@ -25,16 +28,34 @@ import org.quillhouse.sync.Member;
 /// It has threads of its own; the [ZooKeeperSupervisor]'s thread calls it, and any may ask how it
 /// stands.
 final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
+  /// For clients, for a leader's followers, and for elections.
+  private static final int PORTS = 3;
+
   private final Thread thread;
   private volatile @Nullable Exception failure;
 
   ZooKeeperMember(NodeConfig config, List<Member> zooKeeperHosts, Path folder)
       throws IOException, QuorumPeerConfig.ConfigException {
+    checkPortsAreFree(config);
     Files.createDirectories(folder);
     Files.writeString(folder.resolve("myid"), ZooKeeperSettings.serverId(config.self()) + "\n");
     var settings = new QuorumPeerConfig();
     settings.parseProperties(ZooKeeperSettings.member(config, zooKeeperHosts, folder));
     thread = Thread.ofPlatform().name("zookeeper").daemon().unstarted(() -> run(settings));
+  }
+
+  /// ZooKeeper opens selectors and starts threads before it binds, and frees none if that fails. It
+  /// binds the second port only once it is elected, and would then lead nobody.
+  private static void checkPortsAreFree(NodeConfig config) throws IOException {
+    NodeAddress clients = ZooKeeperSettings.clientAddress(config.self());
+    for (int port = clients.port(); port < clients.port() + PORTS; port++) {
+      try (var probe = new ServerSocket()) {
+        probe.setReuseAddress(true);
+        probe.bind(clients.listeningAt(port));
+      } catch (BindException e) {
+        throw new BindException("port " + port + ": " + e.getMessage());
+      }
+    }
   }
 
   void start() {
