@@ -16,16 +16,35 @@ import org.quillhouse.node.membership.zookeeper.ZxidReport.Part;
 /// members that are behind, the one with the higher zxid goes first. An empty member waits for any
 /// member that lags, whatever state that one reports.
 ///
+/// While ZooKeeper is being written to, one of two serving members always seems to lag. So one that
+/// serves is far enough once it has passed `earlierZxid`. Whatever came after that was written
+/// without the member that asks, and so needed both of the others.
+///
 /// @param hosts the names of the nodes that should run a member
 /// @param answers by name, from the nodes that answered, the one that asks included
-record RejoinPolicy(List<String> hosts, Map<String, ZxidReport> answers) {
+/// @param earlierZxid the newest that any member held when all had answered once before, since the
+///   one that asks stopped; or [#NOT_HEARD_YET]
+record RejoinPolicy(List<String> hosts, Map<String, ZxidReport> answers, long earlierZxid) {
+  static final long NOT_HEARD_YET = Long.MAX_VALUE;
+
+  /// With the first round of answers.
+  RejoinPolicy(List<String> hosts, Map<String, ZxidReport> answers) {
+    this(hosts, answers, NOT_HEARD_YET);
+  }
+
+  /// The same wait, with the next round of answers.
+  RejoinPolicy then(Map<String, ZxidReport> later) {
+    boolean isFirstWhole = earlierZxid == NOT_HEARD_YET && isWhole();
+    return new RejoinPolicy(hosts, later, isFirstWhole ? newestZxid() : earlierZxid);
+  }
+
   boolean isWhole() {
     return members().size() == hosts.size();
   }
 
   boolean admits(String self) {
     Map<String, ZxidReport> members = members();
-    long newestZxid = members.values().stream().mapToLong(ZxidReport::heldZxid).max().orElse(0);
+    long newestZxid = newestZxid();
     if (!isWhole() && !canDoWithoutTheRest(members, newestZxid)) {
       return false;
     }
@@ -34,7 +53,16 @@ record RejoinPolicy(List<String> hosts, Map<String, ZxidReport> answers) {
     return ownZxid == newestZxid
         || members.entrySet().stream()
             .filter(other -> other.getValue().heldZxid() < newestZxid)
+            .filter(other -> !servesFarEnough(other.getValue()))
             .allMatch(other -> waitsFor(other.getKey(), other.getValue(), self, ownZxid));
+  }
+
+  private long newestZxid() {
+    return members().values().stream().mapToLong(ZxidReport::heldZxid).max().orElse(0);
+  }
+
+  private boolean servesFarEnough(ZxidReport other) {
+    return other.part() == Part.SERVING && other.heldZxid() >= earlierZxid;
   }
 
   /// Whether the members that answered are enough. A majority has every write, unless one of its

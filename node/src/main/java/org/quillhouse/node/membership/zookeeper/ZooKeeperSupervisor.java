@@ -122,13 +122,16 @@ public final class ZooKeeperSupervisor implements Runnable {
     List<String> names = zooKeeperHosts.stream().map(Member::name).toList();
     long startNanos = System.nanoTime();
     boolean explained = false;
+    var policy = new RejoinPolicy(names, Map.of());
     while (wantedHosts.get().equals(zooKeeperHosts)) {
       boolean overdue = System.nanoTime() - startNanos > TIMEOUT.toNanos();
-      if (isAdmitted(zooKeeperHosts, overdue)) {
+      policy = askAgain(policy, zooKeeperHosts, overdue);
+      if (isAdmitted(policy, overdue)) {
         // Another member may have started meanwhile. Each reports VOTING before it asks again, so
         // at least one of the two sees the other.
         zxidReport = reporting(Part.VOTING, heldZxid);
-        if (isAdmitted(zooKeeperHosts, overdue)) {
+        policy = askAgain(policy, zooKeeperHosts, overdue);
+        if (isAdmitted(policy, overdue)) {
           return true;
         }
         zxidReport = reporting(Part.WAITING, heldZxid);
@@ -137,17 +140,24 @@ public final class ZooKeeperSupervisor implements Runnable {
         explained = true;
         LOG.info("This node's member of ZooKeeper will not vote until it has heard from {}", names);
       }
-      Thread.sleep(overdue ? 1_000 : ASK_MILLIS);
+      Thread.sleep(overdue && !policy.isWhole() ? 1_000 : ASK_MILLIS);
     }
     return false;
   }
 
-  private boolean isAdmitted(List<Member> zooKeeperHosts, boolean overdue) {
-    var rejoinPolicy =
-        new RejoinPolicy(
-            zooKeeperHosts.stream().map(Member::name).toList(),
-            ask(overdue ? allMembers.get() : zooKeeperHosts));
-    return (overdue || rejoinPolicy.isWhole()) && rejoinPolicy.admits(config.self().name());
+  /// The other nodes matter only while a host is missing, and a silent one costs seconds to ask.
+  private RejoinPolicy askAgain(RejoinPolicy last, List<Member> zooKeeperHosts, boolean overdue) {
+    if (!overdue || last.isWhole()) {
+      RejoinPolicy next = last.then(ask(zooKeeperHosts));
+      if (!overdue || next.isWhole()) {
+        return next;
+      }
+    }
+    return last.then(ask(allMembers.get()));
+  }
+
+  private boolean isAdmitted(RejoinPolicy policy, boolean overdue) {
+    return (overdue || policy.isWhole()) && policy.admits(config.self().name());
   }
 
   private Map<String, ZxidReport> ask(List<Member> nodes) {

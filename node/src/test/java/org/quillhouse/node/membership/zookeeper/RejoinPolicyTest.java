@@ -31,6 +31,30 @@ final class RejoinPolicyTest {
   }
 
   @Test
+  void anEmptyMemberGetsInThoughTheOthersAreNeverSeenAtTheSameZxid() {
+    var first =
+        new RejoinPolicy(HOSTS, Map.of("a", waiting(LOST), "b", serving(8), "c", serving(9)));
+    assertThat(first.admits("a")).isFalse();
+
+    var second = first.then(Map.of("a", waiting(LOST), "b", serving(8), "c", serving(12)));
+    assertThat(second.admits("a")).as("b may lack what only a and c had").isFalse();
+
+    var third = second.then(Map.of("a", waiting(LOST), "b", serving(9), "c", serving(15)));
+    assertThat(third.admits("a")).isTrue();
+  }
+
+  @Test
+  void butNotByARoundThatMissedAMemberNorBesideOneThatHasRestarted() {
+    var withoutC = new RejoinPolicy(HOSTS, Map.of("a", waiting(LOST), "b", serving(8)));
+    var whole = withoutC.then(Map.of("a", waiting(LOST), "b", serving(8), "c", serving(9)));
+    assertThat(whole.admits("a")).isFalse();
+
+    var restarted = new ZxidReport(0, Part.VOTING, 10, false);
+    assertThat(whole.then(Map.of("a", waiting(LOST), "b", restarted, "c", serving(15))).admits("a"))
+        .isFalse();
+  }
+
+  @Test
   void twoSoundMembersGoOnWithoutTheThirdAndOneAloneDoesNot() {
     assertThat(admitted(Map.of("a", waiting(5), "b", waiting(7), "d", told(7))))
         .containsExactly("a", "b");
