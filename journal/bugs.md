@@ -34,6 +34,12 @@ The README's known issues say which are still open.
 
 - [With host names, ZooKeeper never formed](bug-zookeeper-never-formed-with-host-names.md)
 - [`status` passed while no dead node could be replaced](bug-status-passed-without-zookeeper.md)
+- [Two retirements at once left ZooKeeper with two members](bug-two-retirements-left-zookeeper-two-members.md)
+- [A damaged snapshot of ZooKeeper went unnoticed](bug-damaged-zookeeper-snapshot-unnoticed.md)
+- [One flipped bit in a roster spread to every node](bug-flipped-bit-in-the-roster-spread.md)
+- [A new node at a retired node's address could not be reached](bug-reused-address-could-not-be-reached.md)
+- [A taken ZooKeeper port leaked files and threads](bug-zookeeper-retries-leaked-files.md)
+- [A wiped member of ZooKeeper was slow to rejoin](bug-wiped-zookeeper-member-slow-to-rejoin.md)
 
 ## Callers and quotas
 

@@ -39,8 +39,18 @@ final class RetireCommand implements Callable<Integer> {
     try (var nodes = new RunningNodes(folder)) {
       ClusterSnapshot snapshot = nodes.snapshot();
       Member member = find(snapshot.roster(), folder.clusterFile());
-      Roster retiring = handOver(member, snapshot, progress).with(member, Standing.RETIRING);
-      awaitMoves(nodes, retiring, progress);
+      Roster retiring = handOver(member, snapshot);
+      while (!nodes.propose(retiring, snapshot)) {
+        progress.sayAndPause("The cluster has changed meanwhile. Looking again");
+        snapshot = nodes.snapshot();
+        retiring = handOver(member, snapshot);
+      }
+      if (snapshot.roster().zooKeeperHosts().contains(member)) {
+        retiring.zooKeeperHosts().stream()
+            .filter(host -> host.rack().equals(member.rack()))
+            .forEach(host -> progress.say(name + "'s member of ZooKeeper moves to " + host.name()));
+      }
+      awaitMoves(nodes, member, retiring, progress);
       while (!nodes.tell(retiring.with(member, Standing.RETIRED), nodes.snapshot())) {
         progress.sayAndPause("Telling the others that " + name + " has left");
       }
@@ -65,13 +75,13 @@ final class RetireCommand implements Callable<Integer> {
         .orElseThrow(() -> new SetupException("the cluster has no node called " + name));
   }
 
-  /// Checks that another node in the rack can take over. If `member` hosts ZooKeeper, that node
-  /// becomes the next host.
-  private static Roster handOver(
-      Member member, ClusterSnapshot snapshot, ProgressPrinter progress) {
+  /// The roster in which `member` is retiring. Checks that another node in the rack can take over.
+  /// If `member` hosts ZooKeeper, that node becomes the next host.
+  private static Roster handOver(Member member, ClusterSnapshot snapshot) {
     Roster roster = snapshot.roster();
+    Roster retiring = roster.with(member, Standing.RETIRING);
     if (!roster.staying().contains(member)) {
-      return roster;
+      return retiring;
     }
     Member successor =
         roster.staying().stream()
@@ -82,14 +92,13 @@ final class RetireCommand implements Callable<Integer> {
                 new SetupException(
                     "%s is the last node of rack %s that could serve; add or start another first"
                         .formatted(member.name(), member.rack())));
-    if (!roster.zooKeeperHosts().contains(member)) {
-      return roster;
-    }
-    progress.say(member.name() + "'s member of ZooKeeper moves to " + successor.name());
-    return roster.withZooKeeperHost(successor);
+    return roster.zooKeeperHosts().contains(member)
+        ? retiring.withZooKeeperHost(successor)
+        : retiring;
   }
 
-  private void awaitMoves(RunningNodes nodes, Roster retiring, ProgressPrinter progress)
+  private void awaitMoves(
+      RunningNodes nodes, Member member, Roster retiring, ProgressPrinter progress)
       throws InterruptedException {
     while (true) {
       ClusterSnapshot snapshot = nodes.snapshot();
@@ -102,9 +111,15 @@ final class RetireCommand implements Callable<Integer> {
               .toList();
       long stored = snapshot.shardsStoredBy(name);
       if (!moving.isEmpty()) {
+        // Only if two commands ran at once, and could not both reach the same first node.
+        boolean rackIsEmpty =
+            snapshot.roster().staying().stream().noneMatch(it -> it.rack().equals(member.rack()));
+        String obstacle =
+            rackIsEmpty
+                ? "; add a node to rack " + member.rack() + ", which has none that stays"
+                : snapshot.obstacle(moving, name);
         progress.sayAndPause(
-            "%s has %s to hand over%s"
-                .formatted(name, Plurals.shards(moving.size()), snapshot.obstacle(moving, name)));
+            "%s has %s to hand over%s".formatted(name, Plurals.shards(moving.size()), obstacle));
       } else if (stored > 0) {
         progress.sayAndPause(
             "%s keeps %s until the new homes confirm that they have everything"

@@ -4,9 +4,11 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
@@ -84,6 +86,11 @@ public record Roster(List<Entry> entries) {
     return new Roster(Stream.concat(entries.stream(), other.entries.stream()).toList());
   }
 
+  /// Whether `other` has nothing to add to this one.
+  public boolean includes(Roster other) {
+    return merge(other).equals(this);
+  }
+
   /// This roster, with `member` advanced to `standing` if it has not got that far.
   public Roster with(Member member, Standing standing) {
     return merge(new Roster(List.of(new Entry(member, standing, false, 0))));
@@ -119,9 +126,24 @@ public record Roster(List<Entry> entries) {
             .collect(Collectors.toMap(Entry::member, Entry::triple)));
   }
 
-  /// Those who run ZooKeeper.
+  /// Those who run ZooKeeper. If two in a rack were marked at the same time, the first by name
+  /// does, so that no rack has half of the votes.
   public List<Member> zooKeeperHosts() {
-    return select(entry -> entry.keeper() && entry.stays());
+    var racks = new HashSet<String>();
+    return select(entry -> entry.keeper() && entry.stays() && racks.add(entry.member().rack()));
+  }
+
+  /// Whether `node` should mark itself as a host of ZooKeeper: its rack has had one and has none
+  /// now, and it is the first there that stays and is running.
+  boolean leavesZooKeeperTo(Member node, Set<String> othersRunning) {
+    Predicate<Member> inRack = other -> other.rack().equals(node.rack());
+    return select(Entry::keeper).stream().anyMatch(inRack)
+        && zooKeeperHosts().stream().noneMatch(inRack)
+        && staying().stream()
+            .filter(inRack)
+            .filter(other -> other.equals(node) || othersRunning.contains(other.name()))
+            .findFirst()
+            .equals(Optional.of(node));
   }
 
   private List<Member> select(Predicate<Entry> wanted) {

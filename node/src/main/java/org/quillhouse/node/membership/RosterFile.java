@@ -3,16 +3,15 @@ package org.quillhouse.node.membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.quillhouse.node.config.DurableFiles;
-import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// This node's copy of the roster, in memory and in `roster.json`. Every node has one, so a file
-/// that cannot be read or written is worth a warning and no more. Any thread may read it; merging
-/// waits for the disk, so the node's own thread must not.
+/// that cannot be read or written, or fails its checksum, is worth a warning and no more. Any
+/// thread may read it; merging waits for the disk, so the node's own thread must not.
 final class RosterFile {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFile.class);
 
@@ -24,7 +23,7 @@ final class RosterFile {
     Roster known = Roster.of(config);
     if (Files.exists(file)) {
       try {
-        known = known.merge(Json.read(file, Roster.class));
+        known = known.merge(ChecksummedJson.read(file, Roster.class));
       } catch (SetupException e) {
         LOG.warn("{}; the other nodes have copies", e.getMessage());
       }
@@ -36,11 +35,18 @@ final class RosterFile {
     return roster;
   }
 
+  /// Takes `decided` only if whoever decided on it knew all that this node knows.
+  synchronized void advanceTo(Roster decided) {
+    if (decided.includes(roster)) {
+      merge(decided);
+    }
+  }
+
   synchronized Roster merge(Roster other) {
     Roster merged = roster.merge(other);
     if (!merged.equals(roster)) {
       try {
-        DurableFiles.write(file, Json.pretty(merged));
+        ChecksummedJson.write(file, merged);
       } catch (IOException e) {
         LOG.warn("Cannot write {}: {}", file, e.toString());
       }

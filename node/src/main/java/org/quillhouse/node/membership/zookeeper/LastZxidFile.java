@@ -1,9 +1,9 @@
 package org.quillhouse.node.membership.zookeeper;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.ChecksummedJson;
+import org.quillhouse.node.config.SetupException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,14 +13,16 @@ import org.slf4j.LoggerFactory;
 public final class LastZxidFile {
   private static final Logger LOG = LoggerFactory.getLogger(LastZxidFile.class);
 
+  private record Stored(long zxid) {}
+
   private final Path file;
   private volatile long zxid;
 
   public LastZxidFile(Path data) {
     file = data.resolve("zookeeper.told");
     try {
-      zxid = Long.parseLong(Files.readString(file).strip());
-    } catch (IOException | NumberFormatException _) {
+      zxid = ChecksummedJson.read(file, Stored.class).zxid();
+    } catch (SetupException _) {
       zxid = 0;
     }
   }
@@ -34,7 +36,7 @@ public final class LastZxidFile {
     if (latestZxid != zxid) {
       zxid = latestZxid;
       try {
-        DurableFiles.write(file, latestZxid + "\n");
+        ChecksummedJson.write(file, new Stored(latestZxid));
       } catch (IOException e) {
         LOG.debug("Cannot write {}", file, e);
       }

@@ -20,8 +20,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.node.config.DurableFiles;
-import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -79,14 +78,14 @@ public final class GossipMap {
 
   /// Replaces the map in a data folder.
   public static void write(Path data, Map<String, Entry> entries) throws IOException {
-    DurableFiles.write(data.resolve(FILE), Json.pretty(new Stored(new TreeMap<>(entries))));
+    ChecksummedJson.write(data.resolve(FILE), new Stored(new TreeMap<>(entries)));
   }
 
   /// Takes up what is on disk. It must be called before any request is served.
   public void load() {
     if (Files.exists(data.resolve(FILE))) {
       try {
-        entries.putAll(Json.read(data.resolve(FILE), Stored.class).orders());
+        entries.putAll(ChecksummedJson.read(data.resolve(FILE), Stored.class).orders());
         post.accept(gossipOf(Map.copyOf(entries)));
       } catch (SetupException e) {
         LOG.warn("{}; the other nodes have copies", e.getMessage());

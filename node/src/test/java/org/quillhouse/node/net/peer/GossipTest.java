@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,34 @@ final class GossipTest {
     new GossipMap("n1", data, () -> {}, this::note).load();
 
     assertThat(payloads).containsExactly(PAYLOAD);
+  }
+
+  @Test
+  void itIsWrittenWithAChecksumAndReadBack(@TempDir Path data) throws IOException {
+    GossipMap.write(data, Map.of("k", new GossipMap.Entry(300, "v")));
+
+    new GossipMap("n1", data, () -> {}, this::note).load();
+
+    assertThat(Files.readString(data.resolve("orders.json")))
+        .isEqualToIgnoringWhitespace(
+            """
+            {"orders": {"k": {"epochSeconds": 300, "value": "v"}}, "crc32c": "fa3d6ef2"}
+            """);
+    assertThat(payloads).containsExactly(PAYLOAD);
+  }
+
+  @Test
+  void anOrderThatHasChangedOnDiskIsNeitherObeyedNorPassedOn(@TempDir Path data)
+      throws IOException {
+    GossipMap.write(data, Map.of("k", new GossipMap.Entry(300, "v")));
+    Path file = data.resolve("orders.json");
+    Files.writeString(file, Files.readString(file).replace("300", "700"));
+
+    var orders = new GossipMap("n1", data, () -> {}, this::note);
+    orders.load();
+
+    assertThat(orders.get("k")).isNull();
+    assertThat(payloads).isEmpty();
   }
 
   @Test
