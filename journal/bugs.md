@@ -108,6 +108,7 @@ The README's known issues say which are still open.
 - [Opening a story again removed its watcher](bug-second-open-removed-the-watcher.md)
 - [A Java clone's next key landed in its twin's words](bug-clones-caret-moved.md)
 - [Three futures of the Java library never completed](bug-java-futures-never-completed.md)
+- [A tab sent most of an upload again while it dialled the node that had it](bug-upload-was-sent-again-while-redialling.md)
 
 ## The five seconds
 

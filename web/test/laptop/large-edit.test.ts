@@ -1,6 +1,6 @@
 import { expect, test, vi } from "vitest";
 import { firstDifference, Rebase } from "../../src/laptop/rebase";
-import { Author, Replica } from "../../src/text";
+import { Author, ByteWriter, Replica } from "../../src/text";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
@@ -65,4 +65,30 @@ test("comparing one edit with a long backlog looks at that edit alone", () => {
   expect(firstDifference(first, replica.history)).toBeUndefined();
 
   expect(looks).toHaveBeenCalledOnce();
+});
+
+test("after a break, an upload waits a moment for the node that has its parts", async () => {
+  const [OFFER_STANDALONE, RECEIPT] = [7, 16];
+  const fixture = new LaptopFixture();
+  const { story } = await (await fixture.tab(new Machine(undefined, "a1"))).open("budget");
+  const first = fixture.last;
+  first.welcome();
+  story.insert(0, "x".repeat(1_000_000));
+  const [author] = [...story.counts().keys()] as [Author];
+  const receipt = new ByteWriter().writeByte(RECEIPT).writeByte(1).writeLong(author.nonce);
+  const received = receipt.writeVarint(20_000).writeVarint(0).toBytes();
+  fixture.pass(1);
+  first.say(...received);
+
+  first.hangUp();
+  while (fixture.last === first) fixture.pass(1);
+  const other = fixture.last;
+  other.welcome();
+  other.say(...received);
+  fixture.pass(100);
+  expect(other.count(OFFER_STANDALONE)).toBe(1);
+
+  fixture.openCalls.find(({ node }) => node === "a1")?.hangUp();
+  fixture.pass(50);
+  expect(other.count(OFFER_STANDALONE)).toBeGreaterThan(1);
 });
