@@ -24,38 +24,39 @@ async function copy(from, to) {
 }
 
 function damage(desk) {
-  const { cluster, network } = desk;
+  const { cluster } = desk;
   const random = new Random('damage');
 
   /**
-   * Only two homes have some texts. One of them freezes, and `harm(file, at)` spoils the other's log from before it had them.
+   * Only two homes have some texts. `harm(file, at)` spoils the log of one from before it had them.
+   * The other freezes, and so does every node that could tell that this disk has gone back.
    * The texts come by PUT, so that no laptop can hide a loss by sending them again.
    */
   async function spoilWitness(harm) {
     const homes = random.shuffle(await cluster.homesOf('hot'));
-    const [frozen, lost, behind] = (desk.harmed = homes);
+    const [, lost, behind] = (desk.harmed = homes);
+    const frozen = cluster.nodes.filter(node => node !== lost && node !== behind);
     const stories = await cluster.storiesAt(`damaged${record.rounds.length}-`, 6, found => found.every(node => homes.includes(node)));
     const put = async (story, body) => (await lost.insist(`/api/stories/${story}/text`, { method: 'PUT', body }, 8000)).status === 200;
     for (const story of stories) await put(story, 'The verdict:');
     await sleep(500);
-    network.cut([behind.place], cluster.nodes.filter(node => node !== behind).map(node => node.place));
+    await behind.kill();
     const before = newestLog(lost);
     await sleep(1500);
     const saved = [];
     await Promise.all(stories.map(async story => (await put(story, 'The verdict: not guilty')) && saved.push(story)));
-    frozen.pause();
+    for (const node of frozen) node.pause();
     await lost.kill();
     const { file, size } = newestLog(lost);
     harm(file, Math.max(0, Math.min(size - 1, (file === before.file ? before.size : 0) + random.int(0, 200))));
     lost.lostDiskAt = now();
-    network.heal();
-    await lost.start();
+    await Promise.all([lost.start(), behind.start()]);
     const read = (nodes, patience) => Promise.all(saved.map(async story => {
       const { status, text, node } = await random.pick(nodes).insist(`/api/stories/${story}/text`, { timeout: patience ? 8000 : 1000 }, patience);
       if (patience || ![0, 503].includes(status)) fact(patience ? 2 : 12, `${story} on ${node}, after the log of ${lost.name} was damaged`, text, 'The verdict: not guilty');
     }));
-    await within(4000, async () => void (await read([lost, behind], 0)), 200);
-    frozen.resume();
+    await within(6000, async () => void (await read([lost, behind], 0)), 200);
+    for (const node of frozen) node.resume();
     return { others: stories, afterwards: () => read(homes, 20_000) };
   }
 
