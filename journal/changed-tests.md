@@ -182,6 +182,8 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | Change | Verdict |
 | --- | --- |
 | `ShardTest.anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation` required that a summary made before the source knew of the start should count afterwards, which is [the bug](bug-proof-before-the-news.md). It now requires that it does not, and that the next summary does. | Awaits a second reader. |
+| With that extra round, `DisputeTest.aHomeThatIsRefilledInheritsAQuarantineFromAStoryWithNoSteps` no longer caught `digest-omits-quarantines`: the open story inherits the quarantine first. It is unchanged, and a new test beside it has the story closed. | Awaits a second reader. |
+| The simulator no longer caught `keep-catch-up-after-disconnect` within 2,000 seeds, but only at 4453. `LOSS_DURING_MOVE` now prefers a story that nobody has open, and mostly resets the lost home's connections. Two of the first 2,000 seeds catch it, as before, so it still rests on chance. | Awaits a second reader. |
 
 ## A silent standby
 

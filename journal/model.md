@@ -40,6 +40,7 @@ that it stays on a disk, and that the shard can heal from every state with no op
 | A forger, a move, a lost disk | 14,455,868 | holds |
 | A forger, a guest, a lost disk | 13,813,385 | holds |
 | A forger, a move and a move back, a rebase | 9,664,905 | holds |
+| The same with a lost disk (25 minutes, and not run by `./quillhouse model`) | 95,558,113 | No wrong answer, but the shard can need an operator |
 | Read, a move and a move back, a lost disk | 7,542,148 | No wrong answer, but the shard can need an operator |
 
 | Taken out | What it finds |

@@ -198,8 +198,11 @@ final class FaultInjector {
         soon(() -> loseDisk(server, backup));
       }
       case LOSS_DURING_MOVE -> {
-        cluster.onNextGrant(cluster.shards.of(story), placement -> forgetMove(story, placement));
-        move(story, rack);
+        // A newcomer finishes copying from one source alone only if that has nothing unsaved.
+        String moved =
+            world.shape.stories().stream().filter(this::isClosed).findFirst().orElse(story);
+        cluster.onNextGrant(cluster.shards.of(moved), placement -> forgetMove(moved, placement));
+        move(moved, rack);
       }
       case LONE_WITNESS -> leaveOneWitness(story);
       case DEAD_NODE -> {
@@ -279,6 +282,12 @@ final class FaultInjector {
     }
   }
 
+  private boolean isClosed(String story) {
+    return users.stream()
+        .flatMap(it -> it.openStories().stream())
+        .noneMatch(it -> it.id().equals(story));
+  }
+
   private SimServer aimAt(String story) {
     SimServer home = cluster.server(random.pick(cluster.placementOf(story).names()));
     return home.isGone() || random.oneIn(4) ? random.pick(cluster.servers()) : home;
@@ -347,6 +356,10 @@ final class FaultInjector {
         List.of(
             () -> split(List.of(newcomer, leaving)),
             () -> {
+              // Otherwise the news of the move is often still on its way to the homes that stay.
+              if (!random.oneIn(4)) {
+                List.copyOf(leaving.host.sockets).forEach(SimSocket::reset);
+              }
               loseDisk(leaving, backup);
               return split(List.of(newcomer));
             },

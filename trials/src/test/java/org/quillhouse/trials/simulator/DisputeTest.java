@@ -8,6 +8,7 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
@@ -174,6 +175,26 @@ class DisputeTest {
 
     assertThat(List.of(a, c)).map(scene::read).containsOnly("");
     assertThat(scene.isSaved(EQUIVOCATOR)).isFalse();
+  }
+
+  /// The same when nobody has the story in memory, so that only its digest can lead to it.
+  @Test
+  void aHomeThatIsRefilledHasTheQuarantinesOfClosedStoriesBeforeItIsInSync() {
+    c.crash(true);
+    scene.cut(a, b);
+    offer(a, "guilty");
+    offer(b, "exempt");
+    scene.partition();
+    scene.pass(5_000);
+    hostileClient.leave();
+    scene.pass(60_000);
+    assertThat(List.of(a, b)).noneMatch(this::hasSteps);
+
+    scene.restartWith(c, new DurableState());
+
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
+    assertThat(DiskLayout.quarantined(c.durableState().read(DiskLayout.storyPrefix(STORY))))
+        .containsExactly(EQUIVOCATOR);
   }
 
   /// `c` comes back to the shard with an old quarantine. The restored folder lacks the words, and
