@@ -12,3 +12,9 @@ parts. Meanwhile it uploaded to the first at full speed, which also kept that di
 parts".
 
 **Cost.** An upload can start 2 s later if that node is silent.
+
+**A second cause**, in 3 of 25 runs. When the whole line breaks, the tab first moves to its standby,
+which then breaks too. That made it forget which node had the parts. It now remembers until it has
+reached that node, or another has answered after the dial ended. The test is in `slow-line.test.ts`:
+"an upload returns to the node that has its parts, although the standby broke too". The Java laptop
+has neither change, so it may send an upload again. That costs only time.

@@ -161,3 +161,18 @@ test("after a slow paste a dead node is left as soon as ever", async () => {
 
   expect(line.opens).toBeGreaterThan(1);
 });
+
+test("an upload returns to the node that has its parts, although the standby broke too", async () => {
+  const line = new SlowLine();
+  const story = await line.open();
+  line.bytesPerMilli = 100;
+  story.insert(0, letters(PASTE_LENGTH));
+  await line.pass(500);
+
+  for (const call of line.fixture.openCalls) call.hangUp();
+  await line.pass(4_000);
+
+  await expect.poll(() => story.unsaved).toBe(0);
+  const elsewhere = [...line.nodes.values()].filter(({ call }) => call.node !== "a1");
+  expect(Math.max(...elsewhere.map(({ call }) => call.count(STANDALONE_OFFER)))).toBeLessThan(2);
+});
