@@ -4,8 +4,8 @@ const { fact, record } = require('./record');
 const { Random, now, range, sha256, sleep, within } = require('./util');
 
 const LARGE = 3_900_000;
-/** Each takes about 5 MB, and a node with the default heap keeps 192 MB of large stories. */
-const LARGE_PASTES = 48;
+/** Each takes 5.7 MB, and a node with the default heap keeps about 44 of them in memory. */
+const LARGE_PASTES = 64;
 const MISSED_PASTES = 8;
 const SLOW_KBIT = 96;
 /** The line carries what it has to in about 10 s. */
@@ -55,7 +55,7 @@ function pastes(desk) {
       await sleep(5000);
       await slow.kill();
       await slow.start();
-      // These stories are not among those that are polled, since fetching 560 MB would itself take the five seconds.
+      // These stories are not among those that are polled, since fetching 750 MB would itself take the five seconds.
       return { afterwards: async () => {
         await sleep(5000);
         const from = now();
