@@ -168,8 +168,8 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 
 | Change | Verdict |
 | --- | --- |
-| In `power-cut`, the two racks must first answer 503, and the run then gives `--trust-copy`. [A node now waits after a new mount](bug-a-restored-snapshot-gave-old-text.md). They must still show all that was saved, without the third. | Awaits a second reader. |
-| The simulator restores a snapshot with a reboot at any time, in half of the cases that were copied folders. | Awaits a second reader. |
+| In `power-cut`, the two racks must first answer 503, and the run then gives `--trust-copy`. [A node now waits after a new mount](bug-a-restored-snapshot-gave-old-text.md). They must still show all that was saved, without the third. | Looser in one way, and mended: `--trust-copy` would have hidden a power cut that broke the seals, so the round now checks them first. The audit is as strict as it was. The second reader wrote that check. |
+| The simulator restores a snapshot with a reboot at any time, in half of the cases that were copied folders. | As strict: the oracle is unchanged, and copied folders are still tried. A node may stop for `readsHang`, which only one scripted test sets. |
 
 ## Selections that no longer grow
 

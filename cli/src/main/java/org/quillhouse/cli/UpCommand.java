@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.NodeAddress;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Spec;
     name = "up",
     description = "Runs a whole cluster on this machine, and prints links that sign two users in.")
 final class UpCommand implements Callable<Integer> {
+  private static final Duration CATCHING_UP = Duration.ofSeconds(10);
   private static final int DEFAULT_PORT = 7400;
   private static final int POLL_MILLIS = 50;
   private static final int STOP_SECONDS = 5;
@@ -100,6 +102,7 @@ final class UpCommand implements Callable<Integer> {
         startAll(folder, nodes);
         examples.writeIfDue();
         Invitation.print(folder);
+        explainWaiting(folder, nodes);
         watch();
         Thread.currentThread().join();
         return 0;
@@ -196,6 +199,32 @@ final class UpCommand implements Callable<Integer> {
       throw new SetupException(child.entry().name() + " did not start: " + child.exitReason());
     }
     return answers;
+  }
+
+  /// After a reboot the nodes soon vouch for each other. Copied folders never do (R16), and only
+  /// the user knows whether they are the latest.
+  private static void explainWaiting(ClusterFolder folder, List<ClusterFile.Entry> nodes)
+      throws InterruptedException {
+    long began = System.nanoTime();
+    List<ClusterFile.Entry> waiting = nodes;
+    try (var admin = new AdminClient(folder)) {
+      do {
+        Thread.sleep(POLL_MILLIS);
+        waiting = waiting.stream().filter(node -> waitsAsCopy(admin, node)).toList();
+      } while (!waiting.isEmpty() && System.nanoTime() - began < CATCHING_UP.toNanos());
+    }
+    if (!waiting.isEmpty()) {
+      System.err.printf(
+          "Nodes are waiting, since their data folders may be old: they have been copied, or"
+              + " their owner has changed.%nIf they are the latest, or all there is, run:%n"
+              + "  quillhouse cluster recover --dir %s --trust-copy %s%n",
+          folder.path(), String.join(" ", waiting.stream().map(ClusterFile.Entry::name).toList()));
+    }
+  }
+
+  private static boolean waitsAsCopy(AdminClient admin, ClusterFile.Entry node) {
+    return admin.view(node.url()).join().stream()
+        .anyMatch(view -> view.shards().stream().anyMatch(NodeStatus.Shard::copied));
   }
 
   // A node that dies stays dead: killing one is how people try the cluster out.

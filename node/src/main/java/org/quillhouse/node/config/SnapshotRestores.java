@@ -1,5 +1,6 @@
 package org.quillhouse.node.config;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
@@ -14,6 +15,17 @@ public enum SnapshotRestores {
 
   /// At any time, so every start waits.
   LIVE;
+
+  /// The setting was once a boolean. `init` wrote `false` by default, so that is nobody's word.
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static SnapshotRestores of(Object setting) {
+    return switch (setting.toString()) {
+      case "never" -> NEVER;
+      case "offline", "false" -> OFFLINE;
+      case "live", "true" -> LIVE;
+      default -> throw new IllegalArgumentException("restoresSnapshots is never, offline or live");
+    };
+  }
 
   @JsonValue
   @Override

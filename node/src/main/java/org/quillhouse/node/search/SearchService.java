@@ -35,7 +35,14 @@ public final class SearchService {
     node.listenToStoryStates(watched::onStateWritten);
     indexer =
         new Indexer(
-            folder, config.shards(), watched.disk(), watched.changes(), node.heapBudget(), core);
+            folder,
+            config.shards(),
+            watched.disk(),
+            watched.changes(),
+            node.heapBudget(),
+            core,
+            // Loading it is how the node finds damage, and has the story copied again (R4).
+            story -> core.execute(() -> node.readText(story, _ -> {})));
     localSearch =
         new LocalSearch(
             core,

@@ -3,6 +3,7 @@ package org.quillhouse.node.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.NodeMetadata;
@@ -154,6 +157,20 @@ final class DataFolderTest {
     Files.writeString(store.resolve("mount"), "an earlier boot");
 
     assertThat(start()).isEqualTo(Found.CURRENT);
+  }
+
+  /// `false` was what `init` wrote by default, and so is nobody's word that none is ever restored.
+  @Test
+  void aConfigurationFromWhenTheSettingWasABooleanStillLoads() throws IOException {
+    Path file = config.data().resolveSibling("node.json");
+    String text = Files.readString(file);
+
+    Files.writeString(file, text.replace("\"offline\"", "false"));
+    assertThat(NodeConfig.read(file).restoresSnapshots()).isEqualTo(SnapshotRestores.OFFLINE);
+    Files.writeString(file, text.replace("\"offline\"", "true"));
+    assertThat(NodeConfig.read(file).restoresSnapshots()).isEqualTo(SnapshotRestores.LIVE);
+    Files.writeString(file, text.replace("\"offline\"", "0"));
+    assertThatThrownBy(() -> NodeConfig.read(file)).isInstanceOf(SetupException.class);
   }
 
   private void restoreSnapshots(String when) throws IOException {

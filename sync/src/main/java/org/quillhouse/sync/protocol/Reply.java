@@ -130,6 +130,9 @@ public sealed interface Reply {
   /// Answers a [Request.CountAudience]: so many laptops have the story open on this node.
   record AudienceSize(String story, int laptops) implements ToNode {}
 
+  /// Answers a [Request.CheckStory]: this node's replica is complete, and the story loads from it.
+  record StoryLoads(String story) implements ToNode {}
+
   /// Passes on placements (R13).
   record Moved(List<Placement> placements) implements ToNode {}
 

@@ -44,6 +44,7 @@ import org.quillhouse.sync.protocol.Reply.Saved;
 import org.quillhouse.sync.protocol.Reply.SignedOff;
 import org.quillhouse.sync.protocol.Reply.Started;
 import org.quillhouse.sync.protocol.Reply.StoryDigest;
+import org.quillhouse.sync.protocol.Reply.StoryLoads;
 import org.quillhouse.sync.protocol.Reply.Summaries;
 import org.quillhouse.sync.protocol.Reply.Summary;
 import org.quillhouse.sync.protocol.Reply.Vote;
@@ -228,6 +229,10 @@ public final class ReplyCodec {
         out.writeVarint(bucket);
         writeList(out, stories, ReplyCodec::writeStoryDigest);
       }
+      case StoryLoads(String story) -> {
+        out.writeByte(73);
+        out.writeString(story);
+      }
       case AudienceSize(String story, int laptops) -> {
         out.writeByte(50);
         out.writeString(story);
@@ -316,6 +321,7 @@ public final class ReplyCodec {
           case 48 -> new SignedOff(in.readInt());
           case 50 -> new AudienceSize(in.readString(), in.readInt());
           case 54 -> new Progress(in.readInt(), in.readVarint(), false);
+          case 73 -> new StoryLoads(in.readString());
           case 80 -> new Progress(in.readInt(), in.readVarint(), true);
           case 84 -> new Flush(in.readInt(), in.readInt());
           default -> throw new MalformedException("unknown kind of reply: " + kind);

@@ -118,6 +118,9 @@ public sealed interface Request {
   /// Asks for a [Reply.AudienceSize], once the node could answer an open of the story.
   record CountAudience(String story) implements FromNode {}
 
+  /// Asks for a [Reply.StoryLoads]. The sender's own copy of the story does not load (R4).
+  record CheckStory(String story) implements FromNode {}
+
   /// Asks for a [Reply.Listing].
   record ListBucket(int shard, int bucket) implements FromNode {}
 

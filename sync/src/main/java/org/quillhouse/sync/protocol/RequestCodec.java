@@ -7,6 +7,7 @@ import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.protocol.Request.Announce;
 import org.quillhouse.sync.protocol.Request.AskForPledges;
+import org.quillhouse.sync.protocol.Request.CheckStory;
 import org.quillhouse.sync.protocol.Request.Close;
 import org.quillhouse.sync.protocol.Request.Compare;
 import org.quillhouse.sync.protocol.Request.CountAudience;
@@ -125,6 +126,10 @@ public final class RequestCodec {
         out.writeByte(47);
         out.writeString(story);
       }
+      case CheckStory(String story) -> {
+        out.writeByte(73);
+        out.writeString(story);
+      }
       case CountAudience(String story) -> {
         out.writeByte(50);
         out.writeString(story);
@@ -180,6 +185,7 @@ public final class RequestCodec {
           case 49 -> new Editor(in.readInt(), in.readString());
           case 50 -> new CountAudience(in.readString());
           case 66 -> new TellSaved(in.readInt(), readList(in, ReplyCodec::readVote));
+          case 73 -> new CheckStory(in.readString());
           case 93 -> new Need(in.readInt());
           default -> throw new MalformedException("unknown kind of request: " + kind);
         };

@@ -91,6 +91,37 @@ final class UpTest {
     }
   }
 
+  /// A copy, a move to another disk and `chown -R` all break the seals, as a restore does (R16).
+  @Test
+  void inACopiedFolderItNamesTheCommandThatBringsItsStoriesBack() throws Exception {
+    Process up = up();
+    assertThat(up.inputReader(UTF_8).readLine()).contains("#token=");
+    up.toHandle().destroy();
+    assertThat(up.waitFor()).isZero();
+    try (var cluster = new ClusterDirectory(dir.resolve("cluster"))) {
+      for (ClusterDirectory.Node node : cluster.nodes()) {
+        Files.delete(node.data().resolve("store/seal"));
+      }
+
+      assertThat(up().inputReader(UTF_8).readLine()).contains("#token=");
+
+      String command = "cluster recover --dir " + dir.resolve("cluster") + " --trust-copy n1 n2 n3";
+      eventually(() -> assertThat(dir.resolve("up.log")).content().contains(command));
+      Launcher.run(
+              "cluster",
+              "recover",
+              "--dir",
+              dir.resolve("cluster").toString(),
+              "--trust-copy",
+              "n1",
+              "n2",
+              "n3")
+          .orThrow();
+      eventually(() ->
+          assertThat(cluster.text(cluster.node("n2"), "example-ferry").status()).isEqualTo(200));
+    }
+  }
+
   @Test
   void itStaysUntilItIsStoppedEvenIfEveryNodeIsKilled() throws Exception {
     Process up = up();

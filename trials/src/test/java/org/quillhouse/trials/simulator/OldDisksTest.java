@@ -117,6 +117,51 @@ class OldDisksTest {
     assertThat(scene.read(b)).isIn(NOT_NOW, "guilty");
   }
 
+  /// To `a`, `b` and `c` this is the very same as if `a` and `c` had lost power before the verdict.
+  @Test
+  @KnownBug("lacks what was saved before")
+  void twoSnapshotsGiveNoOldAnswerThoughNobodyRemembersMore() {
+    saveOnTwoHomesAndStopThem();
+    scene.restartWith(a, earlierA.markedAsRebooted());
+    scene.restartWith(c, earlierC.markedAsRebooted());
+    scene.pass(5_000);
+
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+  }
+
+  @Test
+  @KnownBug("it is still waiting")
+  void aBlackoutDuringAMoveNeedsNoOperator() {
+    blackOutDuringAMove();
+
+    assertThat(scene.read(b)).as("it is still waiting").isEqualTo("guilty");
+  }
+
+  @Test
+  void afterABlackoutDuringAMoveTheOperatorsWordBringsEverythingBack() {
+    SimServer newcomer = blackOutDuringAMove();
+
+    scene.world.cluster.servers().forEach(server -> nodeOf(server).trustCopy());
+
+    assertThat(scene.awaitInSync(newcomer, 5_000)).isTrue();
+    assertThat(scene.read(b)).isEqualTo("guilty");
+  }
+
+  /// Returns the newcomer, which had copied nothing. Every node has been back for ten seconds.
+  private SimServer blackOutDuringAMove() {
+    forger.equivocate(STORY, a, FORGER, "guilty");
+    scene.pass(2_000);
+    forger.leave();
+    SimServer newcomer = scene.spareBeside(c);
+    scene.join(newcomer, c);
+    newcomer.crash(true);
+    List.of(a, b, c).forEach(home -> nodeOf(home).learn(scene.granted()));
+    scene.pass(1_000);
+    scene.world.cluster.servers().forEach(this::restartAfterReboot);
+    scene.pass(10_000);
+    return newcomer;
+  }
+
   private void saveOnTwoHomesAndStopThem() {
     scene.partition(List.of(a, c));
     forger.equivocate(STORY, a, FORGER, "guilty");

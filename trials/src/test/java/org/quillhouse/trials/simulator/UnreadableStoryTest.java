@@ -19,6 +19,12 @@ import org.quillhouse.trials.simulator.actors.SimServer;
 /// R4. A story on a home's disk does not load, though the disk reports no error.
 class UnreadableStoryTest {
   private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
+  private static final String NEIGHBOUR =
+      IntStream.iterate(0, i -> i + 1)
+          .mapToObj(i -> "story-" + i)
+          .filter(id -> ScriptedWorld.SHARDS.of(id) == SHARD)
+          .findFirst()
+          .orElseThrow();
 
   private final ScriptedCluster scene = new ScriptedCluster(3, 1);
   private final SimServer a = scene.a;
@@ -66,6 +72,47 @@ class UnreadableStoryTest {
     assertThat(scene.read(c)).isEqualTo("not guilty");
   }
 
+  /// `b` cannot catch up with a home that answers nothing, so no read quorum can come first.
+  @Test
+  void itIsCopiedAgainThoughAnotherHomeHasJustRestarted() {
+    c.crash(false);
+    damage(c);
+    scene.offer(a, "Verdict: ");
+    scene.pass(3_000);
+    b.crash(false);
+
+    List.of(c, b).forEach(SimServer::start);
+
+    assertThat(scene.awaitInSync(b, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
+    assertThat(scene.read(c)).contains("Verdict: ", "not guilty");
+  }
+
+  /// Were both homes to give up the shard, its other stories would stop too.
+  @Test
+  void twoHomesWithADamagedStoryEachDoNotBothGiveUpTheShard() {
+    damage(c);
+    damage(b, NEIGHBOUR);
+
+    c.read(STORY, _ -> {});
+    nodeOf(b).read(NEIGHBOUR, _ -> {});
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isEqualTo("not guilty");
+  }
+
+  /// Such as those that hold the sign-offs and the feed.
+  @Test
+  void anInternalStoryIsCopiedAgainToo() {
+    damage(c, "_feed");
+
+    nodeOf(c).read("_feed", _ -> {});
+    scene.pass(3_000);
+
+    assertThat(c.durableState().read(new byte[] {'u'})).isNotEmpty();
+    assertThat(nodeOf(a).meter(Meter.BAD_MESSAGES_TOTAL)).isZero();
+  }
+
   @Test
   void aStoryThatNoHomeCanLoadCostsOnlyThatStory() {
     List.of(a, b, c).forEach(UnreadableStoryTest::damage);
@@ -76,14 +123,8 @@ class UnreadableStoryTest {
     scene.pass(10_000);
 
     assertThat(List.of(a, b, c)).allMatch(it -> it.durableState().read(new byte[] {'u'}).isEmpty());
-    String neighbour =
-        IntStream.iterate(0, i -> i + 1)
-            .mapToObj(i -> "story-" + i)
-            .filter(id -> ScriptedWorld.SHARDS.of(id) == SHARD)
-            .findFirst()
-            .orElseThrow();
     var answers = new ArrayList<ReadResult<List<byte[]>>>();
-    nodeOf(a).read(neighbour, answers::add);
+    nodeOf(a).read(NEIGHBOUR, answers::add);
     scene.pass(1_000);
     assertThat(answers).singleElement().isInstanceOf(ReadResult.NoSuchStory.class);
   }
@@ -120,9 +161,13 @@ class UnreadableStoryTest {
     assertThat(c.node()).isEmpty();
   }
 
-  /// Adds an entry that cannot be decoded, in a section that the `Oracle` does not read.
   private static void damage(SimServer home) {
-    byte[] key = DiskLayout.batch(STORY, DiskLayout.Section.PLEDGED, 9);
+    damage(home, STORY);
+  }
+
+  /// Adds an entry that cannot be decoded, in a section that the `Oracle` does not read.
+  private static void damage(SimServer home, String story) {
+    byte[] key = DiskLayout.batch(story, DiskLayout.Section.PLEDGED, 9);
     home.durableState().apply(List.of(DiskLayout.put(key, out -> out.writeVarint(5))));
   }
 }

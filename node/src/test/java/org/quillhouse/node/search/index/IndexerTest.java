@@ -1,9 +1,13 @@
 package org.quillhouse.node.search.index;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,7 +58,8 @@ final class IndexerTest {
       var watched = new WatchedDisk(Shards.DEFAULT, disk, clock);
       var heap = new HeapBudget(1 << 30);
       var indexer =
-          new Indexer(dir.resolve("index"), Shards.DEFAULT, disk, watched.changes(), heap, clock);
+          new Indexer(
+              dir.resolve("index"), Shards.DEFAULT, disk, watched.changes(), heap, clock, _ -> {});
       Thread thread = indexer.start();
       try {
         write(watched, 0, "Budget. ");
@@ -65,10 +70,52 @@ final class IndexerTest {
 
         awaitFound(indexer, "earthquake");
       } finally {
-        thread.interrupt();
-        thread.join();
+        stop(thread);
       }
     }
+  }
+
+  /// Nobody else may ever read that story, and until it is copied again no index can be built.
+  @Test
+  @Timeout(60)
+  void aStoryThatCannotBeReadIsReported(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    NodeConfig config = TestConfigs.found(dir, false).getFirst();
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {})) {
+      var watched = new WatchedDisk(Shards.DEFAULT, disk, clock);
+      var heap = new HeapBudget(1 << 30);
+      var reported = new LinkedBlockingQueue<String>();
+      var indexer =
+          new Indexer(
+              dir.resolve("index"),
+              Shards.DEFAULT,
+              disk,
+              watched.changes(),
+              heap,
+              clock,
+              reported::add);
+      byte[] key = DiskLayout.batch("story", DiskLayout.Section.LOG, 0);
+      watched.write(
+          List.of(
+              new Disk.Put(key, new byte[] {-1}), DiskLayout.digest(Shards.DEFAULT, "story", 9)),
+          () -> {});
+      Thread thread = indexer.start();
+      try {
+        indexer.attend();
+        assertThat(reported.take()).isEqualTo("story");
+      } finally {
+        stop(thread);
+      }
+    }
+  }
+
+  /// Lucene may turn an interrupt into an error, after which the indexer starts again. A thread
+  /// that outlived the disk would crash the JVM.
+  private static void stop(Thread thread) throws InterruptedException {
+    do {
+      thread.interrupt();
+    } while (!thread.join(Duration.ofMillis(100)));
   }
 
   private static void write(Disk disk, int index, String words) {

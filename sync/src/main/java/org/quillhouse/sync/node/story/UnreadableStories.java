@@ -4,9 +4,9 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.quillhouse.sync.node.cluster.Cluster;
@@ -15,11 +15,12 @@ import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.protocol.Completeness;
 
 /// The stories that are on this node's disk and do not load (R4). For the node's thread.
 ///
 /// Such a story stays out of memory, so the node neither votes nor answers for it. Once two other
-/// homes have shown that they can serve it, its entries are moved aside and its shard is copied
+/// homes that are complete have loaded it, its entries are moved aside and its shard is copied
 /// again, as after a lost disk. Until then nothing is changed: if the cause is a bug that all three
 /// homes share, it costs only that story, and a later release may load it.
 public final class UnreadableStories {
@@ -29,7 +30,10 @@ public final class UnreadableStories {
   private final GroupCommit commit;
   private final Cluster cluster;
   private final Consumer<String> onMovedAside;
-  private final SequencedSet<String> stories = new LinkedHashSet<>();
+
+  /// With the homes that have loaded each since they were last asked.
+  private final SequencedMap<String, Set<String>> stories = new LinkedHashMap<>();
+
   private final Set<String> beingMoved = new HashSet<>();
 
   UnreadableStories(
@@ -45,16 +49,27 @@ public final class UnreadableStories {
   }
 
   public boolean hasAnyIn(Shard shard) {
-    return stories.stream().anyMatch(story -> shardOf(story) == shard);
+    return stories.keySet().stream().anyMatch(story -> shardOf(story) == shard);
+  }
+
+  /// Whether another home may give up its replica of the story's shard, and count on this one. If
+  /// two homes each with a damaged story did so at once, the whole shard would stop.
+  public boolean mayBeCopiedFromHere(String story) {
+    Shard shard = shardOf(story);
+    Completeness claim = shard.completeness();
+    return (claim == Completeness.COMPLETE || claim == Completeness.FRESH) && !hasAnyIn(shard);
   }
 
   /// An operator has stated that what the other homes can give is all there is.
   public void giveUp(Shard shard) {
-    stories.stream().filter(story -> shardOf(story) == shard).toList().forEach(this::moveAside);
+    stories.keySet().stream()
+        .filter(story -> shardOf(story) == shard)
+        .toList()
+        .forEach(this::moveAside);
   }
 
   boolean contains(String story) {
-    return stories.contains(story);
+    return stories.containsKey(story);
   }
 
   void add(String story, String reason) {
@@ -63,30 +78,35 @@ public final class UnreadableStories {
         "STORY {0} IS DAMAGED ON THIS DISK: {1}. It will be copied again once two other homes have it",
         story,
         reason);
-    stories.add(story);
     ask(story);
   }
 
-  /// Called each second. A peer answers only the latest question, so the stories take turns.
+  /// Called each second. The stories take turns, since each question has two peers load one.
   void sweep() {
     if (!stories.isEmpty()) {
-      String story = stories.getFirst();
-      stories.addLast(story);
-      ask(story);
+      ask(stories.sequencedKeySet().getFirst());
     }
   }
 
-  /// A node counts a story's audience only once it has a read quorum, and this node is in none.
+  /// A read quorum would be too much to ask: a home that has restarted waits for this one's report.
   private void ask(String story) {
+    stories.putLast(story, new HashSet<>());
     for (String home : shardOf(story).placement().names()) {
       if (!home.equals(context.name())) {
-        cluster.peer(home).countAudience(story, _ -> moveAside(story));
+        cluster.peer(home).checkStory(story, loaded -> onLoadedBy(home, loaded));
       }
     }
   }
 
+  private void onLoadedBy(String home, String story) {
+    Set<String> homes = stories.get(story);
+    if (homes != null && homes.add(home) && homes.size() >= 2) {
+      moveAside(story);
+    }
+  }
+
   private void moveAside(String story) {
-    if (stories.contains(story) && beingMoved.add(story)) {
+    if (stories.containsKey(story) && beingMoved.add(story)) {
       readAndMove(story);
     }
   }

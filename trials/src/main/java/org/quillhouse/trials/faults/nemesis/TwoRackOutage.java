@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.HistoryEntry;
@@ -47,9 +48,17 @@ final class TwoRackOutage {
         () -> {
           machines.cutPower(machines.all());
           IntStream.range(0, workload.groupCount()).forEach(workload::cutPower);
+          machines.allBut(racks.getFirst()).forEach(this::checkSeal);
         },
         this::trustDisks,
         racks);
+  }
+
+  /// The operator's word would hide this, and a blackout that broke the seals would need it too.
+  private void checkSeal(Node node) {
+    if (!DataFolder.isSealed(node.data())) {
+      recorder.incident(Guarantee.HEALS, node.name() + " looks like a copy after a power cut");
+    }
   }
 
   private void trustDisks(List<Node> nodes) {
