@@ -21,10 +21,11 @@ ZFS, Btrfs and network file systems can go back while mounted, so there every st
 gives its boot id through `sysctl`, which has not been tried. ZooKeeper's member does not wait after
 a reboot, since what it forgets loses no text.
 
-**Two faults in this fix.** A `node.json` with the old boolean stopped its node, and is now read
+**Three faults in this fix.** A `node.json` with the old boolean stopped its node, and is now read
 (`DataFolderTest`). And `up` printed its links in a folder that had been copied, or given a new owner,
 though no story would open there. It now names the command that ends the wait (`UpTest`). It does not
-run it, since the copy may be an old one.
+run it, since the copy may be an old one. And `status` did not name a former home that had rebooted,
+though a newcomer was waiting for it (`OldDisksTest`).
 
 **Still open:** [two snapshots](bug-two-snapshots-give-old-text.md), and
 [a blackout during a move](bug-a-blackout-during-a-move-needs-an-operator.md).

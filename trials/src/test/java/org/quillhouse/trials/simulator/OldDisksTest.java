@@ -147,8 +147,32 @@ class OldDisksTest {
     assertThat(scene.read(b)).isEqualTo("guilty");
   }
 
-  /// Returns the newcomer, which had copied nothing. Every node has been back for ten seconds.
+  /// If `a` cannot be vouched for, the newcomer's second source has to be the former home.
+  @Test
+  void aFormerHomeThatRebootedIsNamedAsWaitingForTheOperator() {
+    SimServer newcomer = stopANewcomer();
+    List.of(a, b, c).forEach(this::restartAfterReboot);
+    newcomer.start();
+    scene.pass(5_000);
+
+    for (SimServer home : List.of(b, c)) {
+      assertThat(nodeOf(home).shards().get(SHARD).copied()).as(home.name()).isTrue();
+      nodeOf(home).trustCopy();
+    }
+
+    assertThat(scene.awaitInSync(newcomer, 5_000)).isTrue();
+    assertThat(scene.awaitInSync(a, 5_000)).isTrue();
+  }
+
   private SimServer blackOutDuringAMove() {
+    SimServer newcomer = stopANewcomer();
+    scene.world.cluster.servers().forEach(this::restartAfterReboot);
+    scene.pass(10_000);
+    return newcomer;
+  }
+
+  /// Returns the node that has taken the place of `c`, and has copied nothing.
+  private SimServer stopANewcomer() {
     forger.equivocate(STORY, a, FORGER, "guilty");
     scene.pass(2_000);
     forger.leave();
@@ -157,8 +181,6 @@ class OldDisksTest {
     newcomer.crash(true);
     List.of(a, b, c).forEach(home -> nodeOf(home).learn(scene.granted()));
     scene.pass(1_000);
-    scene.world.cluster.servers().forEach(this::restartAfterReboot);
-    scene.pass(10_000);
     return newcomer;
   }
 
