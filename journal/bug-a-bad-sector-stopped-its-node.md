@@ -8,10 +8,16 @@ exited whenever somebody opened that story.
 **Fix.** Any failure but a full disk leaves a note, and the next start reads every block. If that
 fails twice, a second apart, the store is set aside. So it is if the running node fails twice to read the
 same place of a table. One passing fault therefore empties no store, where a single bad checksum
-used to. A fault of shared storage that fails reads for longer, and lets writes through, still
-could: the operations guide says how to put the stores back.
+used to.
 
-**Tests.** `DataFolderTest.aFileThatGivesAnErrorAtEveryReadIsDamage` and
-`aPassingFaultCostsNothingUnlessItComesBackInTheSamePlace`.
+A second reader failed the reads of every table on two homes for 18 s, and both set their stores
+aside. So a node that cannot read several files now waits up to ten minutes for them. A fault that
+lasts longer, or fails only one file on each home, cannot be told from bad disks. The shard then
+answers "not now", and the operations guide says how to put the stores back, which has been tried.
 
-**Cost.** The start after a disk failure reads the whole store. Not measured.
+**Tests.** `DataFolderTest.aFileThatGivesAnErrorAtEveryReadIsDamage`,
+`aPassingFaultCostsNothingUnlessItComesBackInTheSamePlace` and
+`aStoreWaitsOutAFaultThatFailsTheReadsOfSeveralFiles`.
+
+**Cost.** The start after a disk failure reads the whole store. Not measured. With bad sectors in
+several files, the refill begins ten minutes later.

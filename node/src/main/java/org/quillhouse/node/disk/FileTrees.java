@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -48,8 +49,9 @@ public final class FileTrees {
     }
   }
 
-  /// Whether one of these opens and then cannot be read to its end, as with a bad sector.
-  static boolean hasUnreadable(List<Path> files) throws IOException {
+  /// Those of these that open and then cannot be read to their end, as with a bad sector.
+  static List<Path> unreadable(List<Path> files) throws IOException {
+    var failed = new ArrayList<Path>();
     ByteBuffer buffer = ByteBuffer.allocate(1 << 20);
     for (Path file : files) {
       if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
@@ -61,10 +63,10 @@ public final class FileTrees {
             at += buffer.position();
           }
         } catch (IOException _) {
-          return true;
+          failed.add(file);
         }
       }
     }
-    return false;
+    return failed;
   }
 }

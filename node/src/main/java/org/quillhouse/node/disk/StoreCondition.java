@@ -38,7 +38,7 @@ sealed interface StoreCondition {
       return ofExisting(store, hasLog, readsEveryBlock);
     } catch (StoreException e) {
       // RocksDB tells a bad sector from other I/O errors only in the system's own language.
-      if (e.isDamage() || FileTrees.hasUnreadable(files)) {
+      if (e.isDamage() || !FileTrees.unreadable(files).isEmpty()) {
         return new Damaged(String.valueOf(e.getMessage()));
       }
       throw e;

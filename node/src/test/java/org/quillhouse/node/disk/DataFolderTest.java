@@ -1,6 +1,7 @@
 package org.quillhouse.node.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.TestConfigs;
@@ -132,6 +136,29 @@ final class DataFolderTest {
 
     failWith(BAD_SECTOR);
     assertThat(start()).isEqualTo(Found.EMPTY);
+  }
+
+  /// Shared storage may fail the reads of two homes at once.
+  @Test
+  void aStoreWaitsOutAFaultThatFailsTheReadsOfSeveralFiles() throws Exception {
+    run("guilty");
+    run("on appeal");
+    List<Path> tables =
+        FileTrees.list(store).stream().filter(file -> file.toString().endsWith(".sst")).toList();
+    assertThat(tables).hasSizeGreaterThan(1);
+    for (Path table : tables) {
+      Files.move(table, dir.resolve(store.relativize(table)));
+      // A folder opens, and then gives an error at every read.
+      Files.createSymbolicLink(table, dir);
+    }
+
+    var started = CompletableFuture.supplyAsync(this::start, Thread.ofPlatform()::start);
+    assertThatThrownBy(() -> started.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    for (Path table : tables) {
+      Files.move(dir.resolve(store.relativize(table)), table, ATOMIC_MOVE);
+    }
+
+    assertThat(started.get()).isEqualTo(Found.CURRENT);
   }
 
   @Test
