@@ -23,6 +23,7 @@ import org.quillhouse.trials.simulator.actors.World;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.FaultKind;
+import org.quillhouse.trials.simulator.world.RunShape;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 import org.quillhouse.trials.simulator.world.SimHost;
 import org.quillhouse.trials.simulator.world.SimNetwork;
@@ -35,6 +36,8 @@ final class FaultInjector {
   private static final int MAX_NODES = 30;
   private static final int MAX_ADDED_NODES = 3;
   private static final int MAX_CLONES = 12;
+
+  private static final int SOON_MILLIS = 2_500;
 
   private final World world;
   private final EventQueue time;
@@ -200,7 +203,10 @@ final class FaultInjector {
       case LOSS_DURING_MOVE -> {
         // A newcomer finishes copying from one source alone only if that has nothing unsaved.
         String moved =
-            world.shape.stories().stream().filter(this::isClosed).findFirst().orElse(story);
+            world.shape.stories().stream()
+                .filter(this::isClosed)
+                .findFirst()
+                .orElse(random.oneIn(3) ? story : RunShape.UNOPENED_STORY);
         cluster.onNextGrant(cluster.shards.of(moved), placement -> forgetMove(moved, placement));
         move(moved, rack);
       }
@@ -352,7 +358,10 @@ final class FaultInjector {
     SimServer met = staying.remove(random.nextInt(staying.size()));
     DurableState backup = leaving.durableState().copy();
     cluster.placementStore.setDown(true);
+    // Mostly brisk, or the run ends or another fault spoils the scene before its last step.
+    int longestStepMillis = random.oneIn(4) ? SOON_MILLIS : 600;
     inTurn(
+        longestStepMillis,
         List.of(
             () -> split(List.of(newcomer, leaving)),
             () -> {
@@ -370,6 +379,8 @@ final class FaultInjector {
             },
             () -> {
               readNowAndThen(story, List.of(newcomer, met));
+              // This read waits, and so is answered the moment that the newcomer feels sure.
+              newcomer.read(story, _ -> {});
               return split(List.of(newcomer, met));
             }),
         () -> cluster.placementStore.setDown(false));
@@ -385,6 +396,7 @@ final class FaultInjector {
     SimServer witness = homes.get(1);
     DurableState backup = forgetful.durableState().copy();
     inTurn(
+        SOON_MILLIS,
         List.of(
             () -> split(List.of(forgetful, witness)),
             () -> {
@@ -410,16 +422,18 @@ final class FaultInjector {
   }
 
   /// Runs the steps one at a time. Each returns its own undo, which runs before the next begins.
-  private void inTurn(List<Supplier<Runnable>> steps, Runnable atTheEnd) {
+  private void inTurn(int longestStepMillis, List<Supplier<Runnable>> steps, Runnable atTheEnd) {
     if (steps.isEmpty() || over) {
       atTheEnd.run();
       return;
     }
     Runnable undo = steps.getFirst().get();
-    soon(() -> {
-      undo.run();
-      inTurn(steps.subList(1, steps.size()), atTheEnd);
-    });
+    after(
+        random.scaled(200, longestStepMillis),
+        () -> {
+          undo.run();
+          inTurn(longestStepMillis, steps.subList(1, steps.size()), atTheEnd);
+        });
   }
 
   /// Cuts each group off from all other nodes, and returns what mends that.
@@ -561,7 +575,7 @@ final class FaultInjector {
 
   /// About as long as nodes take to give up on each other: sometimes less, sometimes more.
   private void soon(Runnable repair) {
-    after(random.scaled(200, 2_500), repair);
+    after(random.scaled(200, SOON_MILLIS), repair);
   }
 
   private void after(int millis, Runnable repair) {

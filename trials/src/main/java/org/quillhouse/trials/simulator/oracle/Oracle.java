@@ -11,6 +11,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.simulator.world.Coverage;
+import org.quillhouse.trials.simulator.world.FaultKind;
 import org.quillhouse.trials.simulator.world.MessageFormatter;
 import org.quillhouse.trials.simulator.world.RunShape;
 import org.quillhouse.trials.simulator.world.Violation;
@@ -38,6 +39,9 @@ public final class Oracle {
     this.coverage = coverage;
     shards = shape.shards();
     shape.stories().forEach(story -> references.put(story, new ReferenceText(story)));
+    if (shape.allows(FaultKind.LOSS_DURING_MOVE)) {
+      references.put(RunShape.UNOPENED_STORY, new ReferenceText(RunShape.UNOPENED_STORY));
+    }
   }
 
   public ReferenceText reference(String story) {

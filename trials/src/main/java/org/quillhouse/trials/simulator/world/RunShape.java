@@ -28,6 +28,9 @@ public record RunShape(
     int laptopMicros,
     int diskMicros) {
 
+  /// A story that no laptop opens, and that only `LOSS_DURING_MOVE` writes to.
+  public static final String UNOPENED_STORY = "unopened";
+
   private static final List<List<FaultKind>> THEMES =
       List.of(
           List.of(FaultKind.WIPED_DISK),
