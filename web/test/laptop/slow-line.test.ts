@@ -128,6 +128,24 @@ test("a catch-up of which nothing is heard for four seconds ends", async () => {
   expect(story.live).toBe(true);
 });
 
+// The line is fast, but is cut as each catch-up begins, and the connection that it cut stays dead.
+test.each([10_000, 20_000, 30_000, 45_000])(
+  "%i ms of cuts during catch-ups do not delay the one after the heal",
+  async (troubleMillis) => {
+    const line = new SlowLine();
+    const story = await line.open();
+    line.catchUpMillis = Infinity;
+    line.first.call.say(REOPEN, 1);
+    await line.pass(troubleMillis);
+    expect(story.live).toBe(false);
+
+    line.catchUpMillis = 0;
+    await line.pass(4_500);
+
+    expect(story.live).toBe(true);
+  },
+);
+
 test.each([
   { bytesPerMilli: 16, mostMoves: 0 },
   { bytesPerMilli: 12, mostMoves: 2 },

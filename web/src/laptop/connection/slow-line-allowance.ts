@@ -3,6 +3,11 @@ import type { NodeConnection } from "./node-connection";
 
 const FIRST_MILLIS = 500;
 const MAX_MILLIS = 16_000;
+/**
+ * Heartbeats and parts get through a slow line, so silence is more likely a cut or a dead node,
+ * which must be left within five seconds.
+ */
+const MAX_FOR_SILENCE_MILLIS = 3_000;
 /** An offer that arrives sooner than this fits in the usual deadlines. */
 const SLOW_OFFER_MILLIS = 250;
 /** A slow offer may be the node's doing, so a dead node must still be left within five seconds. */
@@ -29,10 +34,16 @@ export class SlowLineAllowance {
     this.#clock = clock;
   }
 
+  get forSilenceMillis(): number {
+    return Math.min(this.millis, MAX_FOR_SILENCE_MILLIS);
+  }
+
   /** The laptop is about to leave `connection` for missing a deadline. */
   onGivingUp(connection: NodeConnection): void {
-    if (connection.mayBeClogged)
-      this.#raiseTo(Math.min(Math.max(2 * this.millis, FIRST_MILLIS), MAX_MILLIS));
+    if (!connection.mayBeClogged) return;
+    const isSilent = this.#clock.nowMillis() >= connection.quietAtMillis;
+    const mostMillis = isSilent ? MAX_FOR_SILENCE_MILLIS : MAX_MILLIS;
+    this.#raiseTo(Math.min(Math.max(2 * this.millis, FIRST_MILLIS), mostMillis));
   }
 
   /** A large offer was answered `tookMillis` after it had the line to itself. */

@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.LaptopFixture.Call;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
@@ -54,6 +55,40 @@ class LaptopOnSlowLineTest {
     pass(25_000);
 
     assertThat(nodes.values()).anyMatch(node -> node.hasCaughtUp && !node.call.closed);
+  }
+
+  /// The line is fast, but is cut as each catch-up begins, and the connection that it cut stays
+  /// dead.
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 20_000, 30_000, 45_000})
+  void cutsDuringCatchUpsDoNotDelayTheOneAfterTheHeal(int troubleMillis) {
+    pass(2_000);
+    catchUpMillis = 1_000_000;
+    fixture.calls.getFirst().say(new Reply.Reopen(1));
+    pass(troubleMillis);
+
+    catchUpMillis = 1;
+    pass(4_500);
+
+    assertThat(nodes.values()).anyMatch(node -> node.hasCaughtUp && !node.call.closed);
+  }
+
+  @Test
+  void aNodeThatDiesDuringTheSlowestPasteIsLeftWithinFiveSeconds() {
+    pass(2_000);
+    bytesPerMilli = 1;
+    paste();
+    pass(60_000);
+    assertThat(story.unsaved()).isPositive();
+    int links = fixture.links().size();
+
+    nodes.values().stream()
+        .filter(node -> node.call.node.equals(fixture.links().getLast()))
+        .forEach(node -> node.silentUntilMillis = Long.MAX_VALUE);
+    bytesPerMilli = 1_000;
+    pass(4_500);
+
+    assertThat(fixture.links()).hasSizeGreaterThan(links);
   }
 
   @Test

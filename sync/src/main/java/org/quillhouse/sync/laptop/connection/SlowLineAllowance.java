@@ -11,6 +11,10 @@ final class SlowLineAllowance {
   private static final long FIRST_MILLIS = 500;
   private static final long MAX_MILLIS = 16_000;
 
+  /// Heartbeats and parts get through a slow line, so silence is more likely a cut or a dead node,
+  /// which must be left within five seconds.
+  private static final long MAX_FOR_SILENCE_MILLIS = 3_000;
+
   /// An offer that arrives sooner than this fits in the usual deadlines.
   private static final long SLOW_OFFER_MILLIS = 250;
 
@@ -35,10 +39,15 @@ final class SlowLineAllowance {
     return millis;
   }
 
+  long forSilenceMillis() {
+    return Math.min(millis, MAX_FOR_SILENCE_MILLIS);
+  }
+
   /// The laptop is about to leave `connection` for missing a deadline.
   void onGivingUp(NodeConnection connection) {
     if (connection.mayBeClogged()) {
-      raiseTo(Math.clamp(2 * millis, FIRST_MILLIS, MAX_MILLIS));
+      boolean isSilent = clock.nowMillis() >= connection.quietAtMillis();
+      raiseTo(Math.clamp(2 * millis, FIRST_MILLIS, isSilent ? MAX_FOR_SILENCE_MILLIS : MAX_MILLIS));
     }
   }
 
