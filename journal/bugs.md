@@ -124,6 +124,8 @@ The README's known issues say which are still open.
 - [An idle robot used up its own rate limit](bug-an-idle-robot-used-up-its-rate-limit.md)
 - [Users were told "the desk is busy" with no fault](bug-users-were-told-the-desk-is-busy-with-no-fault.md)
 - [A silent standby was kept for up to seven seconds](bug-a-silent-standby-was-kept-for-seven-seconds.md)
+- [Repeated cuts made a laptop wait up to 17 s for a dead node](bug-cuts-made-a-laptop-wait-17-s-for-a-dead-node.md)
+- [A flood of reads kept editors from saving in big stories](bug-a-flood-of-reads-kept-editors-out-of-big-stories.md)
 - [Refilling a disk takes over five seconds (open)](bug-refilling-a-disk-takes-over-five-seconds.md)
 - [Backlogs take over five seconds on busy processors (open)](bug-backlogs-take-over-five-seconds-on-busy-processors.md)
 

@@ -109,7 +109,10 @@ public final class RequestCodec {
         begin(out, 38, subscriptionId);
         out.writeBoolean(awaited);
       }
-      case Need(int subscriptionId) -> begin(out, 93, subscriptionId);
+      case Need(int subscriptionId, boolean byLaptop) -> {
+        begin(out, 93, subscriptionId);
+        out.writeBoolean(byLaptop);
+      }
       case Editor(int subscriptionId, String user) -> {
         begin(out, 49, subscriptionId);
         out.writeString(user);
@@ -186,7 +189,7 @@ public final class RequestCodec {
           case 50 -> new CountAudience(in.readString());
           case 66 -> new TellSaved(in.readInt(), readList(in, ReplyCodec::readVote));
           case 73 -> new CheckStory(in.readString());
-          case 93 -> new Need(in.readInt());
+          case 93 -> new Need(in.readInt(), in.readBoolean());
           default -> throw new MalformedException("unknown kind of request: " + kind);
         };
     in.expectEnd();

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
@@ -82,6 +84,61 @@ class BigStoriesTest {
       cluster.servers.getFirst().node.read(story.id(), answers::add);
       cluster.millisUntil(() -> !answers.isEmpty());
       assertThat(answers.getFirst()).isInstanceOf(ReadResult.Found.class);
+    }
+  }
+
+  @Test
+  void aFloodOfReadsKeepsNobodyFromSaving() {
+    var cluster = new UncheckedCluster(3, HEAP_BYTES);
+    List<OpenStory> stories = write(cluster, 40, true);
+    stories.subList(8, 40).forEach(OpenStory::close);
+    var flood = new ReadFlood(cluster, stories.subList(8, 40));
+    flood.lastUntil(() -> false);
+
+    for (OpenStory story : stories.subList(0, 8)) {
+      story.insert(0, "x");
+      flood.lastUntil(() -> story.unsaved() == 0);
+      assertThat(story.unsaved()).isZero();
+    }
+  }
+
+  /// A node does not know whose reads are whose when it gives out memory.
+  @Test
+  @KnownBug("the colleague's reads")
+  void aFloodOfReadsKeepsNobodyElseFromReading() {
+    var cluster = new UncheckedCluster(3, HEAP_BYTES);
+    List<OpenStory> stories = write(cluster, 40, true);
+    stories.forEach(OpenStory::close);
+    var flood = new ReadFlood(cluster, stories.subList(8, 40));
+    flood.lastUntil(() -> false);
+
+    var answers = new ArrayList<ReadResult<List<byte[]>>>();
+    stories
+        .subList(0, 8)
+        .forEach(it -> cluster.servers.getFirst().node.read(it.id(), answers::add));
+    flood.lastUntil(() -> answers.size() == 8);
+
+    assertThat(answers).as("the colleague's reads").allMatch(ReadResult.Found.class::isInstance);
+  }
+
+  /// Asks every node for each story in turn, twenty times a second.
+  private static final class ReadFlood {
+    private final UncheckedCluster cluster;
+    private final List<OpenStory> stories;
+    private int turns;
+
+    ReadFlood(UncheckedCluster cluster, List<OpenStory> stories) {
+      this.cluster = cluster;
+      this.stories = stories;
+    }
+
+    /// Goes on for at most five seconds.
+    void lastUntil(BooleanSupplier isDone) {
+      for (int millis = 0; millis < 5_000 && !isDone.getAsBoolean(); millis += 50) {
+        String id = stories.get(turns++ % stories.size()).id();
+        cluster.servers.forEach(server -> server.node.read(id, _ -> {}));
+        cluster.pass(50);
+      }
     }
   }
 
