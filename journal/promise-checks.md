@@ -2,18 +2,18 @@
 
 A reviewer who wrote none of the product repeats one check of [the promises](../docs/promises.md),
 against their wording at dde8ae29, and every run is recorded here. At dde8ae29 no run lost a saved
-edit, but **promises 7, 15, 19 and 25 were broken**.
+edit, but **promises 7, 15, 19 and 25 were broken**. At 8c8e7de8 one run of a larger check broke none.
 
-The check's driver shares no code with the project and is not in this repository. It starts each node
+The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
 or a mix, while 200 laptops type, scripts PUT, editors sign off and two wire systems poll. It records
-what clients send and get back, and judges that record. A full run has 29 rounds, and ends by
+what clients send and get back, and judges that record. A full run has 38 rounds (29 at dde8ae29), and ends by
 restoring a backup. A seed fixes the order of faults but not their timing. No seed was rerun to make
 it pass. [An earlier check](independent-check.md) used other drivers.
 
 ## Runs
 
-Add a row for each run. All had 8 cores of a machine whose other cores were busy. The aim is for those
+Add a row for each run. All had 8 cores, or from seed 2102 on 10, of a machine whose other cores were busy. The aim is for those
 cores to be 60% busy in the calm round, and every run so far was above that.
 
 | Commit | Seed | Nodes | Rounds | Edits | Busy in calm, % | Slowest match, s | Promises broken |
@@ -24,6 +24,7 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | dde8ae29 | 4 | 6 | 29 | 218,317 | 82 | 6.1 | 7, 19, 25 |
 | dde8ae29 | 5 | 6 | 11 | 27,330 | 74 | 2.7 | 25 |
 | dde8ae29 | 2101 | 6 | 29 | 198,317 | 67 | 4.7 | 19, 25 |
+| 8c8e7de8 | 2102 | 6 | 38 | 290,605 | 68 | 3.3 | none |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -66,12 +67,65 @@ and 15 held in this run on the same code that broke them before, so this does no
 
 Promises 1 to 16, 18, 20 to 22, 24, 26 and 28 held. All 297 refusals were retryable.
 
+## The rounds for known bugs
+
+Nine rounds and a harder restore were added after dde8ae29. No limit, timing or workload of the
+earlier rounds changed. The new ones were tried in short runs, with 20 to 40 laptops on a machine that
+was overloaded, so their times mean little.
+
+| Round | What it showed at dde8ae29 |
+| --- | --- |
+| `crossed-sign-offs` | 19: updates of killed or held items went out. |
+| `large-pastes` | 7: 18 of 64 keys were late. One was still not on its homes after 90 s, which also broke 6. |
+| `abandoned-puts` | 21: "guilty" replaced a later "not guilty". |
+| `flipped-bit`, `cut-log` | 12 and 21: 344 old reads. |
+| `copied-over` | 14: the node stopped at every start. |
+| `hostile-callers` | 16 and 17: a node ran out of memory, a story was emptied, and a reporter got an admin's token. |
+| `slow-line` | 3: the paste had not reached a colleague after 60 s. |
+| `states-and-comments` | Nothing. Only `--doctor` shows that its judgements can fail. |
+| The restore | 3, 7 and 24: four laptops never saved again. 15: with host names, a dead node was not replaced. |
+
+Two rounds were made harder because they first passed at dde8ae29. Other nodes noticed a damaged log,
+so all are now frozen. And 48 large pastes almost fitted in memory, so there are 64. No run provoked
+[the gap in a snapshot](bug-gap-in-a-snapshot.md), which is a race.
+
+Short runs on later code:
+
+| Commit | Seed | Rounds | Promises broken |
+| --- | --: | --: | --- |
+| 72ebc169 | 1 | 6 | 21 and 24, by an abandoned PUT. 19, see below. |
+| 72ebc169 | 1 | 4 | 7: after `copied-over`, a home matched at 5.7 s, with the cores 99% busy. 19, see below. |
+| 3f56cf03 | 3 | 11 | 21 and 24, by two abandoned PUTs |
+| a8fdf636 | 4 | 5 | none. Abandoned PUTs had been fixed, and three of the rounds were theirs. |
+
+**The judge of 19 changed twice, to follow docs/wire.md. Both changes await a second reader.**
+
+- A hold, a kill or a higher revision withdraws across the whole item, and not only what it follows.
+- A sign-off that is named in `tooLate` may go to no customer, if it was stopped under embargo. If one
+  got it, all must. This change came after the two runs at 72ebc169 had failed. In the first, an update
+  was sent 48 ms before a release's embargo ended, and saved 67 ms after. Nobody got the release, and it
+  was not called withdrawn. By reading, it had been marked due and was then found stopped. Those
+  records lack `tooLate`, and the second was not traced. The frozen promise says that an item
+  superseded under embargo is never listed, so it allows this.
+
+## Seed 2102, at 8c8e7de8
+
+The run took 826 s, and **everything that it checks held**. It was run once. Laptops typed 397 keys a
+second in the calm round, and the cores were up to 97% busy in others.
+
+- The slowest match took 3.32 s, both after `copied-over` and after `large-pastes`.
+- Under attack, the slowest honest key was saved in 0.9 s.
+- Five of 2,960 sign-offs were named in `tooLate`. All five went to every customer, so the run did not
+  need the second change above.
+- 501 of 2,070 lists and searches said `partial`, which promise 25 allows. None of 33 did in the calm round.
+- All 2,584 refusals were retryable: 2,171 by a home that was still copying, and 413 "the desk is busy".
+
+One run does not clear promises 7 and 15, which also held in some runs at dde8ae29.
+
+`--doctor` first caught 65 of its 68 spoilings of this record. The other three were meant to delay or
+hasten a key, and had picked a change of a field. They now pick a key, and all 68 are caught. On the
+short run of seed 3 it missed the replaced slug, since nobody had set one in the story that it spoils.
 ## What no run checked
 
-- Promises 17 (bad input and abuse), 23 (signing in), 27 (marks), 29 (states) and 30 (comments).
-- The browser and the TypeScript client.
-- A missing fsync, since `kill -9` leaves the page cache. No disk was slow, full or corrupt, and no
-  clock was wrong.
-- The full size: 30 nodes, 4,200 laptops, and 150 typists at one spot of the big story.
-- A laptop cloned with its memory, two lost disks of one shard, upgrades, interrupted commands, a long
-  outage of ZooKeeper, the limits in docs/node.md, packaging and alerts.
+Promises 23 (signing in) and 27 (marks), anything in a browser, a missing fsync, wrong clocks, upgrades
+and the full size. [The check's README](../trials/promises/README.md#what-it-cannot-see) has the whole list.
