@@ -8,6 +8,8 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.edit.Author;
@@ -186,6 +188,61 @@ class CopyingHomeTest {
   @Test
   void aNewcomerThatRestartsWhileItCopiesStillTakesOverThePledges() {
     inEachThatCanBeStaged(6, 3, CopyingHomeTest::missAPledge);
+  }
+
+  /// After a blackout the homes believe each other, though one may be old. `c` is, and has taken
+  /// the words and the quarantine from the others when its disk stalls.
+  @ParameterizedTest(name = "it is known to be a copy: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOldDiskThatIsStillWritingTheWordsIsNoEvidenceAgainstThem(boolean isCopy) {
+    inEachThatCanBeStaged(
+        6,
+        4,
+        scene -> {
+          SimServer a = scene.a;
+          SimServer b = scene.b;
+          SimServer c = scene.c;
+          DurableState earlier = saveByThreeVotesAndQuarantineTheAuthor(scene);
+
+          scene.world.cluster.servers().forEach(server -> server.crash(true));
+          scene.partition();
+          scene.cut(a, b);
+          List.of(a, b).forEach(home -> home.durableState().markedAsRebooted());
+          c.replaceDisk(isCopy ? earlier.markedAsCopied() : earlier.markedAsRebooted());
+          List.of(a, b, c).forEach(SimServer::start);
+          scene.passUntil(
+              () -> c.node().filter(it -> it.meter(Meter.UNSAVED_BYTES) > 0).isPresent());
+          c.diskIsStuck = true;
+          scene.pass(900);
+          c.diskIsStuck = false;
+          scene.partition();
+          scene.pass(5_000);
+
+          assertThat(List.of(a, b, c)).map(scene::read).containsOnly("guilty");
+        });
+  }
+
+  /// Only a guest counts the votes. Returns the disk of `c` as it was before.
+  private static DurableState saveByThreeVotesAndQuarantineTheAuthor(ScriptedCluster scene) {
+    var forger = new HostileClient(scene.world);
+    SimServer guest = scene.spareBeside(scene.a);
+    SimServer otherGuest = scene.spareBeside(scene.b);
+    List.of(guest, otherGuest).forEach(scene::read);
+    scene.pass(1_000);
+    scene.cut(scene.a, scene.b);
+    scene.cut(scene.a, scene.c);
+    scene.cut(scene.b, scene.c);
+    DurableState earlier = scene.c.durableState().copy();
+    forger.equivocate(STORY, guest, EQUIVOCATOR, "guilty");
+    scene.pass(200);
+    scene.stagedIf(scene.isSaved(EQUIVOCATOR));
+    for (int offers = 0; offers < 2; offers++) {
+      forger.equivocate(STORY, otherGuest, EQUIVOCATOR, "exempt");
+      scene.pass(200);
+    }
+    forger.leave();
+    scene.stagedIf(hasQuarantine(scene.a) && !hasPledged(scene.a) && !hasPledged(scene.b));
+    return earlier;
   }
 
   /// Digests leave out pledges, and after the restart those of `d` equal its sources'.

@@ -93,7 +93,7 @@ final class Voter {
         subscriptionId,
         probe,
         shard.fingerprint(),
-        shard.completeness(),
+        story.equivocations.claim(),
         inSync,
         story.audience.laptops().size(),
         story.replica.saved().version(),
