@@ -12,6 +12,12 @@ D's digest equalled its sources', so it never loaded the story.
 **The fix.** One more byte beside the story's digest, and `AntiEntropy.copyUnsettled`. It replaces
 the check in memory.
 
+**A fault in this fix.** The story joined that list only when its write was confirmed, but a round
+reads digests from the disk, and can see the write sooner. It then found the story equal and not
+listed, and counted the source without its pledge. The story is now listed as the write begins.
+`AntiEntropyTest.anEmptyDiskComparesAStoryWhoseWriteHasLandedButIsNotYetConfirmed` shows the skipped
+comparison. No wrong read was staged from it.
+
 **The tests.** `CopyingHomeTest.aNewcomerThatRestartsWhileItCopiesStillTakesOverThePledges`, and
 `model read forger move trust_digests`.
 

@@ -12,7 +12,7 @@ the story read "xyx". While fixing it we found four more ways:
 - A newcomer takes over C's pledge before the other homes hear of the move, and C is wiped and
   refilled under the old placement. The model found this in our first fix.
 - D says that its quarantine is final while it is in sync for that story alone, and then takes over
-  C's pledge. Only the model shows this one.
+  C's pledge. The model found this one, and a reviewer has since staged it.
 
 **The cause.** A pledge bound the other homes however old it was, so a final quarantine was not final.
 

@@ -1,11 +1,15 @@
 package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 import static org.quillhouse.trials.simulator.ScriptedCluster.inEachThatCanBeStaged;
 import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
+import static org.quillhouse.trials.simulator.ScriptedWorld.SHARDS;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -94,6 +98,51 @@ class StalePledgeTest {
 
           assertThatEachLetterIsSavedOnce(scene, d);
         });
+  }
+
+  /// `d` is in sync for this story alone, since another keeps it from finishing. After a restart it
+  /// copies again, and takes over the pledge of the home that it replaces.
+  @Test
+  void nobodyMakesTheirEditsAgainOnTheWordOfANewcomerThatIsNotComplete() {
+    inEachThatCanBeStaged(
+        6,
+        SEEDS,
+        scene -> {
+          SimServer d = scene.spareBeside(scene.c);
+          pledgeOnlyAtC(scene);
+          for (SimServer home : List.of(scene.a, scene.b)) {
+            home.crash(false);
+            addUnreadableNeighbour(home);
+            home.start();
+          }
+          scene.pass(3_000);
+          scene.join(d, scene.c);
+          scene.pass(10_000);
+          scene.stagedIf(!scene.awaitInSync(d, 0));
+
+          d.crash(false);
+          scene.c.start();
+          scene.pass(3_000);
+          d.start();
+          scene.pass(10_000);
+
+          assertThat(scene.read(scene.a)).isIn("", "xy", "yx");
+        });
+  }
+
+  private static void addUnreadableNeighbour(SimServer home) {
+    String story =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "story-" + i)
+            .filter(id -> SHARDS.of(id) == SHARDS.of(STORY))
+            .findFirst()
+            .orElseThrow();
+    byte[] key = DiskLayout.batch(story, DiskLayout.Section.PLEDGED, 0);
+    home.durableState()
+        .apply(
+            List.of(
+                DiskLayout.digest(SHARDS, story, 42),
+                DiskLayout.put(key, out -> out.writeVarint(5))));
   }
 
   private static void pledgeOnlyAtC(ScriptedCluster scene) {

@@ -144,6 +144,10 @@ public final class StoryLog implements GroupCommit.Writer {
     }
     long digest = replica.digest();
     boolean isUnsettled = records > 0 || !replica.quarantined().isEmpty();
+    if (isUnsettled) {
+      // Already now, since anti-entropy may read the new digest before this write is confirmed.
+      digests.setUnsettled(story, true);
+    }
     changes.add(
         isUnsettled
             ? DiskLayout.unsettledDigest(context.shards(), story, digest)

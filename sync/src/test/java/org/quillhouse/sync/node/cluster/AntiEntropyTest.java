@@ -11,6 +11,8 @@ import org.quillhouse.sync.node.storage.ShardDigests;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
 
 /// R12. The node has restarted and has caught up with `c`, so it votes once a round with `b` ends.
 class AntiEntropyTest {
@@ -98,7 +100,50 @@ class AntiEntropyTest {
         .contains(new Request.Compare(List.of(new Request.ShardDigest(SHARD, 0))));
   }
 
+  /// The words come from `c` during the round with `b`, which may have pledged them (R5).
+  @Test
+  void anEmptyDiskComparesAStoryWhoseWriteHasLandedButIsNotYetConfirmed() {
+    var empty = new ClusterFixture();
+    empty.start();
+    empty.b.connect();
+    var digests = new ShardDigests(ClusterFixture.SHARDS);
+    digests.change(STORY, 0, 42);
+    empty.b.summarize(Completeness.COMPLETE, digests.all());
+    empty.stallDisk();
+    long digest = empty.log(new Replica().insert(new Author("ana", 1), 0, "guilty", 0));
+
+    empty.b.reply(new Reply.Listing(SHARD, BUCKET, List.of(new Reply.StoryDigest(STORY, digest))));
+    assertThat(empty.copyOrders.getFirst().stories()).isEmpty();
+    empty.copyOrders.removeFirst().done().accept(true);
+
+    assertThat(empty.copyOrders).flatMap(ClusterFixture.CopyOrder::stories).containsExactly(STORY);
+  }
+
+  /// The story was copied without its unsaved steps, since `b` then claimed nothing.
+  @Test
+  void aRoundInWhichTheSourceTookBackItsClaimProvesNothingToAnEmptyDisk() {
+    var empty = new ClusterFixture();
+    empty.restartWithoutMark();
+    empty.b.connect();
+    empty.c.connect();
+    empty.c.matches(Completeness.COMPLETE);
+    ClusterFixture.CopyOrder order = peerHasTheStory(empty);
+
+    empty.shard().onClaim("b", Completeness.PARTIAL);
+    order.done().accept(true);
+    empty.pass(200);
+    assertThat(empty.shard().isInSync()).isFalse();
+
+    peerHasTheStory(empty).done().accept(true);
+    empty.pass(200);
+    assertThat(empty.shard().isInSync()).isTrue();
+  }
+
   private ClusterFixture.CopyOrder peerHasTheStory() {
+    return peerHasTheStory(node);
+  }
+
+  private static ClusterFixture.CopyOrder peerHasTheStory(ClusterFixture node) {
     var digests = new ShardDigests(ClusterFixture.SHARDS);
     digests.change(STORY, 0, 42);
     node.b.summarize(Completeness.COMPLETE, digests.all());

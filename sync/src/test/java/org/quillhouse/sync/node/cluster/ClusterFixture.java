@@ -24,6 +24,10 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeapReservation;
+import org.quillhouse.sync.node.replica.LoadedReplica;
+import org.quillhouse.sync.node.replica.StoryLog;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.NodeMetadata;
@@ -36,6 +40,7 @@ import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.text.Checksum;
+import org.quillhouse.text.edit.Edit;
 
 /// Node `a`'s real [Cluster], in a cluster of three. The test plays the other two nodes, and
 /// decides when time passes, when the disk finishes a write, and when a story has been copied.
@@ -67,6 +72,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(comparingLong(Task::atMillis).thenComparingLong(Task::order));
   private final List<Runnable> stalledWrites = new ArrayList<>();
+  private final List<Entry> storyDigests = new ArrayList<>();
   private boolean diskStalls;
   private long nowMillis;
   private long scheduled;
@@ -196,6 +202,22 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     runDue();
   }
 
+  /// Gives [#STORY] a real log with this edit, and returns the story's digest. Reads see the write
+  /// at once, even if the node is not told of it.
+  long log(Edit edit) {
+    var reservation = new HeapReservation(new HeapBudget(1 << 30));
+    LoadedReplica loaded =
+        LoadedReplica.read(Collections.emptyIterator(), context.checksum(), reservation, 0)
+            .orElseThrow();
+    var log = new StoryLog(STORY, loaded, shard().digests(), context, commit, (_, _) -> {});
+    loaded.replica().addUnsaved(edit, 0, false);
+    log.append(loaded.replica().measure(List.of(edit)));
+    runDue();
+    Put digest = DiskLayout.unsettledDigest(SHARDS, STORY, loaded.replica().digest());
+    storyDigests.add(new Entry(digest.key(), digest.value()));
+    return loaded.replica().digest();
+  }
+
   void stallDisk() {
     diskStalls = true;
   }
@@ -231,10 +253,10 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     }
   }
 
-  /// The node has no stories of its own.
+  /// The node has no stories of its own, but for that of [#log].
   @Override
   public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
-    schedule(0, () -> then.accept(decode.apply(Collections.emptyIterator())));
+    schedule(0, () -> then.accept(decode.apply(storyDigests.iterator())));
   }
 
   @Override
