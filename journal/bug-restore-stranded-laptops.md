@@ -34,4 +34,4 @@ Each catch-up looks through the story's annotations. Not measured.
 stood side by side may then change places, which `recovery.test.ts` shows as a known bug. Each laptop
 waits a random time, so "the same moment" is about one round trip in two seconds, or until a laptop that
 was cut off just then returns. If the two laptops are one user's, her words are there twice until either
-sees that and deletes the surplus.
+sees that and deletes the surplus, which is a known bug there too.

@@ -9,7 +9,7 @@ parts. Meanwhile it uploaded to the first at full speed, which also kept that di
 **Fix.** Only the first part goes until that dial has ended, or for 2 s.
 
 **Test.** `large-edit.test.ts`: "after a break, an upload waits a moment for the node that has its
-parts".
+parts". The Java laptop had the same fault, and has the same fix and test in `LargeEditTest`.
 
 **Cost.** An upload can start 2 s later if that node is silent.
 

@@ -107,6 +107,12 @@ The README's known issues say which are still open.
 - [A browser clone's large paste was made again as two transactions](bug-clones-paste-was-split.md)
 - [A clone with two tabs was told "saved" of words that never were](bug-clones-other-tab-said-saved.md)
 - [After a restore, laptops said "Saved" of lost words, and could never save again](bug-restore-stranded-laptops.md)
+- [Sentences that a laptop made again after a restore were not marked](bug-remade-sentences-were-not-marked.md)
+- [A reporter's note could destroy a colleague's lost words](bug-a-note-destroyed-lost-words.md)
+- [Every laptop read all notes of recoveries whenever one arrived](bug-every-note-was-read-for-each-new-one.md)
+- [A second restore doubled the words of a user who has two laptops](bug-second-restore-doubled-words.md)
+- [A Java laptop brought lost words back only in stories that were opened again](bug-java-laptop-recovered-only-open-stories.md)
+- [Archiving a story after a restore erased the last copy of lost words](bug-archiving-erased-lost-words.md)
 - [One exception in a Java watcher hung its laptop](bug-watcher-exception-hung-the-laptop.md)
 - [Opening a story again removed its watcher](bug-second-open-removed-the-watcher.md)
 - [A Java clone's next key landed in its twin's words](bug-clones-caret-moved.md)

@@ -3,7 +3,7 @@ import { promisify } from "node:util";
 import { expect, test } from "vitest";
 import { LAUNCHER } from "./support/cluster";
 import { onTheWire } from "./support/feed-client";
-import { arrive, cluster, savedText, story } from "./support/fixtures";
+import { arrive, cluster, forgive, savedText, story } from "./support/fixtures";
 
 const archive = () =>
   execFileSync(LAUNCHER, ["archive", story, "--dir", cluster.dir], { stdio: "pipe" })
@@ -39,6 +39,38 @@ test("when a story is archived, its readers go on in the next, and unsent edits 
   expect(file).toContain("Commented on the story:\nCheck this.");
   await ben.button("Remove them from this laptop").click();
   await ben.shows("LISBON: The jury is out.");
+});
+
+test("a copy from before a restore is not erased because the story has been archived", async () => {
+  const ana = await arrive("ana");
+  await ana.type("The jury is out.");
+  await ana.says("Saved");
+  const address = ana.page.url();
+  await ana.page.goto(new URL("/ready", address).href);
+  await ana.page.evaluate(async (id) => {
+    const done = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve) =>
+        request.addEventListener("success", () => resolve(request.result)),
+      );
+    const database = await done(indexedDB.open("quillhouse/ana"));
+    const covers = database.transaction("covers", "readwrite").objectStore("covers");
+    const header = await done(covers.get(id));
+    // The page may have been left before it had stored the acknowledgement.
+    await done(covers.put({ ...header, tallies: {}, unsaved: 0, issuer: "the old desk" }));
+    await done(database.transaction("covers").objectStore("covers").count());
+    database.close();
+  }, story);
+  archive();
+
+  await ana.page.goto(address);
+
+  const notice = ana.page.getByText(/from before the desk was restored|The story carries on here/);
+  expect(await notice.textContent()).toContain("from before the desk was restored");
+  await ana.shows("The jury is out.");
+  await ana.button("Remove this copy").click();
+  await ana.page.getByText("The story carries on here.").waitFor();
+  // The browser looks for an icon for /ready.
+  forgive(/status of 404/);
 });
 
 test("somebody who is typing when the story is archived loses no key", async () => {

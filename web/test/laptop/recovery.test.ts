@@ -2,8 +2,9 @@ import fc from "fast-check";
 import { expect, test } from "vitest";
 import { Recovery } from "../../src/laptop/recovery/recovery";
 import { Remakes, spellNotes } from "../../src/laptop/recovery/remakes";
-import { Author, Replica } from "../../src/text";
+import { Author, type Edit, Replica, type SectionChange } from "../../src/text";
 import { knownBug } from "../known-bug";
+import { Reviewer } from "../page/support/reviewer";
 
 const authorOf = (user: string, nonce = 1) => Author.of(user, String(nonce).padStart(16, "0"));
 
@@ -15,12 +16,12 @@ function pull(into: Replica, from: Replica): Replica {
 const copyOf = (replica: Replica) => pull(new Replica(), replica);
 
 /** Has `user`'s laptop catch up with `cluster` and recover, and checks the changes that it tells. */
-function recover(user: string, laptop: Replica, cluster: Replica): Replica {
+function recover(user: string, laptop: Replica, cluster: Replica, nonce = 2): Replica {
   let shown = pull(laptop, cluster).text();
   const lost = [...laptop.history.version()]
     .filter(([author, count]) => cluster.history.count(author) < count)
     .map(([author]) => [author, cluster.history.count(author)] as const);
-  const { changes } = new Recovery(laptop, new Map(lost), authorOf(user, 2), 0);
+  const { changes } = new Recovery(laptop, new Map(lost), authorOf(user, nonce), 0);
   for (const { at, deleted, inserted } of changes)
     shown = shown.slice(0, at) + inserted + shown.slice(at + deleted);
   expect(shown).toBe(laptop.text());
@@ -66,6 +67,99 @@ knownBug("two colleagues who recover at the same moment keep their order", /guil
   }
 
   expect(cluster.text()).toBe(" not guilty");
+});
+
+knownBug("two laptops of one user that recover at the same moment", /not not/, () => {
+  const cluster = new Replica();
+  const old = new Replica();
+  old.insert(authorOf("robot"), 0, "Verdict:", 0);
+  old.insert(authorOf("ana"), 8, " not", 0);
+
+  for (const nonce of [2, 3]) {
+    const laptop = copyOf(old);
+    new Recovery(laptop, new Map([[authorOf("robot"), 0]]), authorOf("ana", nonce), 0);
+    pull(cluster, laptop);
+  }
+
+  expect(cluster.text()).toBe(" not");
+});
+
+knownBug("a word that was deleted comes back from her other laptop", /' not' to be ''/, () => {
+  const old = new Replica();
+  old.insert(authorOf("robot"), 0, "Verdict:", 0);
+  old.insert(authorOf("ana"), 8, " not", 0);
+  const laptop = recover("ana", copyOf(old), new Replica());
+  laptop.delete(authorOf("ana", 3), 0, 4, 0);
+  const cluster = new Replica();
+  // Her other laptop recovers while the first has yet to send anything.
+  pull(cluster, recover("ana", old, cluster, 4));
+
+  new Recovery(pull(laptop, cluster), new Map(), authorOf("ana", 5), 0);
+
+  expect(pull(cluster, laptop).text()).toBe("");
+});
+
+test("a second restore does not make her other laptop double her words", () => {
+  const old = new Replica();
+  old.insert(authorOf("robot"), 0, "Verdict:", 0);
+  old.insert(authorOf("ana"), 8, " not", 0);
+  const [first, second] = [new Replica(), new Replica()];
+  first.insert(authorOf("robot", 2), 0, "Tally.", 0);
+
+  pull(second, recover("ana", recover("ana", copyOf(old), first), second, 3));
+
+  expect(recover("ana", old, second, 4).text()).toBe(" not");
+});
+
+test("a sentence with words that were made again is marked until they are checked", () => {
+  const cluster = new Replica();
+  cluster.insert(authorOf("cleo"), 0, "The court sat. He is . More follows.", 0);
+  const old = copyOf(cluster);
+  old.insert(authorOf("ben"), 21, "not ", 1);
+  old.insert(authorOf("ana"), 25, "guilty", 2);
+  const editor = new Reviewer("eve");
+  const arrive = (edits: readonly Edit[]) => {
+    const changes: SectionChange[] = [];
+    for (const edit of edits) editor.replica.apply(edit, changes);
+    editor.marks.scan.received(changes);
+    return editor.marked();
+  };
+
+  const anas = recover("ana", copyOf(old), cluster).history.lacking(() => 0, Infinity);
+  arrive(anas.filter(({ kind }) => kind !== "annotation"));
+  expect(arrive(anas)).toEqual(["He is guilty."]);
+  expect(editor.check(true).marked()).toEqual([]);
+
+  const bens = recover("ben", copyOf(old), editor.replica).history.lacking(() => 0, Infinity);
+  expect(arrive(bens)).toEqual(["He is not guilty."]);
+  expect(editor.check(true).rewrite("guilty[| at all]").marked()).toEqual([]);
+});
+
+test("nobody can cancel lost words by saying that she deleted them, without having seen them", () => {
+  const [ana, eve] = [authorOf("ana"), authorOf("eve")];
+  const cluster = new Replica();
+  cluster.insert(ana, 0, "He is ", 0);
+  const laptop = copyOf(cluster);
+  laptop.insert(ana, 6, "not guilty", 1);
+  const lies = [10, 1_000_000].map(
+    (to) =>
+      ({ writer: eve, steps: { author: ana, from: 6, to }, fate: "deleted", step: 0 }) as const,
+  );
+  cluster.annotate(eve, false, spellNotes(lies)[0] as string);
+
+  expect(recover("ana", laptop, cluster).text()).toBe("He is not guilty");
+});
+
+test("the proof of a delete is the same number as in Java", () => {
+  const old = new Replica();
+  old.insert(authorOf("ben"), 0, "He is 😀 not", 0);
+  old.delete(authorOf("ben"), 0, 3, 0);
+  old.insert(authorOf("ben"), 9, " guilty", 0);
+  old.delete(authorOf("ana"), 10, 13, 0);
+
+  const { notes } = new Remakes(recover("ana", old, new Replica()).history);
+
+  expect(notes.filter(({ fate }) => fate === "deleted")).toMatchObject([{ step: 855_259_899 }]);
 });
 
 test("notes are spelled as Java spells them, and nobody can give up another user's steps", () => {

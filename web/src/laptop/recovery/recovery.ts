@@ -17,6 +17,7 @@ import { makeSplices, type Splice } from "../splices";
 import { standingHandIns } from "../story-state";
 import { IdNumbering } from "./id-numbering";
 import { type Note, Remakes, spellNotes } from "./remakes";
+import { TypedDigests } from "./typed-digests";
 import { VisibleText } from "./visible-text";
 import { Withdrawal } from "./withdrawal";
 
@@ -44,6 +45,7 @@ export class Recovery {
   readonly #successor: Author;
   readonly #remakes: Remakes;
   readonly #visible: VisibleText;
+  readonly #digests: TypedDigests;
   /** The steps here that an earlier recovery has given up or deleted. */
   readonly #settled = new Map<Author, Uint8Array>();
   // These two are by offsets in the text that is left after the withdrawal.
@@ -63,6 +65,7 @@ export class Recovery {
     this.#successor = successor;
     this.#remakes = new Remakes(this.#after.history);
     this.#visible = new VisibleText(this.#after);
+    this.#digests = new TypedDigests(replica.history);
     this.#toDelete = surplusOf(this.#after.history, this.#remakes, this.#visible, successor.user);
     const own = edits.filter(
       ({ author, end }) =>
@@ -75,6 +78,7 @@ export class Recovery {
     makeSplices(this.#after, this.#splices(), successor, epochSeconds);
     this.#redoFieldsAndComments(own, epochSeconds);
     this.#noteWhatIsLeftOut();
+    this.#repeatWithdrawnNotes();
     for (const body of spellNotes(this.#notes)) this.#after.annotate(successor, false, body);
     const now = new VisibleText(this.#after);
     this.changes = SECTIONS.flatMap((section) => this.#changesIn(section, now));
@@ -94,12 +98,18 @@ export class Recovery {
   }
 
   #findSettled(): void {
-    for (const { steps, fate } of this.#remakes.notes) {
-      if (fate !== "given-up" && fate !== "deleted") continue;
-      const { author, from, to } = steps;
+    for (const note of this.#remakes.notes) {
+      if (note.fate !== "given-up" && !this.#isProvenDelete(note)) continue;
+      const { author, from, to } = note.steps;
       const flags = this.#settled.get(author) ?? new Uint8Array(this.#before.history.count(author));
       this.#settled.set(author, flags.fill(1, from, to));
     }
+  }
+
+  /** Without the proof, anybody could destroy words that they never saw and no history will have. */
+  #isProvenDelete({ writer, steps, fate, step }: Note): boolean {
+    if (fate !== "deleted") return false;
+    return writer.user === this.#successor.user || step === this.#digests.through(steps);
   }
 
   #isSettled({ author, number }: Id): boolean {
@@ -117,7 +127,8 @@ export class Recovery {
       for (let number = from; number < to; number++) {
         for (const offset of this.#offsetsOfForms({ author, number })) this.#toDelete.add(offset);
       }
-      if (this.withdrawal.has({ author, number: to - 1 })) this.#note(edit.target, "deleted");
+      if (this.withdrawal.has({ author, number: to - 1 }))
+        this.#note(edit.target, "deleted", this.#digests.through(edit.target));
     }
   }
 
@@ -253,6 +264,29 @@ export class Recovery {
     }
     for (const [{ author, number }, letter] of this.#predecessors)
       this.#note({ author, from: number, to: number + 1 }, "preceded", this.#copies.get(letter));
+  }
+
+  /** A second restore can take back an earlier recovery, whose notes other laptops still need. */
+  #repeatWithdrawnNotes(): void {
+    const { history } = this.#before;
+    for (const note of new Remakes(history).notes) {
+      const { writer, steps, fate, step } = note;
+      const last = { author: writer, number: history.count(writer) - 1 };
+      if (writer.user !== this.#successor.user || !this.withdrawal.has(last)) continue;
+      if (fate === "given-up" || fate === "deleted") this.#note(steps, fate, step);
+      if (fate === "copied") this.#noteCopiesOfCopies(note);
+    }
+  }
+
+  #noteCopiesOfCopies({ writer, steps, step }: Note): void {
+    const copyOf = (number: number) =>
+      this.#copies.get({ author: writer, number: step + number - steps.from });
+    for (let from = steps.from, to = from + 1; from < steps.to; to++) {
+      const first = copyOf(from);
+      if (first !== undefined && to < steps.to && copyOf(to) === first + to - from) continue;
+      if (first !== undefined) this.#note({ author: steps.author, from, to }, "copied", first);
+      from = to;
+    }
   }
 
   #changesIn(section: Section, now: VisibleText): SectionChange[] {

@@ -24,7 +24,7 @@ export interface Note {
   readonly writer: Author;
   readonly steps: IdRange;
   readonly fate: (typeof FATES)[number];
-  /** Of the writer's: the first copy, or the one that precedes. Otherwise 0. */
+  /** Of the writer's: the first copy, or the one that precedes. For a delete, its proof. Else 0. */
   readonly step: number;
 }
 

@@ -28,6 +28,9 @@ export type MarkStatus = "unchecked" | "checked" | "cleared";
  * Causal stamps say who was aware of what. Two other cases are reduced to the same rule: an edit
  * can declare that its author had not noticed a change that had arrived (`UnseenClaim`), and a
  * moved passage brings along the effects on its old place (`MovedText`).
+ *
+ * Edits that were made again after a restore have new stamps, which say nothing of what their user
+ * had seen, and colleagues' words among them may be missing. So they too need a check.
  */
 export class Clashes {
   /**
@@ -38,6 +41,7 @@ export class Clashes {
   readonly #story: Causality;
   readonly #annotations: ReviewAnnotations;
   readonly #effects: readonly Effect[];
+  readonly #remade: readonly Effect[];
 
   constructor(
     story: Causality,
@@ -49,12 +53,17 @@ export class Clashes {
     this.#story = story;
     this.#annotations = annotations;
     this.#effects = effects;
+    this.#remade = effects.filter((effect) => annotations.isRemade(effect));
+  }
+
+  get isRemade(): boolean {
+    return this.#remade.length > 0;
   }
 
   /** Whether there is any clash, checked or not. If people took turns, this costs only a sort. */
   get exist(): boolean {
     const effects = this.#effects;
-    if (this.isSuspect) return true;
+    if (this.isSuspect || this.isRemade) return true;
     if (effects.every(({ author }) => author === effects[0]?.author)) return false;
     const isClaimed = effects.some((effect) => this.#annotations.claimOn(effect));
     return (
@@ -87,13 +96,14 @@ export class Clashes {
     if (this.isSuspect) return this.#checkersOfAll();
     const both = ({ one, other }: Clash) =>
       this.#annotations.checkersOf(one).filter((checker) => checker.covers(other));
-    return [...new Set(this.some("cleared", 64).flatMap(both))];
+    const ofRemade = this.isRemade ? this.#checkersOfAll(this.#remade) : [];
+    return [...new Set(this.some("cleared", 64).flatMap(both).concat(ofRemade))];
   }
 
-  #checkersOfAll(): Checker[] {
+  #checkersOfAll(effects = this.#effects): Checker[] {
     return this.#annotations
-      .checkersOf(this.#effects[0] as Effect)
-      .filter((checker) => this.#effects.every((effect) => checker.covers(effect)));
+      .checkersOf(effects[0] as Effect)
+      .filter((checker) => effects.every((effect) => checker.covers(effect)));
   }
 
   *#unchecked(counts: (checker: Checker) => boolean): Generator<Clash | "too-many"> {
@@ -121,6 +131,7 @@ export class Clashes {
       if (comparisons > MAX_COMPARISONS) return yield "too-many";
     }
     if (this.isSuspect && !this.#checkersOfAll().some(counts)) yield "too-many";
+    if (this.isRemade && !this.#checkersOfAll(this.#remade).some(counts)) yield "too-many";
   }
 
   #claimedBy(one: Effect, lists: Map<Author, Effect[]>): Clash[] {

@@ -11,6 +11,8 @@ import type { Range } from "./sentences";
 
 const MAX_CLASHES_SHOWN = 32;
 const MAX_ROWS = 4;
+const REMADE =
+  "A laptop put these edits back after the desk was restored from a backup. Words may be missing, doubled or out of order.";
 
 /** Why some sentences are marked, how they came to read as they do, and who has checked them. */
 export function describeMark(
@@ -26,6 +28,7 @@ export function describeMark(
   const concerns = (deed: Deed) =>
     sides.some((side) => isPartOf(deed, side) || text.concurrent(deed, side));
   const isSuspect = sentences.some((each) => each.clashes.isSuspect);
+  const isRemade = sentences.some((each) => each.clashes.isRemade);
   const checkers =
     status === "unchecked" ? [] : sentences.flatMap((each) => each.clashes.checkers());
   return [
@@ -37,7 +40,11 @@ export function describeMark(
       ...whoChecked(checkers),
     ),
     status === "unchecked" &&
-      element("p", { class: "remark why" }, why(here[0], clashes.length > 0, isSuspect)),
+      element(
+        "p",
+        { class: "remark why" },
+        isRemade ? REMADE : why(here[0], clashes.length > 0, isSuspect),
+      ),
   ];
 }
 

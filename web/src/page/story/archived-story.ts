@@ -9,7 +9,8 @@ const PAUSE_MILLIS = 5_000;
 
 /**
  * When an operator archives the story, this laptop's replica is erased and the page goes to the
- * story's successor. With unsent edits the page stays, since they exist nowhere else.
+ * story's successor. With unsent edits the page stays, since they exist nowhere else. So it does with
+ * a copy from before a restore, since the cluster will not say any more what it lacks.
  */
 export function followIfArchived(story: Story, notices: Notices): void {
   explainArrival(notices);
@@ -27,6 +28,17 @@ export function followIfArchived(story: Story, notices: Notices): void {
     const { archived } = story;
     if (!archived || isLeaving) return;
     const address = storyAddress(archived.successor);
+    const title = "An operator has archived this story.";
+    const openSuccessor = { [`Open ${archived.successor}`]: () => open(address) };
+    if (story.isUnchecked && story.unsaved === 0 && !story.isBlank) {
+      return notices.set("archived", {
+        alarm: true,
+        title,
+        detail:
+          "This copy is from before the desk was restored, and may have words of yours that were lost. Copy what you need into the story that carries it on.",
+        actions: { ...openSuccessor, "Remove this copy": () => void story.eraseIfSaved() },
+      });
+    }
     if (!archived.readable && story.unsaved === 0 && typing === undefined) {
       isLeaving = true;
       if (story.isBlank) return location.replace(`${address}?${CARRIED_ON}`);
@@ -36,13 +48,13 @@ export function followIfArchived(story: Story, notices: Notices): void {
     }
     notices.set("archived", {
       alarm: !archived.readable,
-      title: "An operator has archived this story.",
+      title,
       detail: archived.readable
         ? "Only admins can read it, and nobody can change it."
         : story.unsaved === 0
           ? "Stop typing here. The story that carries it on will open in a moment."
           : "Your latest edits did not reach it. Copy what you need into the story that carries it on.",
-      actions: { [`Open ${archived.successor}`]: () => open(address) },
+      actions: openSuccessor,
     });
   };
   story.onStatus(check);

@@ -1,8 +1,10 @@
 import { randomUUID } from "node:crypto";
 import { beforeEach, expect, inject, test, vi } from "vitest";
-import type { Network } from "../../../src/laptop";
+import { Author, type Network } from "../../../src/laptop";
+import { Remakes, spellNotes } from "../../../src/laptop/recovery/remakes";
 import { issuerOf } from "../../../src/laptop/token";
 import { Cluster } from "../../browser/support/cluster";
+import { knownBug } from "../../known-bug";
 import { type Editor, Line, Machine, type Tab } from "../support/machine";
 
 const { dir, tokens } = inject("cluster");
@@ -195,4 +197,45 @@ test("a story that nobody opens again survives a sign-out, and its words come ba
 
   await until(async () => expect(await savedText()).toBe("Verdict: guilty."));
   await laptop.stop();
+});
+
+knownBug("a new desk at the old address gets no story of the old one", /a rehearsal/, async () => {
+  const ana = await arrive("ana");
+  await typeAfter(ana, "", "This is a rehearsal. ");
+  await ana.tab.laptop.stop();
+  idAtCluster = randomUUID();
+  const line = new Line(() => "refused");
+  const { laptop, storage } = await ana.machine.tab(line, { network: renaming(line) });
+  await storage.write(id, (header) => {
+    return header && { header: { ...header, issuer: "another" }, removeBelow: 0, entries: [] };
+  });
+
+  line.mend();
+  await until(async () => {
+    const settled = { issuer: issuerOf(ana.machine.token), unsaved: 0 };
+    expect(await storage.headers("all")).toMatchObject([settled]);
+  });
+  await laptop.stop();
+
+  expect(await savedText()).toBe("");
+});
+
+test("a colleague's notes are not all read again whenever he adds one", async () => {
+  const [ana, ben] = [await arrive("ana"), await arrive("ben")];
+  const steps = { author: Author.of("dev", "0".repeat(16)), from: 0, to: 1 };
+  const [body = ""] = spellNotes([{ writer: steps.author, steps, fate: "left-out", step: 0 }]);
+  const readings = vi.spyOn(Remakes.prototype, "notesBy");
+
+  for (let sent = 1; sent <= 20; sent++) {
+    ben.story.annotate(body, false);
+    await until(() => expect(ana.story.annotations).toHaveLength(sent));
+  }
+  const anas = readings.mock.calls.filter(
+    ([user], index) =>
+      user === "ana" && (readings.mock.contexts[index] as Remakes).notes.length > 0,
+  );
+  readings.mockRestore();
+
+  // She reads them after each reconnection, which a busy machine may cause.
+  expect(anas.length).toBeLessThan(20);
 });

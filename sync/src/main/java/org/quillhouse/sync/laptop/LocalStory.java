@@ -228,12 +228,22 @@ final class LocalStory {
       stored.recordStreamed(batch);
       apply(edits);
       for (Edit edit : edits) {
-        if (Remakes.isRemake(edit) || givenUpAuthors.contains(edit.author())) {
+        if (mayBringSurplus(edit)) {
           removeSurplus();
           return;
         }
       }
     }
+  }
+
+  /// Finding out means reading every note, so not just anybody may set that off.
+  private boolean mayBringSurplus(Edit edit) {
+    if (!Remakes.isRemake(edit)) {
+      return givenUpAuthors.contains(edit.author());
+    }
+    String writer = edit.author().user();
+    return writer.equals(context.settings().user())
+        || givenUpAuthors.stream().anyMatch(author -> author.user().equals(writer));
   }
 
   /// Says whether saved `edits` have other content than this laptop's own under the same ids. Then

@@ -46,6 +46,7 @@ final class Subscription implements NodeConnection.Stream {
   static final int BULK_WEIGHT = 512;
 
   private static final int MAX_TABLE_AUTHORS = 1024;
+  private static final int RETURN_CHECK_MILLIS = 20;
 
   /// With one, a key would wait whenever the key before it is unsaved, which a p99 would show.
   private static final int MAX_SMALL_OFFERS = 2;
@@ -290,6 +291,11 @@ final class Subscription implements NodeConnection.Stream {
         && localStory.mayOffer()
         && opening == null
         && inFlightWeight <= Protocol.WINDOW_WEIGHT - Protocol.OFFER_WEIGHT) {
+      if (connection.failover().isReturningToParts() && isInsideTransaction()) {
+        // These parts would be sent for nothing, and would slow that dial.
+        afterGap.runWithin(RETURN_CHECK_MILLIS);
+        return;
+      }
       var ready = new HashMap<>(offered);
       ready
           .entrySet()
@@ -350,6 +356,11 @@ final class Subscription implements NodeConnection.Stream {
           Reply.OverLimit _ ->
           throw new MalformedException("a reply that is meant for nodes");
     }
+  }
+
+  private boolean isInsideTransaction() {
+    return transactionEnds.entrySet().stream()
+        .anyMatch(end -> end.getValue() > offered.getOrDefault(end.getKey(), 0));
   }
 
   /// Whether more keys could still join these edits, at no cost to the node.

@@ -70,6 +70,33 @@ class LargeEditTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterABreakAnUploadWaitsAMomentForTheNodeThatHasItsParts(boolean isThatNodeSilent) {
+    fixture.open(fixture.start(false), "budget").insert(0, PASTE);
+    Call first = fixture.calls.getFirst();
+    fixture.pass(1);
+    first.giveReceipt(first.offered.getLast().end());
+    first.laptop.onClosed();
+    fixture.pass(10);
+    Call other = fixture.calls.getLast();
+    other.welcome();
+    Call again = fixture.calls.getLast();
+
+    other.giveReceipt(other.offered.getLast().end());
+    fixture.pass(50);
+    assertThat(other.offered).hasSize(1);
+
+    if (!isThatNodeSilent) {
+      again.laptop.onClosed();
+    }
+    for (int waited = 0; waited < (isThatNodeSilent ? 2_000 : 50); waited += 50) {
+      other.answerPing();
+      fixture.pass(50);
+    }
+    assertThat(other.offered).hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDownloadThatBreaksOffShowsNoneOfAPasteAndGoesOnAfterARestart(boolean watched) {
     Edit paste = new Replica().insert(BEN, 0, "Verdict: not guilty".repeat(100), 0);

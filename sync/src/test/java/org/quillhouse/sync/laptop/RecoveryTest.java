@@ -3,6 +3,7 @@ package org.quillhouse.sync.laptop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -12,6 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.RestoredDesk.Person;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 
 /// Promise 24: the cluster has gone back to a backup, and laptops have steps that it lacks.
 class RecoveryTest {
@@ -142,6 +146,81 @@ class RecoveryTest {
 
     assertThat(ana.story.lastEdit()).isEqualTo(2);
     assertThat(desk.agreedText(ana)).isEqualTo("Verdict: guilty as charged.");
+  }
+
+  @Test
+  void nobodyCanCancelLostWordsBySayingThatSheDeletedThemWithoutHavingSeenThem() {
+    ana.typeAfter("Verdict: ", "not guilty");
+    Author typist = desk.saved().history().authorsOf("ana").getFirst();
+    desk.restore();
+    var notes = new ByteWriter();
+    notes.writeVarint(2);
+    for (int length : List.of(4, 1_000_000)) {
+      notes.writeAuthor(typist);
+      IntStream.of(0, length, 2, 0).forEach(notes::writeVarint);
+    }
+    String body = "remade " + Base64.getEncoder().encodeToString(notes.toBytes());
+    desk.saved().apply(new Edit.Annotation(new Author("eve", 1), 0, null, false, body));
+
+    assertThat(desk.agreedText(ana)).isEqualTo("Verdict: not guilty.");
+  }
+
+  @Test
+  void wordsThatAColleagueDeletedStayDeletedThoughSheHasLeft() {
+    ben.typeAfter("Verdict: ", "he is surely ");
+    ben.delete("he ");
+    ben.typeAfter("surely ", "not guilty");
+    ana.delete("not ");
+    desk.restore();
+    desk.agreedText(ana);
+    ana.laptop.offline();
+
+    assertThat(desk.agreedText(ben)).isEqualTo("Verdict: is surely guilty.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStoryThatNobodyOpensAgainGetsItsWordsBack(boolean isInterrupted) {
+    ana.laptop.onIssuer("the old desk");
+    desk.script(0, "Tally 7. ");
+    ana.typeAfter("Verdict: ", "guilty");
+    ana.story.close();
+    desk.restore();
+
+    ana.laptop.onIssuer("the new desk");
+    if (isInterrupted) {
+      ana.laptop.online();
+      desk.pass(5);
+      ana.cutPowerAndOpenNothing();
+      ana.laptop.onIssuer("the new desk");
+    }
+    ana.laptop.online();
+    desk.pass(15_000);
+
+    assertThat(desk.saved().text()).isEqualTo("Verdict: guilty.");
+    ana.cutPowerAndOpenNothing();
+    ana.laptop.onIssuer("the new desk");
+    ana.laptop.online();
+    desk.pass(1_000);
+    ana.fixture.list(
+        files -> assertThat(files).filteredOn(name -> name.endsWith(".issuer")).hasSize(1));
+    ana.fixture.pass(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSecondRestoreDoesNotMakeHerOtherLaptopDoubleHerWords(boolean otherIsFirst) {
+    Person other = desk.arrive("ana");
+    desk.script(0, "Tally 7. ");
+    ana.typeAfter("Verdict: ", "not guilty");
+    desk.restore();
+    desk.script(0, "Tally 8. ");
+    desk.agreedText(ana);
+    desk.restore();
+
+    desk.agreedText(otherIsFirst ? other : ana);
+
+    assertThat(desk.agreedText(ana, other)).isEqualTo("Verdict: not guilty.");
   }
 
   static IntStream seeds() {

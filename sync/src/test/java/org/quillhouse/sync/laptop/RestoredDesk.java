@@ -74,9 +74,13 @@ final class RestoredDesk {
 
     /// It starts again offline.
     void cutPower() {
+      cutPowerAndOpenNothing();
+      story = open();
+    }
+
+    void cutPowerAndOpenNothing() {
       fixture.cutPower();
       laptop = start();
-      story = open();
     }
 
     private LaptopMachine start() {

@@ -59,6 +59,10 @@ final class Dials {
     return connection == advised;
   }
 
+  boolean hasAdvised() {
+    return advised != null;
+  }
+
   long nextAtMillis() {
     return nextAtMillis;
   }

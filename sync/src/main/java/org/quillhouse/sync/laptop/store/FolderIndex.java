@@ -15,12 +15,15 @@ import org.quillhouse.sync.Shards;
 /// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
 /// | `STORY-HASH.lost-N.txt` | Its text before a [Recovery] at time N, for people to read. |
 /// | `HASH.user` | Empty. Whose folder this is (R8). |
+/// | `ADDRESS-HASH.issuer` | Empty. The cluster that was at a server's address, both as hashes. |
 /// | `N.format` | Empty. The highest N is the folder's format. |
 /// | `members` | The [AddressBook]. |
 ///
 /// A name becomes durable with the next fsync of any story, so before any edit that depends on it.
 public final class FolderIndex {
   private static final String UNSAVED = ".unsaved";
+  private static final String STORY = ".story";
+  private static final String ISSUER = ".issuer";
   private static final String USER = ".user";
   private static final String FORMAT = ".format";
   private static final int HASH_CHARACTERS = 16;
@@ -28,6 +31,7 @@ public final class FolderIndex {
   private final Storage storage;
   private final String user;
   private final TreeSet<String> unsaved = new TreeSet<>();
+  private List<String> earlierClusters = List.of();
   private boolean claimed;
 
   public FolderIndex(Storage storage, String user) {
@@ -36,7 +40,7 @@ public final class FolderIndex {
   }
 
   public static String fileOf(String story) {
-    return stem(story) + ".story";
+    return stem(story) + STORY;
   }
 
   static String lostTextOf(String story, long epochMillis) {
@@ -73,6 +77,33 @@ public final class FolderIndex {
 
   public List<String> storiesWithUnsavedEdits() {
     return List.copyOf(unsaved);
+  }
+
+  /// Records that the cluster `issuer` is at the first of `servers`. Returns all the stories if
+  /// another was at any of them, and otherwise none.
+  public List<String> meetCluster(String issuer, List<String> servers, List<String> files) {
+    String ending = "-" + hash(issuer) + ISSUER;
+    servers.stream()
+        .limit(1)
+        .map(server -> hash(server) + ending)
+        .filter(file -> !files.contains(file))
+        .forEach(file -> storage.write(file, 0, new byte[0]));
+    earlierClusters =
+        files.stream()
+            .filter(file -> file.endsWith(ISSUER) && !file.endsWith(ending))
+            .filter(file -> servers.stream().anyMatch(server -> file.startsWith(hash(server))))
+            .toList();
+    int suffixLength = STORY.length() + HASH_CHARACTERS + 1;
+    return files.stream()
+        .filter(file ->
+            !earlierClusters.isEmpty() && file.endsWith(STORY) && file.length() > suffixLength)
+        .map(file -> file.substring(0, file.length() - suffixLength))
+        .toList();
+  }
+
+  public void forgetEarlierClusters() {
+    earlierClusters.forEach(storage::delete);
+    earlierClusters = List.of();
   }
 
   void claim() {

@@ -37,6 +37,7 @@ final class Recovery {
   private final Author successor;
   private final Remakes remakes;
   private final VisibleText visible;
+  private final TypedDigests digests;
 
   // By offsets in the text that is left after the withdrawal.
   private final BitSet toDelete;
@@ -55,12 +56,14 @@ final class Recovery {
     after = new Rebase(before, withdrawal.firstSteps()).replica();
     remakes = new Remakes(after.history());
     visible = new VisibleText(after);
+    digests = new TypedDigests(before.history());
     toDelete = surplusOf(after.history(), remakes, visible, successor.user());
     before.history().authorsOf(successor.user()).forEach(this::planSteps);
     planInserts();
     TextSplice.makeAll(after, splices(), successor, epochSeconds);
     redoFields(epochSeconds);
     noteWhatIsLeftOut();
+    repeatWithdrawnNotes();
     for (String body : Remakes.spell(notes)) {
       after.apply(
           new Edit.Annotation(successor, after.history().count(successor), null, false, body));
@@ -144,7 +147,7 @@ final class Recovery {
           offsetsOf(remakes.formsOf(target.author(), step), visible).forEach(toDelete::set);
         }
         if (withdrawal.has(target.author(), target.to() - 1)) {
-          notes.add(new Note(successor, target, Fate.DELETED));
+          notes.add(new Note(successor, target, Fate.DELETED, digests.through(target)));
         }
       }
     }
@@ -230,6 +233,38 @@ final class Recovery {
     });
   }
 
+  /// A second restore can take back an earlier recovery, whose notes other laptops still need.
+  private void repeatWithdrawnNotes() {
+    for (Note note : new Remakes(before.history()).notes()) {
+      Author writer = note.writer();
+      if (!writer.user().equals(successor.user())
+          || !withdrawal.has(writer, before.history().count(writer) - 1)) {
+        continue;
+      }
+      switch (note.fate()) {
+        case GIVEN_UP, DELETED ->
+            notes.add(new Note(successor, note.steps(), note.fate(), note.step()));
+        case COPIED -> noteCopiesOfCopies(note);
+        case LEFT_OUT, PRECEDED -> {}
+      }
+    }
+  }
+
+  private void noteCopiesOfCopies(Note note) {
+    IdRange originals = note.steps();
+    for (int from = 0, to = 1; from < originals.length(); to++) {
+      int first = copies.get(note.writer(), note.step() + from);
+      if (first == IdNumbering.NONE) {
+        from = to;
+      } else if (to == originals.length()
+          || copies.get(note.writer(), note.step() + to) != first + to - from) {
+        var run = new IdRange(originals.author(), originals.from() + from, originals.from() + to);
+        notes.add(new Note(successor, run, Fate.COPIED, first));
+        from = to;
+      }
+    }
+  }
+
   private boolean isIn(Section section, int offset) {
     int position = offset - visible.startOf(section);
     return 0 <= position && position < after.length(section);
@@ -255,11 +290,20 @@ final class Recovery {
     for (Note note : remakes.notes()) {
       IdRange steps = note.steps();
       int end = Math.min(steps.to(), before.history().count(steps.author()));
-      if (steps.from() < end && (note.fate() == Fate.GIVEN_UP || note.fate() == Fate.DELETED)) {
+      if (steps.from() < end && (note.fate() == Fate.GIVEN_UP || isProvenDelete(note))) {
         settled.computeIfAbsent(steps.author(), _ -> new BitSet()).set(steps.from(), end);
       }
     }
     return settled;
+  }
+
+  /// Without the proof, anybody could destroy words that they never saw and no history will have.
+  private boolean isProvenDelete(Note note) {
+    IdRange steps = note.steps();
+    return note.fate() == Fate.DELETED
+        && (note.writer().user().equals(successor.user())
+            || (steps.to() <= before.history().count(steps.author())
+                && note.step() == digests.through(steps)));
   }
 
   /// Also notes which of the successor's steps each copy will be.

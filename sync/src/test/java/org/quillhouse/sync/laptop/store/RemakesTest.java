@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.IdRange;
@@ -24,5 +25,17 @@ class RemakesTest {
 
     assertThat(body).isEqualTo("remade AQNhbmEAAAAAAAAAAQOsAgAA");
     assertThat(new Remakes(history).notes()).containsExactly(note);
+  }
+
+  @Test
+  void theProofOfADeleteIsTheSameNumberAsInTheBrowser() {
+    var ben = new Author("ben", 1);
+    var replica = new Replica();
+    replica.insert(ben, 0, "He is 😀 not", 0);
+    replica.delete(ben, 0, 3, 0);
+    replica.insert(ben, 8, " guilty", 0);
+
+    assertThat(new TypedDigests(replica.history()).through(new IdRange(ben, 15, 18)))
+        .isEqualTo(855_259_899);
   }
 }
