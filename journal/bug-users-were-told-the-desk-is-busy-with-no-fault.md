@@ -21,3 +21,17 @@ laptop with unsaved keys runs a timer ten times a second. Neither was measured.
 
 **Not shown.** The fix was made without a run at full size. A busy node that really keeps a key for
 500 ms is still reported, so a machine that is full enough will still break OWN_SHARE.
+
+**Small fault runs afterwards.** With 6 nodes and 200 laptops, `saturation`, `flood` and `desk-cut`
+broke no promise. `attack` breaks OWN_SHARE on a crowded machine, before this fix (dde8ae29) and after.
+The 32 cores were shared with other work, and the last two pairs ran side by side.
+
+| Load average | Refusals before | Refusals after | Save p99 before, s | Save p99 after, s |
+| --: | --: | --: | --: | --: |
+| 57 to 67 | 0 | 0 | 0.2 | 0.2 |
+| 100 | not run | 50 | not run | 0.5 |
+| 100 | 2,450 | 2,962 | 2.2 | 2.9 |
+| 185 | 2,351 | 2,215 | 2.1 | 5.9 |
+
+So the fix shows no gain there. Saves were slower in both pairs, which is too few to tell cost from noise.
+In the last, 42 of 3,661 reads got no text, against 3 of 3,926 before.
