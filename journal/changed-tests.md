@@ -161,8 +161,9 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 
 | Change | Verdict |
 | --- | --- |
-| WHOLE_FEED does not require an embargoed sign-off if a hold, a kill, a correction or a higher revision of its item was asked for under that embargo. It used to require [the bug](bug-killed-item-went-out.md). | Awaits a second reader. |
-| `SignOffListingTest` gives a record its `takenAt` in place of `withdraws`. | Awaits a second reader. |
+| WHOLE_FEED does not require an embargoed sign-off if a hold, a kill, a correction or a higher revision of its item was asked for under that embargo. It used to require [the bug](bug-killed-item-went-out.md). | Second reader: right, but looser than it had to be. Any rival excused the item, even if its story said that it stood. Now a poll must have whatever a later listing shows as standing, and no customer may get what is called withdrawn (`NonTypingWorkloadCheckerTest`). |
+| `SignOffListingTest` gives a record its `takenAt` in place of `withdraws`. | Second reader: as strict. Only the fixture follows the new format. |
+| `PutAttemptTest` fails on the new steps `Wait` and `Overtaken`. `ArchiveTest` and `BackupTest` only gain assertions. | Second reader: as strict. |
 
 ## Old disks
 

@@ -164,16 +164,16 @@ public record SignOffRequest(
 
   /// A hold or a kill goes out at once, so it says nothing of a story that may still be embargoed.
   /// That has to follow from the request alone, whose time may be ahead by the whole [#LEEWAY].
+  /// After that it is settled whether `earlier` went out, and if it did not, nothing is said
+  /// either.
   private SortedMap<String, String> labels(
       SignOffRecord earlier, Instant signedAt, SignOffs signOffs) {
     if (words != null) {
       throw HttpProblem.badRequest("A hold or a kill has no words.");
     }
-    if (earlier.isEmbargoedAt(signedAt.minus(LEEWAY))) {
+    if (signOffs.followsEmbargoAt(earlier, signedAt.minus(LEEWAY))
+        || signOffs.isKeptBack(earlier.id())) {
       return new TreeMap<>();
-    }
-    if (signOffs.isWithdrawn(earlier.id())) {
-      throw new HttpProblem(422, "That sign-off never went out. Follow the one that replaced it.");
     }
     var labels = new TreeMap<>(earlier.fields());
     labels.keySet().retainAll(List.of("slug", "headline"));

@@ -21,6 +21,9 @@ final class Revision {
   final SignOffRecord signOff;
   private final @Nullable Revision parent;
 
+  /// When the last attempt at its request was taken. The record has the first.
+  private final @Nullable Instant lastTakenAt;
+
   /// The nearest of this one and its ancestors that brought words after a hold.
   private final @Nullable Revision lift;
 
@@ -30,7 +33,9 @@ final class Revision {
   /// The latest end of an embargo among this one and its ancestors.
   private final Instant lastEmbargo;
 
-  Revision(String id, SignOffRecord signOff, @Nullable Revision parent) {
+  Revision(
+      String id, SignOffRecord signOff, @Nullable Instant lastTakenAt, @Nullable Revision parent) {
+    this.lastTakenAt = lastTakenAt;
     this.id = id;
     this.signOff = signOff;
     this.parent = parent;
@@ -57,6 +62,10 @@ final class Revision {
     return hasWords() && !lastEmbargo.equals(Instant.MIN);
   }
 
+  boolean followsEmbargoAt(Instant time) {
+    return time.isBefore(lastEmbargo);
+  }
+
   /// Whether `other`, of the same item, keeps this one from going out, if it has not yet.
   boolean isStoppedBy(Revision other) {
     Instant takenAt = other.signOff.takenAt();
@@ -76,7 +85,8 @@ final class Revision {
     if (lift == null || hold.signOff.kind() != SignOffKind.HOLD || hold.number() >= lift.number()) {
       return false;
     }
-    Instant heldAt = hold.signOff.takenAt();
+    // Another attempt at either may be saved at any time, and must never undo a withdrawal.
+    Instant heldAt = hold.lastTakenAt;
     Instant liftedAt = lift.signOff.takenAt();
     return (heldAt != null && liftedAt != null && heldAt.isBefore(liftedAt))
         || lift.descendsFrom(hold);

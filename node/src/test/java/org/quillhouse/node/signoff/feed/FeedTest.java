@@ -312,6 +312,60 @@ class FeedTest {
   }
 
   @Test
+  void anEarlierAttemptAtAHoldThatIsSavedLateUndoesNoWithdrawal() throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord one = publish(next(SignOffKind.HOLD, first, null));
+    var other = new SignOffRequest(SignOffKind.HOLD, NOON, first.id(), null, "Wait");
+    SignOffRecord stalled = other.check("rates", "eve", rates(), null, NOON);
+    SignOffRecord lift = publish(next(SignOffKind.RELEASE, one, EMBARGO));
+    publish(other.check("rates", "eve", rates(), null, NOON.plusSeconds(1)));
+    assertThat(withdrawn()).contains(lift.id());
+
+    publish(stalled);
+
+    assertThat(pollIds(EMBARGO)).doesNotContain(lift.id());
+  }
+
+  @Test
+  void anItemWhoseLiftsAreAllWithdrawnIsHeld() throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord one = publish(next(SignOffKind.HOLD, first, null));
+    SignOffRecord correction = next(SignOffKind.CORRECTION, one, EMBARGO);
+    SignOffRecord other = publish(next(SignOffKind.HOLD, first, null));
+    SignOffRecord lift = publish(next(SignOffKind.RELEASE, other, EMBARGO));
+
+    publish(correction);
+
+    assertThat(withdrawn()).contains(correction.id(), lift.id());
+    assertThat(rates().items(EMBARGO).getFirst().state()).isEqualTo(WireItem.State.HELD);
+  }
+
+  @Test
+  void olderWordsOnAnotherBranchDoNotHideNewerOnesUnderEmbargo() throws Exception {
+    SignOffRecord first = publish(release("rates", null));
+    publish(next(SignOffKind.UPDATE, first, null));
+    SignOffRecord other = publish(next(SignOffKind.UPDATE, first, null));
+
+    SignOffRecord last = publish(next(SignOffKind.UPDATE, other, EMBARGO));
+
+    assertThat(rates().items(NOON).getFirst().latest()).isEqualTo(last.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3_600})
+  void aKillOfWordsThatNeverWentOutIsTakenAndRevealsNothing(int seconds) throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord update = next(SignOffKind.UPDATE, first, null);
+    update.fields().put("headline", "Rates rise");
+    publish(update);
+    publish(next(SignOffKind.HOLD, first, null));
+    Instant now = NOON.plusSeconds(seconds);
+    var kill = new SignOffRequest(SignOffKind.KILL, now, update.id(), null, "Wrong");
+
+    assertThat(kill.check("rates", "eve", rates(), null, now).fields()).isEmpty();
+  }
+
+  @Test
   void whatWentOutWhileItsKillWasOnItsWayIsNotCalledWithdrawn() throws Exception {
     SignOffRecord first = publish(release("rates", EMBARGO));
     SignOffRecord kill = next(SignOffKind.KILL, first, null);

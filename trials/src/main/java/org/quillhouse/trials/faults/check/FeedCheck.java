@@ -43,6 +43,11 @@ final class FeedCheck {
     /// When it was first acknowledged, or shown by its story.
     long requiredMicros = RecordedEdit.NEVER;
 
+    /// When the last listing was asked for that had it neither withdrawn nor stopped too late.
+    long standingMicros = Long.MIN_VALUE;
+
+    boolean isCalledWithdrawn;
+
     SignOff(JsonNode statement) {
       this.statement = statement;
     }
@@ -116,7 +121,7 @@ final class FeedCheck {
   void run() {
     answersTo(CallKind.SIGN).forEach(this::acknowledged);
     for (Call call : answersTo(CallKind.SIGN_OFFS)) {
-      call.json().path("signOffs").forEach(item -> requireInFeed(saw(item, call), call));
+      call.json().path("signOffs").forEach(item -> listed(item, call));
     }
     answersTo(CallKind.FEED).forEach(this::fed);
     answersTo(CallKind.WORDS).forEach(this::checkWords);
@@ -137,6 +142,18 @@ final class FeedCheck {
     }
   }
 
+  private void listed(JsonNode item, Call call) {
+    SignOff signOff = saw(item, call);
+    requireInFeed(signOff, call);
+    boolean isTooLate =
+        call.json().findValues("tooLate").stream()
+            .flatMap(JsonNode::valueStream)
+            .anyMatch(item.path("id")::equals);
+    if (!isTooLate && !item.path("withdrawn").asBoolean(false)) {
+      signOff.standingMicros = Math.max(signOff.standingMicros, call.sentMicros());
+    }
+  }
+
   private static void requireInFeed(SignOff signOff, Call call) {
     signOff.requiredMicros = Math.min(signOff.requiredMicros, call.answeredMicros());
   }
@@ -151,6 +168,7 @@ final class FeedCheck {
     if (!signOff.statement.equals(statement)) {
       findings.broken(Guarantee.TRUE_SIGN_OFFS, signOff.statement + " became " + statement);
     }
+    signOff.isCalledWithdrawn |= item.path("withdrawn").asBoolean(false);
     signOff.knownMicros = Math.min(signOff.knownMicros, call.answeredMicros());
     return signOff;
   }
@@ -227,16 +245,19 @@ final class FeedCheck {
   private void checkNoneMissed(String name, FeedConsumer consumer) {
     Map<Poll, List<JsonNode>> missed = new LinkedHashMap<>();
     signOffs.forEach((id, signOff) -> {
-      if (mayBeWithdrawn(signOff)) {
-        return;
+      if (signOff.isCalledWithdrawn && consumer.receivedMicros.containsKey(id)) {
+        findings.broken(
+            Guarantee.WHOLE_FEED, name + " got what is called withdrawn: " + signOff.statement);
       }
+      // A withdrawal is never undone, so what stood after a poll also stood during it.
+      long stoodMicros = mayBeWithdrawn(signOff) ? signOff.standingMicros : RecordedEdit.NEVER;
       long dueMicros =
           Math.max(signOff.requiredMicros, embargoMicros(signOff) + CLOCKS_DIFFER_MICROS);
       long receivedMicros = consumer.receivedMicros.getOrDefault(id, RecordedEdit.NEVER);
       Collection<Poll> polls = consumer.polls.tailMap(dueMicros, false).values();
       findings.checked(Guarantee.WHOLE_FEED, polls.isEmpty() ? 0 : 1);
       polls.stream()
-          .takeWhile(poll -> poll.endedMicros() < receivedMicros)
+          .takeWhile(poll -> poll.endedMicros() < Math.min(receivedMicros, stoodMicros))
           .forEach(
               poll -> missed.computeIfAbsent(poll, _ -> new ArrayList<>()).add(signOff.statement));
     });

@@ -11,6 +11,7 @@ import static org.quillhouse.trials.faults.history.Guarantee.WHOLE_FEED;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.trials.faults.history.CallKind;
 import org.quillhouse.trials.faults.history.Guarantee;
@@ -114,6 +115,24 @@ class NonTypingWorkloadCheckerTest {
     assertThat(verdict(fed(fed(signed(EMBARGOED), "").after(11), EMBARGOED))).isEmpty();
     assertThat(verdict(fed(signed(EMBARGOED), EMBARGOED))).containsExactly(WHOLE_FEED);
     assertThat(verdict(fed(signed(EMBARGOED).after(11), ""))).containsExactly(WHOLE_FEED);
+  }
+
+  @Test
+  void aRivalExcusesAMissingItemOnlyIfItsStorySaysThatItWasStopped() {
+    String hold =
+        "{'id':'2','story':'verdict','kind':'hold','reason':'take 2','signedAt':'1970-01-01T00:00:01Z'}";
+    String withdrawn = EMBARGOED.replace("{'id'", "{'withdrawn':true,'id'");
+    BiFunction<String, String, Set<Guarantee>> verdictIf =
+        (got, shown) -> {
+          HandWrittenHistory held =
+              signed(EMBARGOED)
+                  .calls(CallKind.SIGN, "{'kind':'hold','reason':'take 2'}", 200, hold);
+          return verdict(listed(fed(held.after(11), got).after(1), shown + "," + hold));
+        };
+
+    assertThat(verdictIf.apply(hold, withdrawn)).isEmpty();
+    assertThat(verdictIf.apply(hold, EMBARGOED)).containsExactly(WHOLE_FEED);
+    assertThat(verdictIf.apply(hold + "," + EMBARGOED, withdrawn)).containsExactly(WHOLE_FEED);
   }
 
   @Test
