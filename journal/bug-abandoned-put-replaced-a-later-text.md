@@ -12,6 +12,9 @@ the stall began as later. That refused a script which went from node to node jus
 woken, and `HttpPutTest` caught it. Only the balancer can stop a request that is held up on the
 network, or one whose successor changed nothing.
 
+A reviewer found that a PUT on a node that had just woken was recorded as being as old as the stall,
+so it overtook nothing. It is now recorded by when it was read.
+
 **Test.** `HttpPutTest.norDoesOneWhoseConnectionStaysOpen`, which has no balancer, and
 `AbandonedPutTest`.
 

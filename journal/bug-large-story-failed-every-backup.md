@@ -12,5 +12,5 @@ time. An ordinary answer is built once, in memory that is borrowed.
 
 **Test.** `ArchiveTest.aStoryThatNoNodeCanLoadIsReadFromTheDisks`.
 
-**Cost.** The command needs memory for the story, and the backup may have edits to it that were on
-one disk only.
+**Cost.** The command needs memory for the story. At first the backup could also have
+[unsaved edits](bug-backup-took-unsaved-edits.md).

@@ -64,16 +64,22 @@ The README's known issues say which are still open.
 
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)
 - [An item that went out was called "withdrawn before it went out"](bug-item-that-went-out-called-withdrawn.md)
+- [A hold that was sent twice let withdrawn words out](bug-late-attempt-undid-a-withdrawal.md)
+- [After sign-offs had crossed, the desk showed the wrong state](bug-wrong-state-after-crossed-sign-offs.md)
+- [A kill was refused because it followed withdrawn words](bug-kill-of-withdrawn-words-refused.md)
 - [The release after a late hold had a lower revision than older words](bug-release-after-late-hold-ignored.md)
 - [One sign-off stopped the feed for good](bug-one-sign-off-stopped-the-feed.md)
 - [Sending a sign-off again broke a new embargo](bug-retry-broke-a-new-embargo.md)
 - [A customer's made-up cursors slowed every key](bug-made-up-cursors-slowed-every-key.md)
 - [An abandoned PUT replaced a later text](bug-abandoned-put-replaced-a-later-text.md)
+- [Two kinds of late PUT still replace a later text (open)](bug-late-put-still-replaces.md)
 - [A PUT of the headline, or one that got 412, changed the text](bug-refused-put-changed-the-text.md)
 - [A revoked admin read and archived stories through a node that was down](bug-revoked-admin-gave-orders.md)
+- [A node that is alone shows a revoked admin its own copies (open)](bug-revoked-admin-reads-local-copies.md)
 - [A revoked user's edits are saved through a node that has not heard (open)](bug-revoked-users-edits-saved.md)
 - [A backup exited with 0 and lacked every archiving](bug-backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bug-backup-left-a-gap-in-the-feed.md)
+- [A backup during a fault could take unsaved edits for saved](bug-backup-took-unsaved-edits.md)
 - [One story that was too large to load failed every backup](bug-large-story-failed-every-backup.md)
 - [`cat` waited for ever if its node stopped in the middle of the answer](bug-cat-hung-in-an-answer.md)
 - [Junk in a story's history stops every PUT to it (partly open)](bug-junk-stopped-every-put.md)

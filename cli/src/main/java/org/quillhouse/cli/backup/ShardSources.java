@@ -133,7 +133,7 @@ final class ShardSources implements BackupSource {
   /// One at a time, since each is large.
   @Override
   public synchronized Optional<BackupEntry> fetchFromDisks(String story) {
-    return reader.fromDisks(story).map(history -> new BackupEntry(story, batchesOf(history)));
+    return reader.savedOnDisks(story).map(history -> new BackupEntry(story, batchesOf(history)));
   }
 
   private static List<byte[]> batchesOf(History history) {

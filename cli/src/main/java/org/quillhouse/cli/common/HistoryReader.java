@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.backup.BackupEntry;
@@ -24,6 +26,7 @@ import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
 /// Brings a story's whole history into this process, which may have more memory than a node.
@@ -43,9 +46,45 @@ public record HistoryReader(AdminClient admin, ClusterFile cluster) {
             new SetupException("two homes of " + story + " do not answer for it; run it again"));
   }
 
-  /// For a story that no node can load. Any two homes together have every saved edit. It is empty
-  /// if fewer answer, or if they differ on an edit, since only a node can tell which was saved.
-  public Optional<History> fromDisks(String story) {
+  /// For a story that no node can load: all that is saved, and nothing else. It is empty if the
+  /// disks that answer do not show what that is.
+  public Optional<History> savedOnDisks(String story) {
+    return savedOn(homesInSync(story), home -> diskOf(home, story).map(HistoryReader::historyOf));
+  }
+
+  /// Two disks that are the same are enough. Otherwise a step that one has may be unsaved, or saved
+  /// with the third.
+  static Optional<History> savedOn(List<String> homes, Function<String, Optional<History>> read) {
+    var disks = new ArrayList<History>();
+    for (String home : homes) {
+      History disk = read.apply(home).orElse(null);
+      if (disk == null) {
+        continue;
+      }
+      if (disks.stream().anyMatch(it -> it.version().equals(disk.version()) && agree(it, disk))) {
+        return Optional.of(disk);
+      }
+      disks.add(disk);
+    }
+    if (disks.size() != 3
+        || !IntStream.range(0, 3).allMatch(i -> agree(disks.get(i), disks.get((i + 1) % 3)))) {
+      return Optional.empty();
+    }
+    var saved = new History();
+    for (History disk : disks) {
+      for (Edit edit : disk.lacking(saved.version(), Integer.MAX_VALUE)) {
+        int onTwo = disks.stream().mapToInt(it -> it.count(edit.author())).sorted().toArray()[1];
+        if (edit.number() < onTwo) {
+          saved.apply(edit.end() <= onTwo ? edit : edit.slice(edit.number(), onTwo));
+        }
+      }
+    }
+    return Optional.of(saved);
+  }
+
+  /// Any two homes together have every saved edit, and perhaps others. It is empty if fewer answer,
+  /// or if they differ on an edit, since only a node can tell which was saved.
+  private Optional<History> fromDisks(String story) {
     List<History> disks =
         homesInSync(story).stream()
             .flatMap(home -> diskOf(home, story).stream())

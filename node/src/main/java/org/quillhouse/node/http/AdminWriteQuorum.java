@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
@@ -16,14 +17,17 @@ import org.quillhouse.sync.node.Node;
 /// on disks in two racks.
 public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Pattern STATUS = Pattern.compile("/api/(status|cluster(/.*)?)");
 
-  /// Has a route for admins take no POST before this node has heard of revocations from another
+  /// Has a route for admins take no request before this node has heard of revocations from another
   /// rack. Nothing that it then does need reach another node, as a story's read or a sign-off must.
   ///
   /// A token for one request is exempt, so that an operator can mend a node that is alone. Whoever
-  /// made that has the cluster's secret, which no revocation can stop.
+  /// made that has the cluster's secret, which no revocation can stop. So is a look at the state of
+  /// the node or the cluster, which has no story in it and is needed most when a node is alone.
   public Route guarding(Route route) {
-    if (route.role() != UserRole.ADMIN || route.method().equals("GET")) {
+    boolean isStatus = route.method().equals("GET") && STATUS.matcher(route.pattern()).matches();
+    if (route.role() != UserRole.ADMIN || isStatus) {
       return route;
     }
     Route.Handler guarded =

@@ -153,7 +153,7 @@ public final class PutAttempt {
     byte[] packed = Batch.pack(plan);
     memory.reserveForProposing(draft.history(), packed);
     seen = null;
-    long arrivedMillis = arrival == null ? clock.millis() : arrival.earliestMillis();
+    long arrivedMillis = arrival == null ? clock.millis() : arrival.readMillis();
     return new Write(putLog.proposalOf(plan.getFirst().author(), packed, arrivedMillis));
   }
 

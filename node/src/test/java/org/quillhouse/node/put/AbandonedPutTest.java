@@ -75,6 +75,35 @@ class AbandonedPutTest {
   }
 
   @Test
+  void norALaterOneWhoseNodeHadJustStalledToo() {
+    PutAttempt heldUp = put(Section.BODY, FIRST + " guilty", _ -> true);
+    now = now.plusSeconds(1);
+    long readMillis = now.toEpochMilli();
+    PutAttempt later = put(Section.BODY, RIGHT, _ -> true);
+    later.setArrival(new Arrival(readMillis - 5_000, readMillis - 1_500, readMillis));
+    run(later);
+
+    assertThat(run(heldUp)).isInstanceOf(PutAttempt.Overtaken.class);
+  }
+
+  @Test
+  void aPutThatTimedOutAtAnyStepIsRepeatedWithoutWaiting() {
+    for (int steps = 0; steps <= 6; steps++) {
+      String before = story.text();
+      String wanted = before + " " + steps;
+      PutAttempt timedOut = put(Section.BODY, wanted, before::equals);
+      for (int step = 0; step < steps; step++) {
+        step(timedOut);
+      }
+      now = now.plusSeconds(1);
+
+      assertThat(run(put(Section.BODY, wanted, before::equals)))
+          .isInstanceOf(PutAttempt.Done.class);
+      assertThat(story.text()).isEqualTo(wanted);
+    }
+  }
+
+  @Test
   void aPutThatWasMadeAfterAStallOvertakesNoneThatIsReadLater() {
     long wokeMillis = now.toEpochMilli();
     now = now.plusMillis(500);

@@ -134,6 +134,32 @@ class RevocationTest {
   }
 
   @Test
+  @KnownBug("the node's own copy")
+  void aNodeThatIsAloneShowsARevokedAdminNothing() {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      Node away = cluster.node("n3");
+      String old = cluster.token("mallory", "admin");
+      String text = "/api/stories/verdict/text";
+      var put = cluster.request(away, text).PUT(BodyPublishers.ofString("Guilty."));
+      SignOffFixture.firstAnswer(() -> cluster.send(put.copy(), old).join());
+      cluster.kill(away);
+      Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+      cluster.kill(cluster.nodes().subList(0, 2));
+      cluster.start(away);
+      cluster.awaitStarted(away);
+
+      assertThat(List.of("/api/stories/verdict/edits", "/api/archive", "/api/revocations"))
+          .map(path -> cluster.send(cluster.request(away, path), old).join().status())
+          .as("what is mended")
+          .doesNotContain(200);
+      var local = cluster.request(away, text + "?copy=local");
+      assertThat(SignOffFixture.firstAnswer(() -> cluster.send(local.copy(), old).join()).status())
+          .as("the node's own copy")
+          .isEqualTo(401);
+    }
+  }
+
+  @Test
   @KnownBug("what was typed after the revocation")
   void aNodeThatWasAwayTakesNoEditsFromARevokedUser() throws InterruptedException {
     try (LocalCluster cluster = LocalCluster.brief(3).start();
