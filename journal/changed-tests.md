@@ -193,8 +193,6 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | --- | --- |
 | `LaptopComparesNodesTest` and `standby.test.ts` again give a silent standby 3.2 s to be replaced, not 9.6. [The laptops were changed](bug-a-silent-standby-was-kept-for-seven-seconds.md) to meet it. | Stricter: only the time changed. The edits to `PortLimitsTest` and `cluster.test.ts` only add tests. |
 
-| `LaptopComparesNodesTest` and `standby.test.ts` again give a silent standby 3.2 s to be replaced, not 9.6. [The laptops were changed](bug-a-silent-standby-was-kept-for-seven-seconds.md) to meet it. | Awaits a second reader. |
-
 ## The laptop's fixture
 
 | Change | Verdict |

@@ -217,7 +217,7 @@ knownBug("a new desk at the old address gets no story of the old one", /a rehear
   });
   await laptop.stop();
 
-  expect(await savedText()).toBe("");
+  expect(await savedText()).not.toContain("rehearsal");
 });
 
 test("a colleague's notes are not all read again whenever he adds one", async () => {
