@@ -11,3 +11,8 @@ of another tab.
 **Test.** `web/test/browser/clash-marks.test.ts`, "a sentence that changes in a catch-up…".
 
 **Cost.** Speed was not measured. No format changed.
+
+**Found by a second reader.** A page that opens before its story has come now takes the whole story
+for recent, and a change to words that their author had "only just written" was never marked. So for
+3 s "denied" and "not" merged with no mark. Words that came before the caret was placed now count as
+read: "a sentence that changes after placing the caret is marked, although it had only just come".

@@ -12,3 +12,6 @@ colleague changed in the last 3 s, and says so. The search still finds the other
 **Test.** `web/test/browser/exact-deletes.test.ts`, under "find and replace".
 
 **Cost.** Speed was not measured. No format changed.
+
+**Found by a second reader.** The fix silently left "Griffin" if it had been pasted with the ligature
+"ﬁ". Ligatures now count as their letters: "Replace all changes a name that was pasted with a ligature".

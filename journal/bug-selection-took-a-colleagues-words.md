@@ -20,3 +20,8 @@ test](changed-tests.md#selections-that-no-longer-grow) required the growth.
 
 **Cost.** Two people who replace the same figure now get both, marked, and keep one with a click.
 Speed was not measured. No format changed.
+
+**Found by a second reader.** Each move of a selection's end counted as choosing all of it afresh. So a
+"not" that arrived in the middle of a drag of the mouse, or between two presses of Shift and an arrow,
+was deleted with no mark. What has arrived in the last 3 s now stays unchosen. The test is "a word that
+arrives in a selection while that is being made is not chosen".

@@ -99,6 +99,9 @@ The README's known issues say which are still open.
 - ["Checked" cleared a mark that nobody had read](bug-check-cleared-an-unread-mark.md)
 - [A cloned browser hung for good at Sign off](bug-clone-hung-at-sign-off.md)
 - [A cloned browser's edits lost their marks](bug-clone-lost-its-marks.md)
+- [A clone's merged sentence, and those of a large edit, were not marked](bug-remade-edits-lost-their-marks.md)
+- [The editor refused changes to a user's own letters](bug-editor-refused-a-users-own-letters.md)
+- [On Android, Backspace or Enter was lost when a colleague typed at that moment](bug-android-lost-keys-beside-a-colleague.md)
 - [A rolling upgrade left a browser with a blank page](bug-upgrade-left-a-blank-page.md)
 - [A colleague's selection was drawn twice](bug-selection-drawn-twice.md)
 - [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md)

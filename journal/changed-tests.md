@@ -176,7 +176,7 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 
 | Change | Verdict |
 | --- | --- |
-| In the browser's `clash-marks.test.ts`, two people select "12", and one types "15" after the other's "14" has arrived. It required "15", which deletes a figure that nobody selected and breaks promise 8. It now requires "1415", with the same mark, reason and one-click choice. See [the bug](bug-selection-took-a-colleagues-words.md). | Awaits a second reader. |
+| In the browser's `clash-marks.test.ts`, two people select "12", and one types "15" after the other's "14" has arrived. It required "15", which deletes a figure that nobody selected and breaks promise 8. It now requires "1415", with the same mark, reason and one-click choice. See [the bug](bug-selection-took-a-colleagues-words.md). | A second reader found it as strict: it still requires one exact text, the mark on both screens and the choice. The old text broke promise 8. |
 
 ## A proof that comes before the news of a start
 

@@ -47,13 +47,16 @@ const LONG_PARAGRAPH_PATCHES = {
     "this.regexp.exec(fromLine.text.slice(0, end - fromLine.from))",
 };
 
+/** On Android it reads this when no key is pending, and throws. */
+const PATCHES = { ...LONG_PARAGRAPH_PATCHES, "pendingKey.force": "pendingKey?.force" };
+
 function patchCodeMirror(): Plugin {
   return {
     name: "patch-codemirror",
     enforce: "pre",
     transform(code, id) {
       if (!id.endsWith("@codemirror/view/dist/index.js")) return undefined;
-      return Object.entries(LONG_PARAGRAPH_PATCHES).reduce((patched, [old, wanted]) => {
+      return Object.entries(PATCHES).reduce((patched, [old, wanted]) => {
         if (!patched.includes(old)) throw new Error(`CodeMirror no longer has ${old}`);
         return patched.replace(old, wanted);
       }, code);

@@ -150,6 +150,24 @@ test("a sentence that changes between placing the caret and typing is marked, wi
   await ana.shows(DRAFT.replace("would", "would not"));
 });
 
+test("a sentence that changes after placing the caret is marked, although it had only just come", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  // However slow the machine is, all that follows takes less than 3 s by Ben's clock.
+  await ben.page.evaluate(() => {
+    let millis = performance.now();
+    performance.now = () => (millis += 0.001);
+  });
+  await ana.paste(DRAFT);
+  await ben.shows(DRAFT);
+  await Promise.all([ana.select("said"), ben.caretAfter("would")]);
+
+  await ana.paste("denied");
+  await ben.shows(DRAFT.replace("said", "denied"));
+  await ben.type(" not");
+
+  await ana.marks([GARBLED]);
+});
+
 test("a sentence that changes in a catch-up, between placing the caret and typing, is marked", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await Promise.all([ana.select("said"), ben.caretAfter("would")]);

@@ -180,6 +180,17 @@ describe("a key does not delete what a colleague has only just put in its way", 
     await agreeOn(DRAFT.replace("125", "1"), ana, ben);
   });
 
+  test("nor what follows a word that has just gone from around the caret", async () => {
+    const [ana, ben] = await twoWith(DRAFT);
+    await Promise.all([ana.caretAfter("12"), ben.select("125")]);
+    await ana.onShowing("lasted  days", { key: "Delete" });
+
+    await ben.press("Delete");
+
+    await ana.page.getByText(REFUSED).waitFor();
+    await agreeOn(DRAFT.replace("125", ""), ana, ben);
+  });
+
   test("nor does a spelling correction", async () => {
     const [ana, ben] = await twoWith("He is gilty");
     await ana.press("ControlOrMeta+Home");
@@ -200,6 +211,85 @@ describe("a key does not delete what a colleague has only just put in its way", 
     await ana.page.getByText(REFUSED).waitFor();
     await agreeOn("He is innocent", ana, ben);
   });
+});
+
+describe("a colleague's delete beside the caret does not stop", () => {
+  test.each<[string, string, (ana: Tab) => Promise<void>, string, BrowserContextOptions?]>([
+    ["Backspace", "Old", (ana) => ana.press("Backspace", 2), "Start words."],
+    ["Delete", "Start. ", (ana) => ana.press("Delete", 4), "words."],
+    [
+      "the correction of a slip",
+      "Old",
+      async (ana) => {
+        await ana.type("Te");
+        await ana.press("Backspace");
+        await ana.type("he");
+      },
+      "Start. The words.",
+    ],
+    ["an input method", "Old", composing("k", "か", "蚊"), "Start. 蚊 words."],
+    ["Android's keyboard", "Old", composing("t", "teh", "the"), "Start. the words.", ANDROID],
+  ])("%s", async (_, deleted, act, result, browser) => {
+    const [ana, ben] = await twoWith("Start. Old words.", browser);
+    await ana.caretAfter("Start. ");
+    await ben.select(deleted);
+    await ben.press("Delete");
+    await ana.shows("Start. Old words.".replace(deleted, ""));
+
+    await act(ana);
+
+    await agreeOn(result, ana, ben);
+  });
+
+  function composing(...stages: string[]) {
+    return async (ana: Tab) => {
+      await ana.compose(...stages.slice(0, -1));
+      await ana.page.keyboard.insertText(stages.at(-1) as string);
+    };
+  }
+});
+
+test("a word that arrives in a selection while that is being made is not chosen", async () => {
+  const [ana, ben] = await twoWith(DRAFT);
+  await ana.select("him guilty");
+  await ana.onShowing("not ", { key: "ArrowRight", shiftKey: true });
+  await addNot(ben);
+  await ana.shows(ACQUITTED);
+
+  await ana.press("Delete");
+
+  await agreeOn(DRAFT.replace("him guilty ", "not "), ana, ben);
+  await ben.marks(["The jury found not of murder."]);
+});
+
+test("on Android, Backspace is not lost if a colleague's key comes in its frame", async () => {
+  const [ana, ben] = await twoWith("Top\nMarkets fell.", ANDROID);
+  await ana.press("ControlOrMeta+End");
+  await ben.press("ControlOrMeta+Home");
+  const frames = await ana.page.evaluateHandle(() => {
+    const [request, cancel] = [requestAnimationFrame, cancelAnimationFrame];
+    const held = new Map<number, FrameRequestCallback>();
+    let id = 1e9;
+    window.requestAnimationFrame = (callback) => {
+      held.set(++id, callback);
+      return id;
+    };
+    window.cancelAnimationFrame = (id) => held.delete(id) || cancel(id);
+    return {
+      resume() {
+        Object.assign(window, { requestAnimationFrame: request, cancelAnimationFrame: cancel });
+        for (const callback of held.values()) callback(performance.now());
+      },
+    };
+  });
+
+  await ana.press("Backspace");
+  await ben.type("S");
+  await expect.poll(() => savedText()).toContain("STop");
+  await ana.page.waitForTimeout(300);
+  await frames.evaluate((frames) => frames.resume());
+
+  await agreeOn("STop\nMarkets fell", ana, ben);
 });
 
 describe("dragging", () => {
@@ -256,6 +346,16 @@ describe("find and replace", () => {
     await ana.button("Replace all").click();
 
     await agreeOn("3 plots of 90 m², ½ built. Ali met René and Rene\u0301.", ana);
+  });
+
+  test("Replace all changes a name that was pasted with a ligature", async () => {
+    const ana = await arrive("ana");
+    await ana.paste("Griffin met Grif\ufb01n.");
+
+    await ask(ana, "Griffin", "Ali");
+    await ana.button("Replace all").click();
+
+    await agreeOn("Ali met Ali.", ana);
   });
 
   test("Replace all leaves a match that a colleague is still typing", async () => {

@@ -7,7 +7,7 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import type { AttributedText, Author, Deed, Story } from "../../laptop";
+import type { AttributedText, Author, Caret, Deed, Story } from "../../laptop";
 import { RecentArrivals } from "../recent-arrivals";
 
 interface Range {
@@ -36,9 +36,11 @@ const CHANGED = "A colleague has just changed those words. Look at them, and try
  * through here, whichever key, menu or keyboard made it.
  *
  * - A selection is the characters that it held when it was made, however long ago. What has been
- *   typed into it since stays, just as if it had arrived after the delete.
+ *   typed into it since stays, just as if it had arrived after the delete. Moving its end chooses
+ *   what it holds, but for what has arrived in the last 3 s.
  * - Any other change is left out if its characters changed in the last 3 s, unless the user has
  *   placed the caret since. That covers Backspace, word deletes, corrections and Replace all.
+ *   A colleague's delete on the caret's other side is no such change.
  * - A dragged passage moves only if it still reads as it did when it was picked up.
  *
  * Undo and redo skip all filters. They delete only the characters of the edit that they reverse.
@@ -61,6 +63,19 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
   const firstSinceSelected: FirstUnseen = (author) => sinceSelected?.get(author) ?? Infinity;
   const hasSelectionChanged = ({ selection }: EditorState) =>
     Boolean(sinceSelected?.size) && hasChanged(story, selection.main, firstSinceSelected);
+
+  const onSelected = ({ startState, newSelection: { main }, docChanged }: Transaction) => {
+    const isExtended = !docChanged && main.anchor === startState.selection.main.anchor;
+    const unread = new Map<Author, number>();
+    for (const [author, step] of (isExtended && sinceSelected) || []) {
+      const first = Math.max(step, recent.firstAfter(author, -Infinity));
+      if (first < Infinity) unread.set(author, first);
+    }
+    sinceSelected = main.empty ? undefined : unread;
+  };
+
+  /** Where the user put the caret, or last typed. The delete keys work outwards from there. */
+  let aim: Caret = { left: undefined };
 
   const refuse = (reason: string) => {
     onRefused(reason);
@@ -93,7 +108,10 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
     const isSafe = (change: Range) => {
       const overlaps = isSelectionChanged && change.from < selected.to && change.to > selected.from;
       if (overlaps && hasChanged(story, change, firstSinceSelected)) return false;
-      return change.from === change.to || !hasChanged(story, change, firstTooRecent);
+      if (change.from === change.to) return true;
+      const all = story.stretches(change.from, change.to);
+      const met = only && selected.empty ? inTheWay(all, change, selected.head, aim) : all;
+      return !hasChanged(story, change, firstTooRecent, met);
     };
     const safe = changes.filter(isSafe);
     if (safe.length === changes.length) return transaction;
@@ -109,8 +127,11 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
         if (each.annotation(Transaction.remote) || !(each.selection || each.docChanged)) continue;
         if (!each.docChanged) onLook();
         // An edit elsewhere, such as Replace all, leaves the selection as it was chosen.
-        if (each.selection) sinceSelected = state.selection.main.empty ? undefined : new Map();
+        if (each.selection) onSelected(each);
         else if (state.selection.main.empty) sinceSelected = undefined;
+        const isDeleteKey =
+          each.isUserEvent("delete.backward") || each.isUserEvent("delete.forward");
+        if (each.selection && !isDeleteKey) aim = story.caretAt(state.selection.main.head);
         if (reselectsMore(each))
           view.dispatch({ selection: { anchor: state.selection.main.head } });
       }
@@ -156,15 +177,41 @@ function sparing(
 }
 
 /** Whether the range has characters that the user has not seen, or has lost some that they had. */
-function hasChanged(story: Story, { from, to }: Range, firstUnseen: FirstUnseen): boolean {
+function hasChanged(
+  story: Story,
+  { from, to }: Range,
+  firstUnseen: FirstUnseen,
+  stretches = story.stretches(from, to),
+): boolean {
   const isUnseen = ({ author, step }: Deed) => step >= firstUnseen(author);
-  return story
-    .stretches(from, to)
-    .some((each) =>
-      each.length === 0
-        ? !isUnseen(each.typed) && each.deleted.every(isUnseen)
-        : Math.max(from, endOfSeen(each, firstUnseen)) < Math.min(to, each.at + each.length),
-    );
+  return stretches.some((each) =>
+    each.length === 0
+      ? !isUnseen(each.typed) && each.deleted.every(isUnseen)
+      : Math.max(from, endOfSeen(each, firstUnseen)) < Math.min(to, each.at + each.length),
+  );
+}
+
+/**
+ * Of the stretches that touch a delete from the caret, those that it would have met. Deleted text
+ * beyond its far end is not among them, nor is that on the other side of `aim`.
+ */
+function inTheWay(
+  stretches: readonly AttributedText[],
+  { from, to }: Range,
+  caret: number,
+  { left }: Caret,
+): readonly AttributedText[] {
+  const aimed = stretches.findIndex(
+    ({ typed, typedLast }) =>
+      typed.author === left?.author && typed.step <= left.number && left.number <= typedLast.step,
+  );
+  if ((left && aimed < 0) || (caret !== from && caret !== to)) return stretches;
+  // One stretch may lie on both sides.
+  const ahead = stretches[aimed]?.typedLast.step === left?.number ? aimed + 1 : aimed;
+  return stretches.filter(
+    ({ at, length }, index) =>
+      length > 0 || (caret === to ? at > from && index <= aimed : at < to && index >= ahead),
+  );
 }
 
 /** A stretch's characters arrive in order, so the user has seen those up to some position. */

@@ -26,6 +26,8 @@ import { MatchCount } from "./match-count";
 const SINGLE_QUOTES = "'‘’‚‛ʼ";
 const DOUBLE_QUOTES = '"“”„‟';
 const ANY_QUOTE = new RegExp(`[${SINGLE_QUOTES}${DOUBLE_QUOTES}]`, "g");
+/** Text from a PDF often has these, and they look just like their letters. */
+const LIGATURES = /[\ufb00-\ufb06]/g;
 const ACCENT = /[\u0300-\u036f]/;
 
 /** What was last typed, and what was searched for: words that have quotes become a pattern. */
@@ -153,7 +155,12 @@ function replaceAllAsWritten(view: EditorView): boolean {
   const { state } = view;
   const query = getSearchQuery(state);
   if (!query.valid || state.readOnly) return replaceAll(view);
-  const form = (text: string) => text.normalize("NFD").replace(/\s/g, " ").toLowerCase();
+  const form = (text: string) =>
+    text
+      .replace(LIGATURES, (ligature) => ligature.normalize("NFKD"))
+      .normalize("NFD")
+      .replace(/\s/g, " ")
+      .toLowerCase();
   // Only a search for words with quotes is a pattern, whose replacement has each $ doubled.
   const insert = query.regexp ? query.replace.replaceAll("$$", "$") : query.replace;
   const changes: ChangeSpec[] = [];

@@ -5,7 +5,7 @@ import { expect } from "vitest";
 /** What the top bar says of a live story with nothing to save, whether or not it is blank. */
 export const UP_TO_DATE = /^(Saved|Nothing written)$/;
 
-export type Key = Pick<KeyboardEventInit, "key" | "ctrlKey" | "metaKey">;
+export type Key = Pick<KeyboardEventInit, "key" | "ctrlKey" | "metaKey" | "shiftKey">;
 
 /** One open page, used as a journalist would: by its labels and the keyboard. */
 export class Tab {
