@@ -150,6 +150,8 @@ The README's known issues say which are still open.
 - [A story of different words killed all its homes](bug-indexer-ran-out-of-memory.md)
 - [The desk called a list whole on a home that had missed a story](bug-search-whole-on-a-home-that-missed-edits.md)
 - [Search lagged by over 3 s, and said that it was whole](bug-search-lagged-and-said-whole.md)
+- [A busy desk's answers were partial without need](bug-busy-search-was-partial-without-need.md)
+- [A whole answer could have a big story in its old state](bug-big-story-listed-in-its-old-state.md)
 - [Search missed Greek, Cyrillic and combining accents](bug-search-missed-accents.md)
 - [Archived stories used up the limit of a list](bug-archived-stories-used-up-the-limit.md)
 - [After a restore with more shards, the desk forgot that a story was on the wire](bug-successor-lost-its-wire-state.md)

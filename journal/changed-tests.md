@@ -198,3 +198,9 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | Change | Verdict |
 | --- | --- |
 | `LaptopFixture` starts a new table of authors at each `Open`, as a node does. | As strict: it only decodes offers, and no assertion changed. |
+
+## ZooKeeper, membership and search
+
+| Change | Verdict |
+| --- | --- |
+| `ClusterStatusTest` and `HostileInputTest` fill new fields, `OpenApiTest` calls a new route, `TestConfigs` tries five ports and not two, and `ArchiveTest` also checks the successor's shard among the most shards. | A second reader agrees: each is as strict or stricter. |

@@ -110,7 +110,7 @@ apart.
 ## Limits
 
 - The first question after a start, or after ten minutes with none, wakes the indexes. It may take
-  two seconds, and be partial.
+  two seconds, and be partial. On a busy desk, [so may the next ones](bug-busy-search-was-partial-without-need.md).
 - A disk does not say when a story changed. After a rebuild or a move, and for edits made offline,
   the time is that of the latest burst by its author's clock.
 - The index has what is durable on its node, which for a moment may be more than is saved.

@@ -29,7 +29,7 @@ public final class PendingChanges {
   /// A story whose size earns it a longer delay than this is *big*: about 50,000 typed characters.
   private static final int BIG_DELAY_MILLIS = 1_000;
 
-  /// How long a big story may be overdue before an answer is not to be trusted.
+  /// How long a big story's words may be overdue before an answer is not to be trusted.
   private static final int BIG_OVERDUE_MILLIS = 60_000;
 
   /// What the indexer made of a story when it last read it. Searches already see that.
@@ -80,7 +80,8 @@ public final class PendingChanges {
         return false;
       }
       boolean isBig = reading != null && reading.sizeDelayMillis() > BIG_DELAY_MILLIS;
-      return (isBig ? dueAtMillis() + BIG_OVERDUE_MILLIS : unreadSinceMillis) <= millis;
+      long overdueMillis = hasUnreadState() ? 0 : BIG_OVERDUE_MILLIS;
+      return (isBig ? dueAtMillis() + overdueMillis : unreadSinceMillis) <= millis;
     }
 
     /// When it should be read, if somebody is looking at the desk.

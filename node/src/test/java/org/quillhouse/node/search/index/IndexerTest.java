@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -118,14 +121,90 @@ final class IndexerTest {
     } while (!thread.join(Duration.ofMillis(100)));
   }
 
+  /// Showing costs as much as reading dozens of stories, and a search needs all of them anyway.
+  @Test
+  @Timeout(60)
+  void allThatASearchWaitsForIsShownAtOnce(@TempDir Path dir) throws Exception {
+    int stories = 50;
+    NodeConfig config = TestConfigs.found(dir, false).getFirst();
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {})) {
+      var watched = new WatchedDisk(Shards.DEFAULT, disk, new SteppingClock(() -> {}));
+      PendingChanges changes = watched.changes();
+      for (int i = 0; i < stories; i++) {
+        var written = new Semaphore(0);
+        write(watched, "story-" + i, 0, "Budget. ", written::release);
+        written.acquire();
+      }
+      var firstShown = new CompletableFuture<Long>();
+      var indexersClock =
+          new SteppingClock(() -> {
+            long shown = changes.all().stream().filter(PendingChanges.Change::isRead).count();
+            if (shown > 0) {
+              firstShown.complete(shown);
+            }
+          });
+      var heap = new HeapBudget(1 << 30);
+      var indexer =
+          new Indexer(
+              dir.resolve("index"), Shards.DEFAULT, disk, changes, heap, indexersClock, _ -> {});
+      indexer.hurry(Long.MAX_VALUE);
+      Thread thread = indexer.start();
+      try {
+        assertThat(firstShown.get()).isEqualTo(stories);
+      } finally {
+        stop(thread);
+      }
+    }
+  }
+
+  @Test
+  void anAnswerMayLackABigStorysLatestWordsButNotItsState() {
+    long readAtMillis = 0;
+    long sizeDelayMillis = 2_000;
+    var reading = new PendingChanges.Reading(1, 0, readAtMillis, sizeDelayMillis, null, Set.of());
+    var typedIn = new PendingChanges.Change("big", 2, 0, 500, 500, 500, reading);
+    var spiked = new PendingChanges.Change("big", 2, 1, 500, 500, 500, reading);
+
+    assertThat(typedIn.isNeededFor(1_000)).isFalse();
+    assertThat(spiked.isNeededFor(1_000)).isTrue();
+  }
+
+  /// A millisecond passes each time that it is read.
+  private record SteppingClock(Runnable onRead, AtomicLong millis) implements Clock {
+    SteppingClock(Runnable onRead) {
+      this(onRead, new AtomicLong());
+    }
+
+    @Override
+    public long nowMillis() {
+      onRead.run();
+      return millis.incrementAndGet();
+    }
+
+    @Override
+    public long epochMillis() {
+      return millis.get();
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
   private static void write(Disk disk, int index, String words) {
+    write(disk, "story", index, words, () -> {});
+  }
+
+  private static void write(Disk disk, String story, int index, String words, Runnable onDurable) {
     var edit = new Replica().insert(new Author("ana", index + 1), 0, words, 100);
-    byte[] key = DiskLayout.batch("story", DiskLayout.Section.LOG, index);
+    byte[] key = DiskLayout.batch(story, DiskLayout.Section.LOG, index);
     disk.write(
         List.of(
             new Disk.Put(key, Batch.encode(List.of(edit))),
-            DiskLayout.digest(Shards.DEFAULT, "story", index + 1)),
-        () -> {});
+            DiskLayout.digest(Shards.DEFAULT, story, index + 1)),
+        onDurable);
   }
 
   private static void awaitFound(Indexer indexer, String word)

@@ -1,0 +1,67 @@
+package org.quillhouse.node.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.disk.FileTrees;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// One host of ZooKeeper dies before another's emptied member has caught up. ZooKeeper runs in n1,
+/// n2 and n3, and n4 shares n1's rack.
+@SuppressWarnings("NullAway.Init")
+final class EmptyMemberTest {
+  /// Several times what a replacement takes with `--replace-after 3`.
+  private static final long REPLACEMENT_MILLIS = 15_000;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  @Test
+  @KnownBug("n1 was replaced with no operator")
+  void aDeadHostIsReplacedThoughAnotherMemberIsStillEmpty()
+      throws IOException, InterruptedException {
+    try (var cluster =
+        LocalCluster.brief(4)
+            .in(dir.resolve("cluster"))
+            .initOptions("--shards", "16", "--replace-after", "3")
+            .start()) {
+      // If n1 was slow to start, n4 has taken its shards for a while.
+      ProcessWaits.until(
+          "status to pass, with shards on n1",
+          () ->
+              operate("status").status() == 0
+                  && cluster.metric(cluster.node("n1"), "quillhouse_shards_vouched") > 0);
+      Node emptied = cluster.node("n2");
+      cluster.kill(List.of(cluster.node("n1"), emptied));
+      FileTrees.empty(emptied.data().resolve("zookeeper"));
+      cluster.start(emptied);
+      cluster.awaitReady(emptied);
+      Thread.sleep(REPLACEMENT_MILLIS);
+      String unaided = operate("status").stdout();
+
+      // What the operator is told, and the way out, must work meanwhile.
+      assertThat(unaided).contains("n1 hosts ZooKeeper, and does not answer");
+      operate("cluster", "retire", "n1").orThrow();
+      ProcessWaits.until("status to pass again", () -> operate("status").status() == 0);
+
+      assertThat(unaided)
+          .as("n1 was replaced with no operator")
+          .contains("All 16 shards have three copies");
+    }
+  }
+
+  private Launcher.Result operate(String... command) {
+    var arguments = new ArrayList<>(List.of(command));
+    arguments.add("--dir=" + dir.resolve("cluster"));
+    return Launcher.run(arguments.toArray(String[]::new));
+  }
+}
