@@ -18,5 +18,6 @@ so the home would have to be told of each who comes and goes.
 `storiesThatWereOpenThroughEveryGuestLeaveRoomOnTheirHomes`.
 
 **Cost.** With 30 nodes of 4 GB, a user has 12 MB of small stories with the same home on each guest,
-or 2,000 empty ones. With 512 MB it is 1.6 MB. Guests keep fewer closed stories, so more opens load
+or 2,000 empty ones. With 512 MB it is 1.6 MB. That now holds only
+[while the home is short of memory](bug-guest-refused-stories-on-an-idle-desk.md). Guests keep fewer closed stories, so more opens load
 again. Not measured.

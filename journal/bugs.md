@@ -58,6 +58,9 @@ The README's known issues say which are still open.
 - [Two offers of unfinished edits stopped a node's core for minutes](bug-unfinished-edits-stop-the-core.md)
 - [Opening one's own story many times killed a node](bug-subscriptions-keep-uncounted-authors.md)
 - [A reader filled the homes' memory through guests](bug-guests-fill-the-homes.md)
+- [A guest refused an editor's stories on an idle desk](bug-guest-refused-stories-on-an-idle-desk.md)
+- [A PUT that came a line at a time was cut off](bug-streamed-put-was-cut-off.md)
+- [PUTs that found no room were cut off, and not told "not now"](bug-crowded-puts-got-no-answer.md)
 - [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md)
 
 ## The wire, scripts and backups

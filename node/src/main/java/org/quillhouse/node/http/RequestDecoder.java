@@ -55,7 +55,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     return super.createMessage(line);
   }
 
-  private long heldBytes() {
+  long heldBytes() {
     return lineBytes + headers.heldBytes() + bodyBytes;
   }
 }

@@ -127,6 +127,10 @@ public sealed interface Reply {
   /// Answers a node's [Request.Ping], unless this node's disk is stuck.
   record Heartbeat(DiskProgress progress) implements ToNode {}
 
+  /// How many eighths of a quarter of this node's heap its stories fill, from 0 to 8. It comes
+  /// before a [Heartbeat] when it has changed, and is 0 on a new connection.
+  record Fullness(int eighths) implements ToNode {}
+
   /// Answers a [Request.CountAudience]: so many laptops have the story open on this node.
   record AudienceSize(String story, int laptops) implements ToNode {}
 

@@ -19,6 +19,7 @@ import org.quillhouse.sync.protocol.Reply.Edits;
 import org.quillhouse.sync.protocol.Reply.Elsewhere;
 import org.quillhouse.sync.protocol.Reply.Flush;
 import org.quillhouse.sync.protocol.Reply.Forked;
+import org.quillhouse.sync.protocol.Reply.Fullness;
 import org.quillhouse.sync.protocol.Reply.Greeted;
 import org.quillhouse.sync.protocol.Reply.Heartbeat;
 import org.quillhouse.sync.protocol.Reply.Holds;
@@ -182,6 +183,7 @@ public final class ReplyCodec {
         out.writeByte(33);
         ValueCodecs.writeProgress(out, progress);
       }
+      case Fullness(int eighths) -> begin(out, 91, eighths);
       case Moved(var placements) -> {
         out.writeByte(34);
         writeList(out, placements, ValueCodecs::writePlacement);
@@ -278,6 +280,7 @@ public final class ReplyCodec {
           case 14 -> new Members(readList(in, ValueCodecs::readMember));
           case 16 -> new Receipt(in.readInt(), in.readLong(), in.readInt(), in.readInt());
           case 19 -> new Archived(in.readInt(), in.readString(), in.readBoolean());
+          case 91 -> new Fullness(in.readInt());
           case 107 -> new Lacks(in.readInt(), readList(in, ValueCodecs::readId));
           case 17 -> new Forked(in.readInt(), in.readLong(), in.readInt());
           case 32 ->

@@ -120,6 +120,35 @@ class NodeMemoryLimitsTest {
     othersHaveRoom(cluster);
   }
 
+  @Test
+  void aGuestOfManyServesAUsersStoriesWhileTheirHomesHaveRoom() {
+    var cluster = new InProcessCluster(30, Map.of());
+    Node home = cluster.homesOf(STORY).getFirst();
+    Node guest = cluster.guestsOf(STORY).getFirst();
+    List<String> stories =
+        IntStream.range(0, Integer.MAX_VALUE)
+            .mapToObj(number -> "s" + number)
+            .filter(name -> cluster.homesOf(name).contains(home))
+            .filter(name -> cluster.guestsOf(name).contains(guest))
+            .limit(12)
+            .toList();
+    List<Edit> edits = IntStream.range(0, 300).mapToObj(nonce -> key("ana", nonce)).toList();
+    for (String story : stories) {
+      assertThat(new ScriptedLaptop(cluster, home, "ana", story).save(EncodedEdits.of(edits)))
+          .isTrue();
+    }
+
+    var editor = new Caller(cluster, guest);
+    for (int i = 0; i < stories.size(); i++) {
+      editor.send(new Request.Open(i + 1, stories.get(i), Version.EMPTY));
+    }
+    cluster.runFor(3_000);
+
+    assertThat(home.meter(Meter.STORIES_BYTES)).isBetween(2L << 20, 8L << 20);
+    assertThat(editor.count(Reply.Refused.class)).isZero();
+    assertThat(editor.count(Reply.Live.class)).isEqualTo(stories.size());
+  }
+
   /// Opens 600 stories that do not exist on each guest of [#STORY], all with that story's homes.
   private static List<Caller> openThroughGuests(InProcessCluster cluster, boolean closesEach) {
     List<Node> homes = cluster.homesOf(STORY);

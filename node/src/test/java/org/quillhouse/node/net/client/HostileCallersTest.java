@@ -103,6 +103,9 @@ final class HostileCallersTest {
     routes.add(Route.open("/echo/{word}", request -> echo(request.name("word"))));
     routes.add(Route.open("/slow", slow));
     routes.add(Route.put("/api/slow", UserRole.REPORTER, slow));
+    routes.add(
+        Route.put(
+            "/api/length", UserRole.REPORTER, request -> echo("" + request.raw().body().length)));
     var router = new Router(routes, tokens, quotas);
     var plan =
         new PublicPort.Plan(
@@ -233,6 +236,47 @@ final class HostileCallersTest {
     }
 
     assertThat(slowRequests).as("bodies in half of a megabyte").hasValue(2);
+  }
+
+  @Test
+  void aPutThatFindsNoRoomWhileItArrivesIsToldNotNow() throws IOException {
+    String head = "PUT /api/length HTTP/1.1\r\n" + mallory + "Content-Length: 1000000\r\n\r\n";
+    unfinished.add("mallory", QUOTA_BYTES / 2);
+
+    String answer = answersTo(head + "x".repeat(12_000));
+
+    unfinished.giveBack("mallory", QUOTA_BYTES / 2);
+    assertThat(answer).startsWith("HTTP/1.1 503").contains("Retry-After");
+  }
+
+  @Test
+  void aScriptMayPutATextALineAtATime() throws IOException {
+    String head = "PUT /api/length HTTP/1.1\r\n" + mallory + "Transfer-Encoding: chunked\r\n\r\n";
+    String put = head + "3\r\n12\n\r\n".repeat(20_000) + "0\r\n\r\n";
+
+    answersTo(put + put + LAST);
+
+    assertThat(echoed).containsExactly("60000", "60000", "last");
+  }
+
+  @Test
+  void aPutInTinyChunksIsNotReadOnAtOnce() throws Exception {
+    open();
+    ChannelPipeline pipeline = pipelines.take();
+    String head = "PUT /api/length HTTP/1.1\r\n" + mallory + "Transfer-Encoding: chunked\r\n\r\n";
+    var read = Unpooled.copiedBuffer(head + "1\r\na\r\n".repeat(2_000), US_ASCII);
+
+    boolean readsOn =
+        core.ask(() ->
+            pipeline
+                .fireChannelRead(read)
+                .fireChannelReadComplete()
+                .channel()
+                .config()
+                .isAutoRead());
+
+    assertThat(readsOn).isFalse();
+    await(() -> pipeline.channel().config().isAutoRead());
   }
 
   /// TLS does this when one read holds two records, and the first gets the connection dropped.

@@ -39,6 +39,11 @@ public final class HeapBudget {
     return storiesBytes() > heapBytes / 8;
   }
 
+  /// How many eighths of a quarter of the heap the stories fill, but at most 8.
+  public int fullEighths() {
+    return (int) Math.min(8, storiesBytes() / Math.max(1, heapBytes / 32));
+  }
+
   /// Whether big stories that have grown since they were let in must make room for ordinary ones.
   public boolean isCrowded() {
     return storiesBytes() > heapBytes / 16 * 7;

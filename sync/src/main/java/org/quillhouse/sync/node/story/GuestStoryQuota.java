@@ -21,7 +21,11 @@ import org.quillhouse.sync.node.replica.HeapReservation;
 /// So each guest allows a user only its own part of a sixth of a home's `story_bytes`, taking that
 /// to be the same as here. Stories that nobody has open may linger within half as much. Through all
 /// guests together that is a quarter, which big stories always leave free: they are for the
-/// [MemoryQueue] to share out, and count here as empty ones. For the node's thread.
+/// [MemoryQueue] to share out, and count here as empty ones.
+///
+/// Among many guests that part is small. So while a home says that its stories fill less than half
+/// of what they may, a user may have a quarter of the rest of that half instead. For the node's
+/// thread.
 public final class GuestStoryQuota {
   private static final int PART_OF_A_HOME = 6;
   private static final long LEAST_BYTES = 2 * HeapBudget.SMALL_BYTES;
@@ -54,8 +58,7 @@ public final class GuestStoryQuota {
   public boolean hasRoomFor(Subscriber subscriber) {
     Holder holder = holderOf(subscriber);
     return holdings.containsKey(holder)
-        || mostOnAHome(holder.user(), homesOf(holder.story())) + bytesOf(holder.story())
-            <= allowedBytes();
+        || fits(holder.user(), homesOf(holder.story()), bytesOf(holder.story()));
   }
 
   public void add(Subscriber subscriber) {
@@ -79,12 +82,12 @@ public final class GuestStoryQuota {
   /// subscriptions of those who now have too much. O(open stories).
   public List<Subscriber> sweep() {
     holdings.forEach(this::measure);
-    long allowed = allowedBytes();
     var excess = new ArrayList<Subscriber>();
-    if (heldBytes.values().stream().anyMatch(bytes -> bytes > allowed)) {
+    if (heldBytes.entrySet().stream()
+        .anyMatch(it -> it.getValue() > allowedBytes(it.getKey().home()))) {
       for (Holder holder : List.copyOf(holdings.keySet()).reversed()) {
         Holding holding = Objects.requireNonNull(holdings.get(holder));
-        if (mostOnAHome(holder.user(), holding.homes) > allowed) {
+        if (!fits(holder.user(), holding.homes, 0)) {
           set(holder, holding, List.of(), 0);
           excess.addAll(holding.subscribers);
         }
@@ -99,7 +102,7 @@ public final class GuestStoryQuota {
   Set<HostedStory> thatMayNotLinger(List<HostedStory> latestFirst) {
     var lingeringBytes = new HashMap<String, Long>();
     var excess = new LinkedHashSet<HostedStory>();
-    long allowed = allowedBytes() / 2;
+    long allowed = ownPartBytes() / 2;
     for (HostedStory story : latestFirst) {
       if (!story.audience.isWaiting() && !Names.isInternal(story.id)) {
         for (String home : homesOf(story.id)) {
@@ -112,16 +115,20 @@ public final class GuestStoryQuota {
     return excess;
   }
 
-  private long allowedBytes() {
+  private long allowedBytes(String home) {
+    long spareBytes = capacity / 2 / 8 * (8 - cluster.peer(home).fullEighths());
+    return Math.max(ownPartBytes(), spareBytes / 4);
+  }
+
+  private long ownPartBytes() {
     int guests = Math.max(1, cluster.peers().members().size() - 3);
     return Math.max(LEAST_BYTES, capacity / PART_OF_A_HOME / guests);
   }
 
-  private long mostOnAHome(String user, List<String> homes) {
+  private boolean fits(String user, List<String> homes, long moreBytes) {
     return homes.stream()
-        .mapToLong(home -> heldBytes.getOrDefault(new Account(user, home), 0L))
-        .max()
-        .orElse(0);
+        .allMatch(home ->
+            heldBytes.getOrDefault(new Account(user, home), 0L) + moreBytes <= allowedBytes(home));
   }
 
   private void measure(Holder holder, Holding holding) {
