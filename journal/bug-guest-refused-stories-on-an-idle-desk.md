@@ -15,4 +15,5 @@ idle home in this case. The old bound is the least that it allows.
 
 **Cost.** A new message between nodes. A user who goes through many guests can take half of a home's
 `story_bytes`, where it was a quarter, and more until the guests have heard (200 ms) and swept (1 s).
-Speed was not measured.
+Through 27 guests at once, a user opening empty stories took a home to 38 of its 64 MB. Speed was
+not measured.

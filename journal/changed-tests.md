@@ -204,3 +204,9 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | Change | Verdict |
 | --- | --- |
 | `ClusterStatusTest` and `HostileInputTest` fill new fields, `OpenApiTest` calls a new route, `TestConfigs` tries five ports and not two, and `ArchiveTest` also checks the successor's shard among the most shards. | A second reader agrees: each is as strict or stricter. |
+
+## The public port's limits
+
+| Change | Verdict |
+| --- | --- |
+| `LaptopOnSlowLineTest` wraps one look-up in `requireNonNull`, and `HostileCallersTest` waits until a connection is registered before it touches it. | A second reader: both are as strict. No assertion, limit or workload changed. |
