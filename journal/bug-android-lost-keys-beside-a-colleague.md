@@ -11,7 +11,8 @@ If the text changes first, it drops them. The error came from the same code, whe
 document. The build patches the line that threw, and fails if that line changes.
 
 **Test.** `exact-deletes.test.ts`, "on Android, Backspace is not lost if a colleague's key comes in its
-frame". The error has no test of its own. Nor has Enter: with its frame held back for over 100 ms it
-gave two line breaks at the end of a line, where it used to give none.
+frame". For the error, "can be ended just before the editor redraws, with no frame between".
+Enter has no test: with its frame held back for over 100 ms it gave two line breaks at the end of a
+line, where it used to give none.
 
 **Cost.** On a phone, a colleague's edit can show 50 ms later. No format changed.

@@ -10,7 +10,9 @@ claim kept only its last 16 ranges of steps.
 **Fix.** A rebase's claim also names what the first of the old edits had not seen. A claim with too
 many ranges has one for each author.
 
-**Test.** `web/test/page/remade-edits.test.ts`.
+**Test.** `web/test/page/remade-edits.test.ts`. On a busy machine the same race also failed a test in
+`cloned-laptop.test.ts`. There, "it stays marked if the colleague's edit arrives before the clone learns
+of its twin" now forces that order, by holding back the clone's offers.
 
 **Cost.** Both can mark more sentences than they need to. A rebase reads the text once more. Speed was
 not measured. No format changed.

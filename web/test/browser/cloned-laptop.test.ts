@@ -94,7 +94,8 @@ test("a cloned browser whose unsaved check is dropped shows the mark again, and 
   await twin.marks(await clone.page.locator(".cm-line .clash").allTextContents());
 });
 
-test("a sentence that a cloned browser and a colleague changed at once stays marked", async () => {
+/** Ben and a clone that is cut off change one sentence. Then its twin uses the same ids. */
+async function changeAtOnce() {
   const ben = await arrive("ben");
   await ben.paste("He said he would go.");
   await ben.says("Saved");
@@ -107,9 +108,42 @@ test("a sentence that a cloned browser and a colleague changed at once stays mar
   await twin.shows("He denied he would go.");
   await twin.headline.fill("Twin");
   await ben.shows("Twin", ben.headline);
+  return [ben, clone] as const;
+}
+
+test("a sentence that a cloned browser and a colleague changed at once stays marked", async () => {
+  const [ben, clone] = await changeAtOnce();
 
   clone.proxy.mend();
 
+  for (const tab of [ben, clone]) await tab.marks(["He denied he would not go."]);
+});
+
+test("it stays marked if the colleague's edit arrives before the clone learns of its twin", async () => {
+  const [ben, clone] = await changeAtOnce();
+  // With no offer to refuse, the node sends only its catch-up, in which the twin's edit comes last.
+  const offers = await clone.page.evaluateHandle(() => {
+    const OFFERS = [6, 7];
+    const { send } = WebSocket.prototype;
+    const held: [WebSocket, Uint8Array<ArrayBuffer>][] = [];
+    WebSocket.prototype.send = function (message: Uint8Array<ArrayBuffer>) {
+      if (OFFERS.includes(message[0] as number)) held.push([this, message]);
+      else send.call(this, message);
+    };
+    return {
+      release() {
+        WebSocket.prototype.send = send;
+        for (const [socket, message] of held)
+          if (socket.readyState === WebSocket.OPEN) socket.send(message);
+      },
+    };
+  });
+
+  clone.proxy.mend();
+  await clone.shows("He denied he would not go.");
+  await offers.evaluate((offers) => offers.release());
+
+  await ben.shows("He denied he would not go.");
   for (const tab of [ben, clone]) await tab.marks(["He denied he would not go."]);
 });
 

@@ -514,6 +514,24 @@ describe.each([
     await agreeOn(`${START}not guilty`, ana, ben);
   });
 
+  test("can be ended just before the editor redraws, with no frame between", async () => {
+    const [ana, ben] = await halfway();
+
+    await ana.editor.evaluate((editor) => {
+      const word = editor.lastChild?.lastChild as Text;
+      editor.blur();
+      editor.focus();
+      // A keyboard may write the same letters again as it ends a word.
+      word.replaceData(word.length - 1, 1, "i");
+      getSelection()?.collapse(word, word.length);
+      // The review and colleagues' carets ask for such a redraw, at any moment.
+      (editor as unknown as { cmTile: { view: { dispatch(): void } } }).cmTile.view.dispatch();
+    });
+
+    await finish(ana, "lty");
+    await agreeOn(`${START}guilty`, ana, ben);
+  });
+
   test("becomes the last emoji that was chosen, and no other", async () => {
     const ana = await arrive("ana", 0, browser);
     await ana.paste("Mood: ");
