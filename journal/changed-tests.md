@@ -182,10 +182,11 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 
 | Change | Verdict |
 | --- | --- |
-| `ShardTest.anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation` required that a summary made before the source knew of the start should count afterwards, which is [the bug](bug-proof-before-the-news.md). It now requires that it does not, and that the next summary does. | Awaits a second reader. |
-| With that extra round, `DisputeTest.aHomeThatIsRefilledInheritsAQuarantineFromAStoryWithNoSteps` no longer caught `digest-omits-quarantines`: the open story inherits the quarantine first. It is unchanged, and a new test beside it has the story closed. | Awaits a second reader. |
+| `ShardTest.anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation` required that a summary made before the source knew of the start should count afterwards, which is [the bug](bug-proof-before-the-news.md). It now requires that it does not, and that the next summary does. | Stricter. The old ending is still required, one summary later, and the early proof is now forbidden. |
+| With that extra round, `DisputeTest.aHomeThatIsRefilledInheritsAQuarantineFromAStoryWithNoSteps` no longer caught `digest-omits-quarantines`: the open story inherits the quarantine first. It is unchanged, and a new test beside it has the story closed. | Stricter. No old assertion changed, and the new test reads the quarantine from the disk at the moment that the home is in sync. |
 | The simulator no longer caught `keep-catch-up-after-disconnect` within 2,000 seeds, but only at 4453. `LOSS_DURING_MOVE` now prefers a story that nobody has open, and mostly resets the lost home's connections. Two of the first 2,000 seeds catch it, as before, so it still rests on chance. | As strict, but with two seeds one change in seven would have hidden the bug again. See the next row. |
-| `LOSS_DURING_MOVE` now mostly takes short steps, and moves a story that no laptop ever opens if none is closed. A quarter of its scenes keep the long steps, and a third the open story. It also reads the newcomer at once. Eleven of the first 2,000 seeds catch the bug. `StaleReportsTest` caught it throughout. | Awaits a second reader. |
+| `LOSS_DURING_MOVE` now mostly takes short steps, and moves a story that no laptop ever opens if none is closed. A quarter of its scenes keep the long steps, and a third the open story. It also reads the newcomer at once. Eleven of the first 2,000 seeds catch the bug. `StaleReportsTest` caught it throughout. | As strict. No oracle or limit changed, and every old form of the scene can still be drawn, though less often. The oracle checks each answer and each disk for the unopened story, but the final comparison of copies leaves it out. |
+| The simulator ignored a node that told a laptop of lost steps (`Lacks`). That is now a violation, since it restores no backup. | Stricter. Made by the second reader. |
 
 ## A silent standby
 

@@ -222,6 +222,32 @@ class CopyingHomeTest {
         });
   }
 
+  /// With a quarantine, `c` would refuse the words that it once voted for.
+  @Test
+  void anOldDiskQuarantinesNobodyOnRequest() {
+    inEachThatCanBeStaged(
+        6,
+        2,
+        scene -> {
+          List<SimServer> homes = List.of(scene.a, scene.b, scene.c);
+          SimServer guest = scene.spareBeside(scene.b);
+          DurableState earlier = saveByThreeVotesAndQuarantineTheAuthor(scene);
+          homes.forEach(home -> home.crash(false));
+          scene.c.replaceDisk(earlier.markedAsRebooted());
+          scene.c.start();
+          scene.pass(2_000);
+
+          new HostileClient(scene.world).equivocate(STORY, guest, EQUIVOCATOR, "exempt");
+          scene.pass(500);
+
+          assertThat(hasQuarantine(scene.c)).isFalse();
+          scene.partition();
+          homes.forEach(SimServer::start);
+          scene.pass(5_000);
+          assertThat(homes).map(scene::read).containsOnly("guilty");
+        });
+  }
+
   /// Only a guest counts the votes. Returns the disk of `c` as it was before.
   private static DurableState saveByThreeVotesAndQuarantineTheAuthor(ScriptedCluster scene) {
     var forger = new HostileClient(scene.world);

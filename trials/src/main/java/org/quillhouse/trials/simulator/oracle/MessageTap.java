@@ -147,7 +147,9 @@ public final class MessageTap implements SimSocket.Observer {
                   ? "sent: progress of a busy story"
                   : "sent: progress to a standby");
       case Reply.Forked _ -> coverage.count("sent: forked");
-      case Reply.Homes _, Reply.SignedOff _, Reply.Lacks _ -> {}
+      case Reply.Homes _, Reply.SignedOff _ -> {}
+      // No backup is restored here, and a laptop that hears this may make its words again (R8).
+      case Reply.Lacks lacks -> throw new Violation(node + " says that steps are lost: " + lacks);
       case Reply.Report _,
           Reply.Votes _,
           Reply.Flush _,
