@@ -11,6 +11,7 @@ The README's known issues say which are still open.
 - [An old pledge came back, and a clone's words were saved twice](bug-stale-pledge-doubled-words.md)
 - [A newcomer that restarted was complete without its sources' pledges](bug-newcomer-missed-a-pledge.md)
 - [After a blackout, an old disk made the good ones drop saved steps](bug-an-old-disk-made-good-ones-drop-saved-steps.md)
+- [An old disk with a pledge in dispute went without a longer one](bug-an-old-disk-went-without-a-longer-pledge.md)
 - [A newcomer inherited a quarantine before the saved steps, and went without them](bug-quarantine-before-the-steps.md)
 - [A refilled home counted what a source said before it knew of the new disk](bug-proof-before-the-news.md)
 - [A home dropped steps for a held edit, and left its subscriptions open](bug-dropped-steps-left-subscriptions-open.md)

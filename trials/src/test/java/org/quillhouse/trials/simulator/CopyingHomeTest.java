@@ -248,6 +248,46 @@ class CopyingHomeTest {
         });
   }
 
+  /// `a` objects to what the old disk has pledged. That is no reason to go without the further
+  /// steps that `b` has pledged, since the later disk pledged them too.
+  @ParameterizedTest(name = "it is known to be a copy: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOldDiskWhosePledgeIsInDisputeStillTakesOverLongerPledges(boolean isCopy) {
+    inEachThatCanBeStaged(
+        3,
+        4,
+        scene -> {
+          var forger = new HostileClient(scene.world);
+          SimServer a = scene.a;
+          SimServer b = scene.b;
+          SimServer c = scene.c;
+          scene.partition(List.of(a));
+          forger.equivocate(STORY, a, EQUIVOCATOR, "fined");
+          forger.equivocate(STORY, b, EQUIVOCATOR, "guilty");
+          scene.pass(2_000);
+          DurableState earlier = c.durableState().copy();
+          forger.equivocate(STORY, b, EQUIVOCATOR, "guilty as charged");
+          // Too short for `b` to record how far the disk of `c` has got.
+          scene.pass(50);
+          scene.stagedIf(scene.read(b).equals("guilty as charged"));
+          forger.leave();
+
+          List.of(b, c).forEach(home -> home.crash(false));
+          scene.partition();
+          scene.restartWith(c, isCopy ? earlier.markedAsCopied() : earlier.markedAsRebooted());
+          scene.passUntil(() -> hasQuarantine(c));
+          b.start();
+          scene.pass(350);
+          b.crash(false);
+          scene.pass(3_000);
+          assertThat(scene.read(a)).isIn(NOT_NOW, "guilty as charged");
+
+          b.start();
+          scene.pass(5_000);
+          assertThat(List.of(a, b, c)).map(scene::read).containsOnly("guilty as charged");
+        });
+  }
+
   /// Only a guest counts the votes. Returns the disk of `c` as it was before.
   private static DurableState saveByThreeVotesAndQuarantineTheAuthor(ScriptedCluster scene) {
     var forger = new HostileClient(scene.world);
