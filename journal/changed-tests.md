@@ -182,10 +182,10 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 
 | Change | Verdict |
 | --- | --- |
-| `ShardTest.anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation` required that a summary made before the source knew of the start should count afterwards, which is [the bug](bug-proof-before-the-news.md). It now requires that it does not, and that the next summary does. | Stricter. The old ending is still required, one summary later, and the early proof is now forbidden. |
-| With that extra round, `DisputeTest.aHomeThatIsRefilledInheritsAQuarantineFromAStoryWithNoSteps` no longer caught `digest-omits-quarantines`: the open story inherits the quarantine first. It is unchanged, and a new test beside it has the story closed. | Stricter. No old assertion changed, and the new test reads the quarantine from the disk at the moment that the home is in sync. |
+| `ShardTest.anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation` required that a summary made before the source knew of the start should count afterwards, which is [the bug](bug-proof-before-the-news.md). It now requires that it does not, and that the next summary does. | Stricter. The earlier assertions stand, and the home must still end in sync. |
+| With that extra round, `DisputeTest.aHomeThatIsRefilledInheritsAQuarantineFromAStoryWithNoSteps` no longer caught `digest-omits-quarantines`: the open story inherits the quarantine first. It is unchanged, and a new test beside it has the story closed. | As strict. No line of the old test changed, and the new one requires the quarantine on the refilled disk. |
 | The simulator no longer caught `keep-catch-up-after-disconnect` within 2,000 seeds, but only at 4453. `LOSS_DURING_MOVE` now prefers a story that nobody has open, and mostly resets the lost home's connections. Two of the first 2,000 seeds catch it, as before, so it still rests on chance. | As strict, but with two seeds one change in seven would have hidden the bug again. See the next row. |
-| `LOSS_DURING_MOVE` now mostly takes short steps, and moves a story that no laptop ever opens if none is closed. A quarter of its scenes keep the long steps, and a third the open story. It also reads the newcomer at once. Eleven of the first 2,000 seeds catch the bug. `StaleReportsTest` caught it throughout. | As strict. No oracle or limit changed, and every old form of the scene can still be drawn, though less often. The oracle checks each answer and each disk for the unopened story, but the final comparison of copies leaves it out. |
+| `LOSS_DURING_MOVE` now mostly takes short steps, and moves a story that no laptop ever opens if none is closed. A quarter of its scenes keep the long steps, and a third the open story. It also reads the newcomer at once. Eleven of the first 2,000 seeds catch the bug. `StaleReportsTest` caught it throughout. | **Looser in one way, and not mended.** `FinalChecks` goes through the laptops' stories only. So the unopened story gets no five-second match, no last read, and no check that its former home has dropped it. Its acknowledgements, its reads during the run and its shard's settling are still checked. The shorter steps and the extra read excuse nothing. |
 | The simulator ignored a node that told a laptop of lost steps (`Lacks`). That is now a violation, since it restores no backup. | Stricter. Made by the second reader. |
 
 ## A silent standby
@@ -211,3 +211,18 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | Change | Verdict |
 | --- | --- |
 | `LaptopOnSlowLineTest` wraps one look-up in `requireNonNull`, and `HostileCallersTest` waits until a connection is registered before it touches it. | A second reader: both are as strict. No assertion, limit or workload changed. |
+
+## A last reading of all changes since dde8ae29
+
+The reader wrote none of them, and read every test and oracle that lost a line. Nothing was run.
+
+| Change | Verdict |
+| --- | --- |
+| `power-cut` checks the seals before it gives `--trust-copy`. | As strict. It only reads, before any start, and covers every node that is then trusted. The round no longer shows that two racks answer unaided, which is the [recorded cost](bug-a-restored-snapshot-gave-old-text.md) of that fix. |
+| `IndexerTest` interrupts the indexer until it ends, where it did so once. | As strict. That comes after the assertions, under the same time limit, and a node never interrupts its indexer. |
+| The independent judge of promise 19 lets a rival branch withdraw a sign-off. | Stricter in that the rival *must* withdraw it. Looser in that it *may*, but only if the story then calls it withdrawn. The frozen promise already says that an item which is superseded under embargo is never listed. |
+| That judge lets a sign-off in `tooLate` go to nobody. This came [after two runs had failed](promise-checks.md#the-rounds-for-known-bugs). | **A looser judge, but the same promise.** It used to require whatever the story did not call withdrawn. The same sign-offs may go unlisted as before: those stopped by a request that was sent before the embargo ended, within 250 ms. If one customer got it, all must. What is lost is that the story's list no longer always says whether it went out: the editor reads "clients may have this version". |
+| WHOLE_FEED, as its second reader tightened it. | **Still looser in one way, and not mended.** It never requires a sign-off in `tooLate` that a rival branch stopped, even if another customer got it. The independent judge does. It is stricter in that nobody may get what is called withdrawn. |
+| The model has a move back, a rebase and the new rules for a home that is copying. | Stricter. It has one more invariant, and `ProtocolModelTest` only gains cases. Its one new assumption, that C notices a closed connection, applies only to the move back. |
+| Three planted bugs are quoted again. | As strict. `trust-copied-folder` now also ignores a reboot, so it does not show that each half is caught alone. |
+| `ClusterFixture`, `GoldenMessagesTest`, `MessageTap`, `history.test.ts`, `cloned-laptop.test.ts`, `storage.test.ts`, `archive.test.ts`, `large-edit.test.ts` and `tab.ts` | As strict: imports, new arguments, a shared setup and new cases. `RestoredFolderTest` changed a comment, and `protocol-1.txt` follows the new messages. |

@@ -98,7 +98,8 @@ Short runs on later code:
 | 3f56cf03 | 3 | 11 | 21 and 24, by two abandoned PUTs |
 | a8fdf636 | 4 | 5 | none. Abandoned PUTs had been fixed, and three of the rounds were theirs. |
 
-**The judge of 19 changed twice, to follow docs/wire.md. Both changes await a second reader.**
+**The judge of 19 changed twice, to follow docs/wire.md.** [A second reader](changed-tests.md#a-last-reading-of-all-changes-since-dde8ae29)
+found the judge looser, and the frozen promise not weakened.
 
 - A hold, a kill or a higher revision withdraws across the whole item, and not only what it follows.
 - A sign-off that is named in `tooLate` may go to no customer, if it was stopped under embargo. If one
@@ -125,6 +126,7 @@ One run does not clear promises 7 and 15, which also held in some runs at dde8ae
 `--doctor` first caught 65 of its 68 spoilings of this record. The other three were meant to delay or
 hasten a key, and had picked a change of a field. They now pick a key, and all 68 are caught. On the
 short run of seed 3 it missed the replaced slug, since nobody had set one in the story that it spoils.
+
 ## What no run checked
 
 Promises 23 (signing in) and 27 (marks), anything in a browser, a missing fsync, wrong clocks, upgrades
