@@ -17,4 +17,4 @@ parts". The Java laptop had the same fault, and has the same fix and test in `La
 which then breaks too. That made it forget which node had the parts. It now remembers until it has
 reached that node, or another has answered after the dial ended. The test is in `slow-line.test.ts`:
 "an upload returns to the node that has its parts, although the standby broke too". The Java laptop
-has neither change, so it may send an upload again. That costs only time.
+now remembers too (`LargeEditTest`).

@@ -69,6 +69,28 @@ class LargeEditTest {
     assertThat(fixture.events).endsWith("saved 1");
   }
 
+  @Test
+  void aLaptopGoesBackToTheNodeThatHasItsPartsThoughItsStandbyBrokeToo() {
+    OpenStory story = fixture.open(fixture.start(false), "budget");
+    Call first = fixture.calls.getFirst();
+    Call standby = fixture.awaitStandby();
+    story.insert(0, PASTE);
+    fixture.pass(1);
+    first.giveReceipt(first.offered.getLast().end());
+
+    first.laptop.onClosed();
+    fixture.pass(1);
+    assertThat(fixture.links()).endsWith(standby.node);
+    fixture.calls.getLast().laptop.onClosed();
+    standby.laptop.onClosed();
+    fixture.pass(10);
+    Call third = fixture.calls.getLast();
+    assertThat(third.node).isNotEqualTo(first.node);
+    third.welcome();
+
+    assertThat(fixture.calls.getLast().node).isEqualTo(first.node);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void afterABreakAnUploadWaitsAMomentForTheNodeThatHasItsParts(boolean isThatNodeSilent) {
