@@ -25,3 +25,5 @@ Speed was not measured. No format changed.
 "not" that arrived in the middle of a drag of the mouse, or between two presses of Shift and an arrow,
 was deleted with no mark. What has arrived in the last 3 s now stays unchosen. The test is "a word that
 arrives in a selection while that is being made is not chosen".
+
+**Still open, with no test.** Words that arrive just before a selection is begun count as chosen.

@@ -13,3 +13,6 @@ install fails, and the browser tries again at the next load.
 
 **Cost.** While builds differ, a browser may need more loads to get the new editor. No format
 changed.
+
+**Still open, with no test.** A first visit has no worker yet, and can probably still get one release's
+page and a node of the other. This was not staged.
