@@ -21,3 +21,6 @@ answers "not now", and the operations guide says how to put the stores back, whi
 
 **Cost.** The start after a disk failure reads the whole store. Not measured. With bad sectors in
 several files, the refill begins ten minutes later.
+
+**Still open.** `PassingReadErrorTest` reports the same read error twice to each of two data folders,
+which both set their stores aside. It is expected to fail.

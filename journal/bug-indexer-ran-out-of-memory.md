@@ -15,3 +15,5 @@ That is about 450,000 words with the default heap, and eight times as many with 
 - **Cost.** A word that first appears after that many others in one story is not found. Promise 25
   already stopped at a sixth of the heap, and now names this too. Each word costs one more lookup,
   which was not timed.
+- **Still open.** The answer that lacks such a word says that it is whole. `ManyWordsTest` shows that
+  with a tiny limit, and is expected to fail.

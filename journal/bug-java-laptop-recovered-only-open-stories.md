@@ -15,3 +15,4 @@
 sends that its stories too (`restored-cluster.test.ts`). A backup would have to carry a name for the
 desk, which tokens then repeat. At another address nothing is sent unasked, so that a folder which
 is moved from a rehearsal to the real desk publishes nothing.
+`RestoreAtNewAddressTest` shows that the folder picks no story to check there, and is expected to fail.

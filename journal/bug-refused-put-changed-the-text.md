@@ -17,3 +17,4 @@ Finishing another attempt's plan copies the story once more.
 
 **This changed a promise.** Promise 21 said that a PUT with `If-Match` deletes only words of the tagged
 text. It may now also delete those of the abandoned PUT that it has just finished.
+`TaggedPutTest` shows that, and is expected to fail.

@@ -17,3 +17,4 @@ them in 1.5 s. Only the words of a story of over about 50,000 typed characters m
   for it. Neither was timed, and the figures in [search.md](search.md) are from before.
 - **Left as it was.** A row of the plain list is in the right place and state, but on a busy node its
   headline and excerpt may be older than 3 s.
+  `StaleHeadlineTest` shows that such a list does not wait for a correction, and is expected to fail.

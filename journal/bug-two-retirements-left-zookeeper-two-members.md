@@ -19,3 +19,6 @@ the retiring ones keep their shards until it comes.
 **The tests.** `TwoRetirementsTest` and `RosterTest`.
 
 **The cost.** One more request for each retirement, to the new `/api/cluster/advance-roster`.
+
+**Still open.** `RetirementsAcrossACutTest` has two nodes' rosters each take one retirement, which
+leaves a rack empty when they merge. It is expected to fail.
