@@ -11,8 +11,6 @@
 
 **Cost.** One empty file for each address. The first start after a restore reads the whole folder.
 
-**Still open.** Neither client can tell a restore from an unrelated cluster at the same address, and
-sends that its stories too (`restored-cluster.test.ts`). A backup would have to carry a name for the
-desk, which tokens then repeat. At another address nothing is sent unasked, so that a folder which
-is moved from a rehearsal to the real desk publishes nothing.
-`RestoreAtNewAddressTest` shows that the folder picks no story to check there, and is expected to fail.
+**Since then.** This took any new cluster at the address for a restore. The
+[fix for that](bug-another-desk-was-sent-every-story.md) records the cluster for each story instead.
+So a restore at a new address is noticed too (`RecoveryTest.aRestoreAtANewAddressGetsHerWordsBackToo`).

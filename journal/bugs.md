@@ -125,6 +125,7 @@ The README's known issues say which are still open.
 - [Every laptop read all notes of recoveries whenever one arrived](bug-every-note-was-read-for-each-new-one.md)
 - [A second restore doubled the words of a user who has two laptops](bug-second-restore-doubled-words.md)
 - [A Java laptop brought lost words back only in stories that were opened again](bug-java-laptop-recovered-only-open-stories.md)
+- [An unrelated desk at the same address was sent every story](bug-another-desk-was-sent-every-story.md)
 - [Archiving a story after a restore erased the last copy of lost words](bug-archiving-erased-lost-words.md)
 - [One exception in a Java watcher hung its laptop](bug-watcher-exception-hung-the-laptop.md)
 - [Opening a story again removed its watcher](bug-second-open-removed-the-watcher.md)

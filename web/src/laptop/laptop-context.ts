@@ -9,6 +9,8 @@ export interface LaptopContext {
   readonly isEditor: () => boolean;
   /** The cluster that made the token that is in use. */
   readonly issuer: () => string;
+  /** The desk of that cluster, once one of its nodes has said. A token may be older than a restore. */
+  readonly deskId: () => string | undefined;
   readonly clock: BackgroundClock;
   readonly network: Network;
   readonly storage: Storage;

@@ -9,10 +9,10 @@ import type { LaptopContext } from "./laptop-context";
 import { Listeners } from "./listeners";
 import { LocalStory, type LocalStoryOwner } from "./local-story";
 import { EDITOR_TOO_OLD, Protocol } from "./protocol/protocol";
-import type { Member, Role } from "./protocol/reply";
+import type { ClusterIdentity, Member, Role } from "./protocol/reply";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
 import { describeFailure } from "./store/persistent-replica";
-import { isFromAnotherCluster, type Storage, type StorySummary } from "./store/storage";
+import { isFromAnotherCluster, isOfDesk, type Storage, type StorySummary } from "./store/storage";
 import { Story } from "./story";
 import { claimsOf, issuerOf } from "./token";
 
@@ -55,7 +55,9 @@ export class Laptop {
   readonly #closing = new Set<Promise<void>>();
   #role: Role;
   #issuer: string;
-  /** The stories that only an earlier cluster is known to have, once they have been looked for. */
+  /** The cluster that last accepted a token, which may not be the token that is in use. */
+  #cluster: ClusterIdentity | undefined;
+  /** The stories that only an earlier cluster of this desk is known to have, once looked for. */
   #unchecked: Promise<string[]> | undefined;
   #rejection: string | undefined;
   #deferral: string | undefined;
@@ -72,6 +74,7 @@ export class Laptop {
       user,
       isEditor: () => this.isEditor,
       issuer: () => this.#issuer,
+      deskId: () => (this.#cluster?.issuer === this.#issuer ? this.#cluster.deskId : undefined),
       clock: new BackgroundClock(clock),
       network: network ?? probingFirst(webSockets(WebSocket)),
       storage: storage ?? new IndexedDbStorage(user),
@@ -80,8 +83,9 @@ export class Laptop {
     this.#sweeping = new CoalescingTimer(this.#context.clock, () => this.#sweep(SWEEP_MILLIS));
     this.#failover = new Failover(this.#context, servers, token, {
       onConnection: () => this.#onConnection(),
-      onWelcome: ({ role }) => {
+      onWelcome: ({ role, cluster }) => {
         this.#role = role;
+        if (cluster?.issuer !== this.#cluster?.issuer) this.#onCluster(cluster);
         this.#listeners.tell();
       },
       onMembers: (members) => this.#rememberMembers(members),
@@ -261,6 +265,13 @@ export class Laptop {
     this.#listeners.tell();
   }
 
+  #onCluster(cluster: ClusterIdentity | undefined): void {
+    this.#cluster = cluster;
+    // Those that were kept for an earlier cluster must leave before this one can ask for them.
+    for (const localStory of [...this.#localStories.values()]) localStory.review();
+    if (cluster) this.#sweeping.runWithin(0);
+  }
+
   #rememberMembers(members: readonly Member[]): void {
     if (JSON.stringify(members) !== this.#rememberedMembers) {
       this.#rememberedMembers = JSON.stringify(members);
@@ -293,8 +304,10 @@ export class Laptop {
     const { storage, clock } = this.#context;
     // A failure here is reported by whoever next has something to write.
     const headers = await storage.headers("unsaved").catch(() => []);
-    this.#unchecked ??= this.#findUnchecked();
-    const unchecked = await this.#unchecked;
+    const deskId = this.#context.deskId();
+    if (deskId !== undefined) this.#unchecked ??= this.#findUnchecked(deskId);
+    const found = (await this.#unchecked) ?? [];
+    const unchecked = deskId === this.#context.deskId() ? found : [];
     if (this.#isStopped || !this.#failover.current) return;
     while (unchecked.length > 0 && this.#hasRoomInBackground) {
       const id = unchecked.pop() as string;
@@ -316,9 +329,11 @@ export class Laptop {
   }
 
   /** After a restore, any story that the user has written in may have words that were lost. */
-  async #findUnchecked(): Promise<string[]> {
+  async #findUnchecked(deskId: string): Promise<string[]> {
     const headers = await this.#context.storage.headers("all").catch(() => []);
-    return headers.filter((each) => isFromAnotherCluster(each, this.#issuer)).map(({ id }) => id);
+    return headers
+      .filter((each) => isFromAnotherCluster(each, this.#issuer) && isOfDesk(each, deskId))
+      .map(({ id }) => id);
   }
 
   #onStorageFailure(subject: string, reason: string | undefined): void {

@@ -44,6 +44,16 @@ export interface Welcome {
   user: string;
   role: Role;
   members: Member[];
+  /** A node of an older build names none. */
+  cluster?: ClusterIdentity;
+}
+
+/** Another issuer with the same desk is a restore. Another desk never had the user's words. */
+export interface ClusterIdentity {
+  /** New with each `init`. Tokens have it in `iss`. */
+  issuer: string;
+  /** From the first `init`, and kept by backups and `restore`. */
+  deskId: string;
 }
 
 export interface Refusal {
@@ -164,7 +174,16 @@ function readWelcome(input: ByteReader): Welcome {
   const user = input.readString();
   const role = ROLES[input.readInt()];
   if (!role) throw new MalformedError("a role is unknown");
-  return { kind: "welcome", protocol, node, user, role, members: readMembers(input) };
+  const welcome: Welcome = {
+    kind: "welcome",
+    protocol,
+    node,
+    user,
+    role,
+    members: readMembers(input),
+  };
+  if (input.hasMore) welcome.cluster = { issuer: input.readLong(), deskId: input.readLong() };
+  return welcome;
 }
 
 function readMembers(input: ByteReader): Member[] {

@@ -34,6 +34,8 @@ export interface LogHeader extends StorySummary {
   userSteps?: Record<string, number>;
   /** The cluster with which the story last caught up, by its tokens' name for it. */
   issuer?: string;
+  /** That cluster's desk. If this is missing, it is the desk which that cluster began. */
+  deskId?: string;
   owed?: OwedRanges;
   leftOut?: LeftOut;
   /** A tab that finds this raised has edits that the user has given up, and must not store them. */
@@ -43,6 +45,11 @@ export interface LogHeader extends StorySummary {
 /** Whether the story has steps of the user's that only another cluster is known to have saved. */
 export function isFromAnotherCluster(header: LogHeader, issuer: string): boolean {
   return (header.issuer ?? issuer) !== issuer && Object.keys(header.userSteps ?? {}).length > 0;
+}
+
+/** Whether the story may be sent to the desk `deskId` though nobody has opened it. */
+export function isOfDesk(header: LogHeader, deskId: string): boolean {
+  return (header.deskId ?? header.issuer) === deskId;
 }
 
 /** Others' words that a recovery took out. This may be their last copy. */

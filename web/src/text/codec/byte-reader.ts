@@ -25,6 +25,10 @@ export class ByteReader {
     return this.#bytes;
   }
 
+  get hasMore(): boolean {
+    return this.#at < this.#bytes.length;
+  }
+
   readByte(): number {
     return this.#bytes[this.#skip(1)] as number;
   }

@@ -2,6 +2,7 @@ import { randomUUID } from "node:crypto";
 import { beforeEach, expect, inject, test, vi } from "vitest";
 import { Author, type Network } from "../../../src/laptop";
 import { Remakes, spellNotes } from "../../../src/laptop/recovery/remakes";
+import type { LogHeader } from "../../../src/laptop/store/storage";
 import { issuerOf } from "../../../src/laptop/token";
 import { Cluster } from "../../browser/support/cluster";
 import { knownBug } from "../../known-bug";
@@ -199,23 +200,60 @@ test("a story that nobody opens again survives a sign-out, and its words come ba
   await laptop.stop();
 });
 
-knownBug("a new desk at the old address gets no story of the old one", /a rehearsal/, async () => {
+/** Ana's browser has two stories. `id` was saved at `origin`, and the cluster has no such story. */
+async function arriveFrom(origin: Pick<LogHeader, "issuer" | "deskId">) {
   const ana = await arrive("ana");
   await typeAfter(ana, "", "This is a rehearsal. ");
+  const restoredId = randomUUID();
+  await typeAfter(await ana.tab.open(restoredId), "", "From this desk.");
   await ana.tab.laptop.stop();
   idAtCluster = randomUUID();
   const line = new Line(() => "refused");
-  const { laptop, storage } = await ana.machine.tab(line, { network: renaming(line) });
-  await storage.write(id, (header) => {
-    return header && { header: { ...header, issuer: "another" }, removeBelow: 0, entries: [] };
-  });
+  const tab = await ana.machine.tab(line, { network: renaming(line) });
+  const relabel = (story: string, fields: Partial<LogHeader>) =>
+    tab.storage.write(story, (header) => {
+      return header && { header: { ...header, ...fields }, removeBelow: 0, entries: [] };
+    });
+  await relabel(id, origin);
+  await relabel(restoredId, { issuer: "the old one" });
+  const issuer = issuerOf(ana.machine.token);
 
-  line.mend();
-  await until(async () => {
-    const settled = { issuer: issuerOf(ana.machine.token), unsaved: 0 };
-    expect(await storage.headers("all")).toMatchObject([settled]);
-  });
-  await laptop.stop();
+  /** One search of the storage finds both stories, so by now `id` has had its turn. */
+  const connect = async () => {
+    line.mend();
+    await until(async () => {
+      expect((await tab.storage.read(restoredId, 0)).header).toMatchObject({ issuer });
+    });
+  };
+  return { tab, issuer, connect, machine: ana.machine };
+}
+
+test.each([
+  ["names its desk", { issuer: "another", deskId: "another desk" }],
+  ["is too old to name it", { issuer: "another", deskId: undefined }],
+])("a new desk at the old address gets no story that %s, and it is kept", async (_, origin) => {
+  const { tab, issuer, connect, machine } = await arriveFrom(origin);
+  // She looks at it while the browser is offline.
+  const looked = await tab.open(id);
+  expect(looked.story.live).toBe(false);
+  looked.story.close();
+
+  await connect();
+  await tab.storage.eraseSaved(issuer);
+  await tab.laptop.stop();
+
+  expect(await savedText()).not.toContain("rehearsal");
+  const offline = await machine.offlineTab();
+  expect((await offline.storage.read(id, 0)).header).toMatchObject({ issuer: "another" });
+  expect((await offline.open(id)).shown).toBe("This is a rehearsal. Verdict: .");
+});
+
+knownBug("a story of another desk is not sent when it is opened", /a rehearsal/, async () => {
+  const { tab, connect } = await arriveFrom({ issuer: "another", deskId: "another desk" });
+  await connect();
+
+  await saved(await tab.open(id));
+  await tab.laptop.stop();
 
   expect(await savedText()).not.toContain("rehearsal");
 });

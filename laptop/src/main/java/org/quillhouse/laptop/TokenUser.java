@@ -11,22 +11,13 @@ public final class TokenUser {
 
   /// The token's subject, or "" if it is not a token at all.
   public static String of(String token) {
-    return claim(token, "sub");
-  }
-
-  /// Names the cluster that made the token. A restored cluster has another name.
-  static String issuerOf(String token) {
-    return claim(token, "iss");
-  }
-
-  private static String claim(String token, String name) {
     String[] parts = token.split("\\.", -1);
     if (parts.length != 3) {
       return "";
     }
     try {
       byte[] claims = Base64.getUrlDecoder().decode(parts[1]);
-      return JsonMapper.shared().readTree(claims).path(name).stringValue("");
+      return JsonMapper.shared().readTree(claims).path("sub").stringValue("");
     } catch (IllegalArgumentException | JacksonException _) {
       return "";
     }

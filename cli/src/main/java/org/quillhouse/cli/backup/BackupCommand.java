@@ -41,7 +41,7 @@ public final class BackupCommand implements Callable<Integer> {
       var run = new BackupRun(new ShardSources(admin, folder.clusterFile()), timeout);
       System.out.printf(
           "%s has %s, with all that was saved before %s.%n",
-          path, Plurals.stories(run.writeTo(path, began)), began);
+          path, Plurals.stories(run.writeTo(path, began, folder.deskId())), began);
       return 0;
     } catch (IOException e) {
       throw new SetupException("cannot write " + path, e);

@@ -8,9 +8,11 @@ import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -20,9 +22,12 @@ import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.sync.Formats;
 
 /// A backup, written and read as a stream. Inside gzip, whose checksum covers it all, are a line
-/// with the format, the archived stories, each [BackupEntry] after a byte 1, and a byte 0. It has
-/// its name only once it is complete and fsynced. Any thread may add to it.
+/// with the format, the archived stories, each [BackupEntry] after a byte 1, a byte 0, and the
+/// desk's id, which older backups lack. It has its name only once it is complete and fsynced. Any
+/// thread may add to it.
 final class BackupFile implements AutoCloseable {
+  record Summary(long stories, OptionalLong deskId) {}
+
   private static final String HEADING = "quillhouse backup ";
   private static final int MAX_HEADING_BYTES = 32;
   private static final int BUFFER_BYTES = 64 << 10;
@@ -51,8 +56,8 @@ final class BackupFile implements AutoCloseable {
     }
   }
 
-  /// Hands over each story, and returns how many there were. Damage may show only at the end.
-  static long read(Path path, Consumer<Succession> archived, Consumer<BackupEntry> each)
+  /// Hands over each story. Damage may show only at the end.
+  static Summary read(Path path, Consumer<Succession> archived, Consumer<BackupEntry> each)
       throws IOException {
     try (InputStream file = Files.newInputStream(path);
         var in =
@@ -65,10 +70,15 @@ final class BackupFile implements AutoCloseable {
       for (; in.readBoolean(); stories++) {
         each.accept(BackupEntry.read(in));
       }
-      if (in.read() >= 0) {
+      byte[] rest = in.readNBytes(Long.BYTES + 1);
+      if (rest.length != 0 && rest.length != Long.BYTES) {
         throw new IOException("it goes on after its end");
       }
-      return stories;
+      return new Summary(
+          stories,
+          rest.length == 0
+              ? OptionalLong.empty()
+              : OptionalLong.of(ByteBuffer.wrap(rest).getLong()));
     } catch (EOFException e) {
       throw new IOException("it ends too soon, so it is not a complete backup", e);
     }
@@ -95,8 +105,9 @@ final class BackupFile implements AutoCloseable {
   }
 
   /// Returns how many stories it has.
-  synchronized long finish() throws IOException {
+  synchronized long finish(long deskId) throws IOException {
     out.writeBoolean(false);
+    out.writeLong(deskId);
     out.flush();
     zip.finish();
     file.getFD().sync();

@@ -50,7 +50,7 @@ final class BackupRun {
   }
 
   /// Returns how many stories the file has.
-  long writeTo(Path path, Instant began) throws IOException, InterruptedException {
+  long writeTo(Path path, Instant began, long deskId) throws IOException, InterruptedException {
     source.locate();
     await(() -> Optional.of(source.groups()).filter(it -> !it.isEmpty()), "no node answers");
     List<Succession> archived = awaitArchived();
@@ -67,7 +67,7 @@ final class BackupRun {
               "the nodes told too late that " + it.story() + " is archived; run it again");
         }
       }
-      return file.finish();
+      return file.finish(deskId);
     } finally {
       workers.shutdownNow();
     }

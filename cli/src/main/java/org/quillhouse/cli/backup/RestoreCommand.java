@@ -43,7 +43,8 @@ public final class RestoreCommand implements Runnable {
 
   @Override
   public void run() {
-    List<ClusterFile.Entry> nodes = new ClusterFolder(dir).clusterFile().nodes();
+    var folder = new ClusterFolder(dir);
+    List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
     try {
       claimAll(nodes);
       List<ClusterFile.Entry> startable =
@@ -61,12 +62,18 @@ public final class RestoreCommand implements Runnable {
         }
         throw e;
       }
-      long stories = load(configOf(nodes.getFirst()));
+      BackupFile.Summary backup = load(configOf(nodes.getFirst()));
+      folder.continueDesk(backup.deskId().orElse(folder.secret().issuer()));
+      if (backup.deskId().isEmpty()) {
+        System.err.println(
+            "This backup names no desk, so a laptop brings back its newer edits to a story only when that story is opened.");
+      }
       for (ClusterFile.Entry node : nodes) {
         GossipMap.write(configOf(node).data(), orders);
         DurableFiles.move(hidden(node), Path.of(node.config()));
       }
-      System.out.printf("Restored %s onto %d nodes.%n", Plurals.stories(stories), nodes.size());
+      System.out.printf(
+          "Restored %s onto %d nodes.%n", Plurals.stories(backup.stories()), nodes.size());
     } catch (IOException | MalformedException e) {
       throw new SetupException("cannot restore " + path, e);
     } finally {
@@ -93,11 +100,11 @@ public final class RestoreCommand implements Runnable {
     }
   }
 
-  private long load(NodeConfig anyNode) throws IOException {
+  private BackupFile.Summary load(NodeConfig anyNode) throws IOException {
     List<Placement> placements = Placement.first(anyNode.shards(), anyNode.founders());
     long checksumKey = anyNode.secret().checksumKey();
     disks.values().forEach(disk -> disk.add(DiskLayout.noStories()));
-    long stories =
+    BackupFile.Summary backup =
         BackupFile.read(
             path,
             _ -> {},
@@ -109,7 +116,7 @@ public final class RestoreCommand implements Runnable {
               }
             });
     disks.values().forEach(BulkLoader::flush);
-    return stories;
+    return backup;
   }
 
   private static NodeConfig configOf(ClusterFile.Entry node) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
@@ -22,7 +23,7 @@ final class BackupFileTest {
     path = dir.resolve("backup");
     try (var file = new BackupFile(path, List.of(new Succession("old", "new", "first", 7)))) {
       file.add(new BackupEntry("story", List.of("batch".getBytes(ISO_8859_1))));
-      file.finish();
+      file.finish(7);
     }
   }
 
@@ -35,8 +36,20 @@ final class BackupFileTest {
               "quillhouse backup 2\n"
                   + "\0\0\0\1\0\3old\0\3new\0\5first\0\0\0\0\0\0\0\7"
                   + "\1\0\5story\0\0\0\1\0\0\0\5batch"
-                  + "\0");
+                  + "\0"
+                  + "\0\0\0\0\0\0\0\7");
     }
+  }
+
+  @Test
+  void itNamesItsDeskAndAnOlderOneIsStillRead() throws IOException {
+    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).hasValue(7);
+
+    try (var out = new GZIPOutputStream(Files.newOutputStream(path))) {
+      out.write("quillhouse backup 2\n\0\0\0\0\0".getBytes(ISO_8859_1));
+    }
+
+    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).isEmpty();
   }
 
   @Test

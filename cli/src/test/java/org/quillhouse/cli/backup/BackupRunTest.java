@@ -131,7 +131,7 @@ final class BackupRunTest {
   }
 
   private void backUp(Desk desk) throws IOException, InterruptedException {
-    new BackupRun(desk, Duration.ofMinutes(1)).writeTo(path, Instant.now());
+    new BackupRun(desk, Duration.ofMinutes(1)).writeTo(path, Instant.now(), 1);
     BackupFile.read(path, archived::add, entry -> copied.add(entry.story()));
   }
 }

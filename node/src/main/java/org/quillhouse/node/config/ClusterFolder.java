@@ -18,10 +18,11 @@ import org.quillhouse.sync.Triples;
 /// ```
 /// cluster.json      where everything is
 /// cluster.key       the secret, from which tokens are made
+/// desk.id           the desk's id, which a restore takes from its backup
 /// users             who was given a token
 /// ca.pem, ca.key    with TLS: the authority that signs nodes' certificates
 /// nodes/NAME/       all that one node needs, to be copied to its machine:
-///   node.json, cluster.key, data/, and with TLS node.pem, node.key, ca.pem
+///   node.json, cluster.key, desk.id, data/, and with TLS node.pem, node.key, ca.pem
 /// ```
 public final class ClusterFolder {
   private static final String SECRET = "cluster.key";
@@ -74,6 +75,18 @@ public final class ClusterFolder {
     return ClusterSecret.read(dir.resolve(SECRET));
   }
 
+  public long deskId() {
+    return DeskIdFile.read(dir, secret());
+  }
+
+  /// Makes this cluster, whose nodes must not have run, carry on the desk `deskId`.
+  public void continueDesk(long deskId) throws IOException {
+    DeskIdFile.write(dir, deskId);
+    for (ClusterFile.Entry node : clusterFile().nodes()) {
+      DeskIdFile.write(Path.of(node.config()).resolveSibling(""), deskId);
+    }
+  }
+
   /// Writes a new cluster's files. `cluster.json` comes last, so a folder that has it is complete.
   ///
   /// @param founders whose URLs say whether there is TLS
@@ -92,6 +105,7 @@ public final class ClusterFolder {
     try {
       DurableFiles.createFolder(dir.resolve("nodes"));
       DurableFiles.writeSecret(dir.resolve(SECRET), ClusterSecret.generate().fileText());
+      DeskIdFile.write(dir, secret().issuer());
       if (tls) {
         CertificateAuthority.Issued authority = CertificateAuthority.found(id);
         DurableFiles.write(dir.resolve(CA), authority.certificate());
@@ -140,6 +154,7 @@ public final class ClusterFolder {
     try {
       DurableFiles.createFolder(folder);
       DurableFiles.writeSecret(folder.resolve(file.secret()), secret().fileText());
+      DeskIdFile.write(folder, deskId());
       ConfigFile.Tls tls = file.tls();
       if (tls != null) {
         CertificateAuthority.Issued issued =

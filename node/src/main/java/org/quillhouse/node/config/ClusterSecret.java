@@ -52,6 +52,11 @@ public final class ClusterSecret {
     return hmac(secret, purpose.getBytes(UTF_8));
   }
 
+  /// Names the cluster, in tokens and to laptops. It is no secret.
+  public long issuer() {
+    return ByteBuffer.wrap(keyFor("issuer")).getLong();
+  }
+
   public long checksumKey() {
     return ByteBuffer.wrap(keyFor("checksums")).getLong();
   }

@@ -50,8 +50,10 @@ public record ConfigFile(
               .filter(member -> member.name().equals(name))
               .findAny()
               .orElseThrow(() -> new IllegalArgumentException(name + " is not among the members"));
+      ClusterSecret clusterSecret = ClusterSecret.read(folder.resolve(secret));
       return new NodeConfig(
           cluster,
+          DeskIdFile.read(folder, clusterSecret),
           self,
           new Shards(shards),
           List.copyOf(founders),
@@ -59,7 +61,7 @@ public record ConfigFile(
           Map.copyOf(triples),
           List.copyOf(keepers),
           folder.resolve(data),
-          ClusterSecret.read(folder.resolve(secret)),
+          clusterSecret,
           tls == null
               ? null
               : new TlsFiles(

@@ -63,7 +63,7 @@ public final class Tokens implements Authenticator {
       @Nullable Revocations revocations,
       String nodeUrl) {
     this.nodeUrl = nodeUrl;
-    issuer = HexFormat.of().formatHex(secret.keyFor("issuer"), 0, 8);
+    issuer = HexFormat.of().toHexDigits(secret.issuer());
     this.clock = clock;
     this.revocations = revocations;
     try {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
 import org.quillhouse.sync.laptop.store.PersistentReplica;
 import org.quillhouse.sync.laptop.store.Remakes;
@@ -107,6 +108,11 @@ final class LocalStory {
     return subscription != null
         && subscription.isLive()
         && lostSteps.phase() == LostSteps.Phase.NONE;
+  }
+
+  /// The cluster that it is subscribed at, once that has welcomed the laptop.
+  ClusterIdentity cluster() {
+    return subscription == null ? ClusterIdentity.NONE : subscription.connection().cluster();
   }
 
   boolean mayOffer() {

@@ -3,44 +3,58 @@ package org.quillhouse.sync.laptop;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.quillhouse.sync.ClusterIdentity;
 
 /// After a restore, any story in the folder may have words of the user's that the cluster has lost.
 /// This has each loaded, a few at a time, and kept in memory until the new cluster has those words.
 ///
-/// The folder names the old cluster until the last story is done, so a restart begins again.
+/// The folder names each story's old cluster until that story is done, so a restart goes on.
+/// Another desk's stories are left alone, until a cluster of that desk is reached again.
 final class RestoreCheck {
   private static final int STORIES_AT_ONCE = 16;
 
   private final LaptopContext context;
   private final Consumer<String> bringIntoMemory;
   private final TreeSet<String> unchecked = new TreeSet<>();
+  private ClusterIdentity cluster = ClusterIdentity.NONE;
 
   RestoreCheck(LaptopContext context, Consumer<String> bringIntoMemory) {
     this.context = context;
     this.bringIntoMemory = bringIntoMemory;
   }
 
-  /// @param files all that the folder has
-  void begin(String issuer, List<String> files) {
-    unchecked.clear();
-    unchecked.addAll(
-        context.folderIndex().meetCluster(issuer, context.settings().servers(), files));
-    advance();
-  }
-
-  /// Says whether `localStory` must stay in memory, and otherwise goes on to another.
-  boolean keeps(LocalStory localStory) {
-    if (!unchecked.contains(localStory.story())) {
+  /// Returns false if `reached` is the cluster that it was checking already.
+  boolean begin(ClusterIdentity reached) {
+    if (reached.equals(cluster)) {
       return false;
     }
-    boolean hasWritten =
-        !localStory.stored().replica().history().authorsOf(context.settings().user()).isEmpty();
-    boolean isSettled =
-        localStory.isLive() && (!localStory.hasEditsToSend() || localStory.whyNotSaving() != null);
-    if (hasWritten && !isSettled && localStory.whyClosed() == null) {
+    cluster = reached;
+    unchecked.clear();
+    unchecked.addAll(context.folderIndex().storiesFromBefore(reached));
+    advance();
+    return true;
+  }
+
+  /// Records where `localStory` is saved. Says whether it must stay in memory, and otherwise goes
+  /// on to another.
+  boolean keeps(LocalStory localStory) {
+    String story = localStory.story();
+    boolean isHere = !cluster.equals(ClusterIdentity.NONE) && localStory.cluster().equals(cluster);
+    boolean isLive = isHere && localStory.isLive();
+    boolean isSaved = isLive && !localStory.hasEditsToSend();
+    List<ClusterIdentity> recorded = context.folderIndex().clustersOf(story);
+    boolean isNews = recorded.isEmpty() ? isHere : isSaved && !recorded.equals(List.of(cluster));
+    if (isNews && hasWritten(localStory)) {
+      context.folderIndex().recordCluster(story, cluster);
+    }
+    if (!unchecked.contains(story)) {
+      return false;
+    }
+    boolean isSettled = isSaved || (isLive && localStory.whyNotSaving() != null);
+    if (hasWritten(localStory) && !isSettled && localStory.whyClosed() == null) {
       return true;
     }
-    finish(localStory.story());
+    finish(story);
     return false;
   }
 
@@ -51,10 +65,11 @@ final class RestoreCheck {
     }
   }
 
+  private boolean hasWritten(LocalStory localStory) {
+    return !localStory.stored().replica().history().authorsOf(context.settings().user()).isEmpty();
+  }
+
   private void advance() {
-    if (unchecked.isEmpty()) {
-      context.folderIndex().forgetEarlierClusters();
-    }
     unchecked.stream().limit(STORIES_AT_ONCE).toList().forEach(bringIntoMemory);
   }
 }

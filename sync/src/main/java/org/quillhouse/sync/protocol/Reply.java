@@ -2,6 +2,7 @@ package org.quillhouse.sync.protocol;
 
 import java.util.List;
 import java.util.Optional;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
@@ -23,7 +24,13 @@ public sealed interface Reply {
   /// Answers a [Request.Hello] whose token is good.
   ///
   /// @param protocol the version that both ends are to speak
-  record Welcome(int protocol, String node, String user, UserRole role, List<Member> members)
+  record Welcome(
+      int protocol,
+      String node,
+      String user,
+      UserRole role,
+      List<Member> members,
+      ClusterIdentity cluster)
       implements Reply {}
 
   /// Answers a [Request.Hello] or a [Request.Greet] that offers none of this node's `protocols`,

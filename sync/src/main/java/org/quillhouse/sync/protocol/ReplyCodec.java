@@ -7,6 +7,7 @@ import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
 import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
 import java.util.Arrays;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.protocol.Reply.Ack;
@@ -91,12 +92,22 @@ public final class ReplyCodec {
         begin(out, withholding ? 80 : 54, subscriptionId);
         out.writeVarint(savedSteps);
       }
-      case Welcome(int protocol, String node, String user, UserRole role, var members) -> {
+      case Welcome(
+              int protocol,
+              String node,
+              String user,
+              UserRole role,
+              var members,
+              var cluster) -> {
         begin(out, 1, protocol);
         out.writeString(node);
         out.writeString(user);
         out.writeVarint(Arrays.asList(WELCOME_ROLES).indexOf(role));
         writeList(out, members, ValueCodecs::writeMember);
+        if (!cluster.equals(ClusterIdentity.NONE)) {
+          out.writeLong(cluster.issuer());
+          out.writeLong(cluster.deskId());
+        }
       }
       case Incompatible(var protocols) -> {
         out.writeByte(31);
@@ -262,7 +273,10 @@ public final class ReplyCodec {
                   in.readString(),
                   in.readString(),
                   readEnum(in, WELCOME_ROLES),
-                  readList(in, ValueCodecs::readMember));
+                  readList(in, ValueCodecs::readMember),
+                  in.hasMore()
+                      ? new ClusterIdentity(in.readLong(), in.readLong())
+                      : ClusterIdentity.NONE);
           case 2 -> new Rejected(in.readBoolean(), in.readString());
           case 31 -> new Incompatible(ValueCodecs.readRange(in));
           case 3 -> new Pong(in.readVarint());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.laptop.LaptopFixture.Call;
@@ -310,7 +311,14 @@ class LaptopFailsOverTest {
         behind
             .calls
             .get(answered++)
-            .say(new Reply.Welcome(1, node, "ana", UserRole.REPORTER, LaptopFixture.MEMBERS));
+            .say(
+                new Reply.Welcome(
+                    1,
+                    node,
+                    "ana",
+                    UserRole.REPORTER,
+                    LaptopFixture.MEMBERS,
+                    ClusterIdentity.NONE));
       }
       List.copyOf(behind.calls).stream().filter(call -> !call.closed).forEach(Call::answerPing);
     }

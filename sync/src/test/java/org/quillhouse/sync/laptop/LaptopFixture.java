@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Receiver;
@@ -70,7 +71,7 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
 
     void welcome() {
       welcomed = true;
-      say(new Reply.Welcome(1, node, "ana", UserRole.REPORTER, MEMBERS));
+      say(new Reply.Welcome(1, node, "ana", UserRole.REPORTER, MEMBERS, ClusterIdentity.NONE));
     }
 
     void goLive() {

@@ -181,30 +181,85 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aStoryThatNobodyOpensAgainGetsItsWordsBack(boolean isInterrupted) {
-    ana.laptop.onIssuer("the old desk");
     desk.script(0, "Tally 7. ");
     ana.typeAfter("Verdict: ", "guilty");
     ana.story.close();
     desk.restore();
 
-    ana.laptop.onIssuer("the new desk");
     if (isInterrupted) {
       ana.laptop.online();
       desk.pass(5);
       ana.cutPowerAndOpenNothing();
-      ana.laptop.onIssuer("the new desk");
     }
     ana.laptop.online();
     desk.pass(15_000);
 
     assertThat(desk.saved().text()).isEqualTo("Verdict: guilty.");
     ana.cutPowerAndOpenNothing();
-    ana.laptop.onIssuer("the new desk");
     ana.laptop.online();
     desk.pass(1_000);
-    ana.fixture.list(
-        files -> assertThat(files).filteredOn(name -> name.endsWith(".issuer")).hasSize(1));
+    ana.fixture.list(files ->
+        assertThat(files)
+            .filteredOn(name -> name.endsWith(".cluster"))
+            .singleElement()
+            .asString()
+            .endsWith("2-0000000000000001.cluster"));
     ana.fixture.pass(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherDeskGetsNoStoryAndHerOwnStillGetsHerWordsBack(boolean restarts) {
+    ben.story.close();
+    ana.typeAfter("Verdict: ", "guilty");
+    ana.story.close();
+
+    // An unrelated cluster, and then a restore of that one.
+    for (int cluster = 0; cluster < 2; cluster++) {
+      desk.replaceCluster(2);
+      if (restarts) {
+        ana.cutPowerAndOpenNothing();
+      }
+      ana.laptop.online();
+      desk.pass(15_000);
+      assertThat(desk.saved().text()).isEmpty();
+    }
+
+    desk.restore();
+    ana.laptop.online();
+    desk.pass(15_000);
+    assertThat(desk.saved().text()).isEqualTo("Verdict: guilty.");
+  }
+
+  @Test
+  void aRestoreAtANewAddressGetsHerWordsBackToo() {
+    ana.typeAfter("Verdict: ", "guilty");
+    ana.story.close();
+    desk.restore();
+
+    desk.address = "b1";
+    ana.cutPowerAndOpenNothing();
+    ana.laptop.online();
+    desk.pass(15_000);
+
+    assertThat(desk.saved().text()).isEqualTo("Verdict: guilty.");
+  }
+
+  @Test
+  void aCheckThatWasInterruptedDoesNotGoOnAtAnotherDesk() {
+    ana.typeAfter("Verdict: ", "guilty");
+    ana.story.close();
+    desk.restore();
+    desk.isCatchingUpStalled = true;
+    ana.laptop.online();
+    desk.pass(200);
+
+    desk.replaceCluster(2);
+    desk.isCatchingUpStalled = false;
+    ana.laptop.online();
+    desk.pass(15_000);
+
+    assertThat(desk.saved().text()).isEmpty();
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.laptop.LaptopFixture.Call;
 import org.quillhouse.sync.protocol.Protocol;
@@ -30,7 +31,12 @@ final class RestoredDesk {
   private final long seed;
   private Replica saved = new Replica();
   private byte[] backup = saved.snapshot();
+  private ClusterIdentity identity = new ClusterIdentity(1, 1);
   private int scripts;
+  boolean isCatchingUpStalled;
+
+  /// Where laptops that start from now on are told to dial.
+  String address = "a1";
 
   RestoredDesk(long seed) {
     this.seed = seed;
@@ -85,7 +91,8 @@ final class RestoredDesk {
 
     private LaptopMachine start() {
       return fixture.start(
-          new LaptopSettings(user, "token", List.of("a1"), true, true, 500, Protocol.OFFER_WEIGHT));
+          new LaptopSettings(
+              user, "token", List.of(address), true, true, 500, Protocol.OFFER_WEIGHT));
     }
 
     private OpenStory open() {
@@ -126,9 +133,16 @@ final class RestoredDesk {
 
   /// Every laptop is offline afterwards.
   void restore() {
+    replaceCluster(1);
+    saved = Replica.load(List.of(backup));
+  }
+
+  /// Puts an empty cluster at the same address. Every laptop is offline afterwards.
+  void replaceCluster(long deskId) {
     people.forEach(person -> person.laptop.offline());
     pass(6_000);
-    saved = Replica.load(List.of(backup));
+    identity = new ClusterIdentity(identity.issuer() + 1, deskId);
+    saved = new Replica();
   }
 
   void pass(int millis) {
@@ -174,7 +188,7 @@ final class RestoredDesk {
     Session(String user, Call call) {
       this.user = user;
       this.call = call;
-      call.say(new Reply.Welcome(1, "a1", user, UserRole.REPORTER, List.of()));
+      call.say(new Reply.Welcome(1, "a1", user, UserRole.REPORTER, List.of(), identity));
     }
 
     void serve() {
@@ -182,7 +196,7 @@ final class RestoredDesk {
       for (int end = call.heard.size(); read < end && !call.closed; ) {
         switch (call.heard.get(read++)) {
           case Request.Ping(long id) -> call.say(new Reply.Pong(id));
-          case Request.Open open -> onOpen(open);
+          case Request.Open open when !isCatchingUpStalled -> onOpen(open);
           case Request.Close _ -> {
             held.clear();
             subscription = 0;

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.UserRole;
@@ -52,7 +53,12 @@ class GoldenMessagesTest {
     List<Reply> replies =
         List.of(
             new Reply.Welcome(
-                1, "n1", "zoë", UserRole.EDITOR, List.of(new Member("n1", "a", "http://h:1"))),
+                1,
+                "n1",
+                "zoë",
+                UserRole.EDITOR,
+                List.of(new Member("n1", "a", "http://h:1")),
+                ClusterIdentity.NONE),
             new Reply.Rejected(false, "expired"),
             new Reply.Incompatible(new FormatRange(2, 3)),
             new Reply.Pong(0),

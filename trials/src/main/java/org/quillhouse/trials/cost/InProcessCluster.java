@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Receiver;
@@ -76,7 +77,8 @@ final class InProcessCluster implements Clock, NodeListener {
                   1,
                   heapBytes,
                   limits,
-                  NodeSettings.LARGE_AUDIENCE),
+                  NodeSettings.LARGE_AUDIENCE,
+                  ClusterIdentity.NONE),
               new NodePorts(
                   this,
                   new SplittableRandom(names.size()),

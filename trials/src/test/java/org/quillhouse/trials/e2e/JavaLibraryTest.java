@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
+import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +57,57 @@ class JavaLibraryTest {
       String text = "URGENT: LATE: The jury is back after six hours. Tally: 7";
       assertThat(LaptopUsers.savedText(fresh, fresh.nodes().getLast(), STORY)).isEqualTo(text);
       eventually(() -> assertThat(story.text()).isEqualTo(text));
+    }
+  }
+
+  @Test
+  void onlyARestoreOfItsOwnDeskIsSentAStoryThatNobodyOpens() throws Exception {
+    String backup = scratch.resolve("desk.backup").toString();
+    String deskId;
+    try (LocalCluster old = LocalCluster.brief(3).start();
+        var pool = new LaptopPool()) {
+      deskId = Files.readString(old.dir().resolve("desk.id"));
+      // As in a folder from before there were ids.
+      Files.delete(old.dir().resolve("desk.id"));
+      put(old, "Verdict: ");
+      Launcher.run("backup", backup, "--dir", old.dir().toString()).orThrow();
+      Story story = start(pool, old, "ana").open(STORY).join();
+      story.insert("Verdict: ".length(), "guilty");
+      awaitSaved(story);
+    }
+    List<String> before = clusterFiles();
+
+    try (LocalCluster unrelated = LocalCluster.brief(3).start();
+        var pool = new LaptopPool()) {
+      Story story = start(pool, unrelated, "ana").open("weather").join();
+      story.type("Rain.");
+      awaitSaved(story);
+      assertThat(Files.readString(unrelated.dir().resolve("desk.id"))).isNotEqualTo(deskId);
+    }
+    assertThat(clusterFiles()).hasSize(2).containsAll(before);
+
+    try (LocalCluster fresh = LocalCluster.brief(3).init();
+        var pool = new LaptopPool()) {
+      var options = LaptopOptions.of(fresh.token("ana", "reporter"), fresh.urls());
+      Launcher.run("restore", backup, "--dir", fresh.dir().toString()).orThrow();
+      assertThat(fresh.dir().resolve("desk.id")).hasContent(deskId);
+      fresh.nodes().forEach(fresh::start);
+      fresh.awaitReady();
+      pool.start(scratch.resolve("ana"), options).join();
+
+      var node = fresh.nodes().getLast();
+      eventually(
+          () -> assertThat(LaptopUsers.savedText(fresh, node, STORY)).isEqualTo("Verdict: guilty"));
+      var weather = fresh.request(node, "/api/stories/weather/text");
+      eventually(() ->
+          assertThat(fresh.send(weather.copy(), fresh.adminToken()).join().status())
+              .isEqualTo(404));
+    }
+  }
+
+  private List<String> clusterFiles() throws IOException {
+    try (Stream<Path> files = Files.list(scratch.resolve("ana"))) {
+      return files.map(Path::toString).filter(name -> name.endsWith(".cluster")).toList();
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.Shards;
@@ -150,7 +151,8 @@ final class UncheckedCluster {
                   1,
                   heapBytes,
                   Map.of(),
-                  NodeSettings.LARGE_AUDIENCE),
+                  NodeSettings.LARGE_AUDIENCE,
+                  ClusterIdentity.NONE),
               new NodePorts(
                   process,
                   random.fork(),

@@ -1,9 +1,14 @@
 package org.quillhouse.sync.laptop.store;
 
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Shards;
 
@@ -15,7 +20,7 @@ import org.quillhouse.sync.Shards;
 /// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
 /// | `STORY-HASH.lost-N.txt` | Its text before a [Recovery] at time N, for people to read. |
 /// | `HASH.user` | Empty. Whose folder this is (R8). |
-/// | `ADDRESS-HASH.issuer` | Empty. The cluster that was at a server's address, both as hashes. |
+/// | `STORY-HASH.ISSUER-DESK.cluster` | Empty. Where the user's words in that story were saved. |
 /// | `N.format` | Empty. The highest N is the folder's format. |
 /// | `members` | The [AddressBook]. |
 ///
@@ -23,7 +28,8 @@ import org.quillhouse.sync.Shards;
 public final class FolderIndex {
   private static final String UNSAVED = ".unsaved";
   private static final String STORY = ".story";
-  private static final String ISSUER = ".issuer";
+  private static final Pattern CLUSTER =
+      Pattern.compile("(.+)-[0-9a-f]{16}\\.([0-9a-f]{16})-([0-9a-f]{16})\\.cluster");
   private static final String USER = ".user";
   private static final String FORMAT = ".format";
   private static final int HASH_CHARACTERS = 16;
@@ -31,7 +37,10 @@ public final class FolderIndex {
   private final Storage storage;
   private final String user;
   private final TreeSet<String> unsaved = new TreeSet<>();
-  private List<String> earlierClusters = List.of();
+
+  /// A story has one, unless a power cut left both names of a renamed file.
+  private final TreeMap<String, List<ClusterIdentity>> clusters = new TreeMap<>();
+
   private boolean claimed;
 
   public FolderIndex(Storage storage, String user) {
@@ -53,8 +62,16 @@ public final class FolderIndex {
     int format = 0;
     for (String file : files) {
       int storyLength = file.length() - UNSAVED.length() - HASH_CHARACTERS - 1;
+      Matcher cluster = CLUSTER.matcher(file);
       if (file.endsWith(UNSAVED) && storyLength > 0) {
         unsaved.add(file.substring(0, storyLength));
+      } else if (cluster.matches()) {
+        clusters
+            .computeIfAbsent(cluster.group(1), _ -> new ArrayList<>())
+            .add(
+                new ClusterIdentity(
+                    HexFormat.fromHexDigitsToLong(cluster.group(2)),
+                    HexFormat.fromHexDigitsToLong(cluster.group(3))));
       } else if (file.endsWith(USER)) {
         claimed = true;
         anothers |= !file.equals(hash(user) + USER);
@@ -79,31 +96,28 @@ public final class FolderIndex {
     return List.copyOf(unsaved);
   }
 
-  /// Records that the cluster `issuer` is at the first of `servers`. Returns all the stories if
-  /// another was at any of them, and otherwise none.
-  public List<String> meetCluster(String issuer, List<String> servers, List<String> files) {
-    String ending = "-" + hash(issuer) + ISSUER;
-    servers.stream()
-        .limit(1)
-        .map(server -> hash(server) + ending)
-        .filter(file -> !files.contains(file))
-        .forEach(file -> storage.write(file, 0, new byte[0]));
-    earlierClusters =
-        files.stream()
-            .filter(file -> file.endsWith(ISSUER) && !file.endsWith(ending))
-            .filter(file -> servers.stream().anyMatch(server -> file.startsWith(hash(server))))
-            .toList();
-    int suffixLength = STORY.length() + HASH_CHARACTERS + 1;
-    return files.stream()
-        .filter(file ->
-            !earlierClusters.isEmpty() && file.endsWith(STORY) && file.length() > suffixLength)
-        .map(file -> file.substring(0, file.length() - suffixLength))
+  /// The stories whose words were saved at an earlier cluster of the same desk.
+  public List<String> storiesFromBefore(ClusterIdentity cluster) {
+    return clusters.keySet().stream()
+        .filter(story -> clustersOf(story).stream().anyMatch(cluster::isRestoreOf))
         .toList();
   }
 
-  public void forgetEarlierClusters() {
-    earlierClusters.forEach(storage::delete);
-    earlierClusters = List.of();
+  public List<ClusterIdentity> clustersOf(String story) {
+    return clusters.getOrDefault(story, List.of());
+  }
+
+  public void recordCluster(String story, ClusterIdentity cluster) {
+    String file = clusterFileOf(story, cluster);
+    if (clustersOf(story).isEmpty()) {
+      storage.write(file, 0, new byte[0]);
+    }
+    for (ClusterIdentity earlier : clustersOf(story)) {
+      if (!earlier.equals(cluster)) {
+        storage.rename(clusterFileOf(story, earlier), file);
+      }
+    }
+    clusters.put(story, List.of(cluster));
   }
 
   void claim() {
@@ -123,6 +137,10 @@ public final class FolderIndex {
     if (unsaved.remove(story)) {
       storage.delete(stem(story) + UNSAVED);
     }
+  }
+
+  private static String clusterFileOf(String story, ClusterIdentity cluster) {
+    return "%s.%016x-%016x.cluster".formatted(stem(story), cluster.issuer(), cluster.deskId());
   }
 
   private static String stem(String story) {

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Checksum;
@@ -26,6 +27,7 @@ public final class NodeContext {
   }
 
   private final Member self;
+  private final ClusterIdentity identity;
   private final Shards shards;
   private final Checksum checksum;
   private final Clock realClock;
@@ -39,12 +41,14 @@ public final class NodeContext {
 
   public NodeContext(
       Member self,
+      ClusterIdentity identity,
       Shards shards,
       Checksum checksum,
       Clock realClock,
       RandomGenerator random,
       Disk disk) {
     this.self = self;
+    this.identity = identity;
     this.shards = shards;
     this.checksum = checksum;
     this.realClock = realClock;
@@ -58,6 +62,10 @@ public final class NodeContext {
 
   public String name() {
     return self.name();
+  }
+
+  public ClusterIdentity identity() {
+    return identity;
   }
 
   public Shards shards() {

@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.env;
 
 import java.util.List;
 import java.util.Map;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.quota.Limit;
@@ -23,6 +24,7 @@ public record NodeSettings(
     long checksumKey,
     long heapBytes,
     Map<Limit, Long> limits,
-    int largeAudience) {
+    int largeAudience,
+    ClusterIdentity identity) {
   public static final int LARGE_AUDIENCE = 10;
 }

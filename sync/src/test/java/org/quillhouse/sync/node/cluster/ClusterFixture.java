@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
@@ -66,7 +67,13 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   private final NodeContext context =
       new NodeContext(
-          FOUNDERS.getFirst(), SHARDS, new Checksum(7), this, new SplittableRandom(1), this);
+          FOUNDERS.getFirst(),
+          ClusterIdentity.NONE,
+          SHARDS,
+          new Checksum(7),
+          this,
+          new SplittableRandom(1),
+          this);
   private final GroupCommit commit = new GroupCommit(context, _ -> {});
   private final Cluster cluster = new Cluster(context, commit, this::dial, (_, _, _) -> {}, this);
   private final PriorityQueue<Task> tasks =

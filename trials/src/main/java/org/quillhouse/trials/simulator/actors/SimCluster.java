@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
@@ -254,7 +255,8 @@ public final class SimCluster {
                 Map.of(Limit.AUTHORS_PER_STORY, (long) world.shape.authorsPerStory()),
                 // Most runs have too few laptops for any batching, so a quarter of them batch
                 // sooner.
-                checksumKey % 4 == 0 ? 2 : NodeSettings.LARGE_AUDIENCE));
+                checksumKey % 4 == 0 ? 2 : NodeSettings.LARGE_AUDIENCE,
+                ClusterIdentity.NONE));
     servers.put(member.name(), server);
     return server;
   }
