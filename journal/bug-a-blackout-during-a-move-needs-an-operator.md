@@ -19,4 +19,5 @@ wait would be right. Telling the two cases apart needs a new claim, "my own vote
 snapshot", and the model has no state for a reboot in which to check it. It has not been attempted.
 
 **Tests.** `OldDisksTest.aBlackoutDuringAMoveNeedsNoOperator` is expected to fail. The test after it
-shows that the command brings everything back.
+shows that the command brings everything back. `aRebootedNewcomerAndOneLostDiskNeedNoOperator` is
+expected to fail too, and the test after it shows that the same scene passes without the reboot.

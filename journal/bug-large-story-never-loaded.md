@@ -16,9 +16,10 @@ was in memory before a crash was refused for good afterwards, and its readers wa
 **The fix.** `HeapBudget.tryResizeAlone`, and the next request is capped at what can be given.
 
 **The tests.** `HeapReservationTest.aStoryWhoseLogTakesMoreThanItsShareIsLoadedOnceItIsAlone` and
-`aStoryThatNearlyFillsItsShareDoesNotAskForMoreThanThatAfterWaiting`. No test crashes a whole node
-with such a log.
+`aStoryThatNearlyFillsItsShareDoesNotAskForMoreThanThatAfterWaiting`. `BigStoriesTest` crashes
+simulated nodes with such a log.
 
 **The cost.** Until its log is saved, such a story may take 5/8 of the heap. Above half, the node
 tells other writers to try again. Not measured. A story that needs more than 5/8 still waits until
-the node has a larger heap.
+the node has a larger heap. That is open, and
+`BigStoriesTest.aStoryWhoseLogTakesMostOfTheHeapLoadsAfterACrash` is expected to fail.

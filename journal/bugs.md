@@ -68,6 +68,7 @@ The README's known issues say which are still open.
 
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)
 - [An item that went out was called "withdrawn before it went out"](bug-item-that-went-out-called-withdrawn.md)
+- [Open: an item that is killed as its embargo ends can reach only some customers](bug-late-kill-reaches-only-some.md)
 - [A hold that was sent twice let withdrawn words out](bug-late-attempt-undid-a-withdrawal.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bug-wrong-state-after-crossed-sign-offs.md)
 - [A kill was refused because it followed withdrawn words](bug-kill-of-withdrawn-words-refused.md)

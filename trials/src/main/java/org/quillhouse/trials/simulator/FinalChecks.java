@@ -69,7 +69,7 @@ final class FinalChecks {
     var numbers = new HashMap<String, Integer>();
     do {
       world
-          .shape
+          .oracle
           .stories()
           .forEach(story -> numbers.put(story, cluster.placementOf(story).number()));
       time.runFor(CONVERGE_MICROS);
@@ -81,7 +81,7 @@ final class FinalChecks {
     }
     var copies = new LinkedHashMap<String, Map<String, Version>>();
     world
-        .shape
+        .oracle
         .stories()
         .forEach(story -> copies.put(story, copiesOf(story, numbers.getOrDefault(story, 0))));
     copies.forEach((story, versions) -> {
@@ -112,7 +112,7 @@ final class FinalChecks {
   void everythingOpens() {
     var before = new HashMap<String, Version>();
     world
-        .shape
+        .oracle
         .stories()
         .forEach(story -> before.put(story, ask(random.pick(cluster.servers()), story)));
     present().forEach(SimUser::openAll);
@@ -146,7 +146,7 @@ final class FinalChecks {
     world.coverage.count("checked: nodes fall idle");
     time.runUntil(() -> busyMeters().isEmpty(), IDLE_MICROS);
     Violation.unless(busyMeters().isEmpty(), () -> "idle nodes still have " + busyMeters());
-    for (String story : world.shape.stories()) {
+    for (String story : world.oracle.stories()) {
       for (SimServer server : cluster.servers()) {
         Violation.unless(
             cluster.placementOf(story).hasHome(server.name()) || onDisk(server, story).isEmpty(),

@@ -121,6 +121,46 @@ class BigStoriesTest {
     assertThat(answers).as("the colleague's reads").allMatch(ReadResult.Found.class::isInstance);
   }
 
+  @Test
+  void aStoryWhoseLogTakesHalfOfTheHeapLoadsAfterACrash() {
+    assertThat(readAfterCrashingWithADeleteOf(10_000)).isInstanceOf(ReadResult.Found.class);
+  }
+
+  @Test
+  @KnownBug("the story has not loaded")
+  void aStoryWhoseLogTakesMostOfTheHeapLoadsAfterACrash() {
+    assertThat(readAfterCrashingWithADeleteOf(15_000))
+        .as("the story has not loaded")
+        .isNotInstanceOf(ReadResult.NotNow.class)
+        .as("the answer")
+        .isInstanceOf(ReadResult.Found.class);
+  }
+
+  /// A log is read as unsaved edits, and each range of an unsaved delete counts as 400 bytes.
+  private static ReadResult<List<byte[]>> readAfterCrashingWithADeleteOf(int ranges) {
+    var cluster = new UncheckedCluster(3, 8 << 20);
+    OpenStory story = cluster.laptop("ana", cluster.servers.getFirst(), true).open("verdict");
+    story.insert(0, "ab".repeat(ranges));
+    for (int i = 0; i < ranges; i++) {
+      story.delete(i, i + 1);
+      if (i % 500 == 0) {
+        cluster.millisUntil(() -> story.unsaved() == 0);
+      }
+    }
+    cluster.pass(30_000);
+    story.delete(0, ranges);
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    story.close();
+    List.copyOf(cluster.servers).forEach(cluster::restart);
+
+    var answers = new ArrayList<ReadResult<List<byte[]>>>();
+    for (int i = 0; i < 6; i++) {
+      cluster.servers.getFirst().node.read(story.id(), answers::add);
+      cluster.pass(10_000);
+    }
+    return answers.getLast();
+  }
+
   /// Asks every node for each story in turn, twenty times a second.
   private static final class ReadFlood {
     private final UncheckedCluster cluster;

@@ -147,6 +147,30 @@ class OldDisksTest {
     assertThat(scene.read(b)).isEqualTo("guilty");
   }
 
+  /// One disk is lost. `a` and `c` are complete, alive and connected.
+  @Test
+  @KnownBug("it is still waiting")
+  void aRebootedNewcomerAndOneLostDiskNeedNoOperator() {
+    SimServer newcomer = stopANewcomer();
+    scene.restartWith(b, new DurableState());
+    restartAfterReboot(newcomer);
+    scene.pass(60_000);
+
+    String text = scene.read(a);
+    assertThat(text).as("it is still waiting").isNotEqualTo(NOT_NOW);
+    assertThat(text).isEqualTo("guilty");
+  }
+
+  @Test
+  void aNewcomerThatOnlyRestartedAndOneLostDiskNeedNoOperator() {
+    SimServer newcomer = stopANewcomer();
+    scene.restartWith(b, new DurableState());
+    newcomer.start();
+    scene.pass(60_000);
+
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
   /// If `a` cannot be vouched for, the newcomer's second source has to be the former home.
   @Test
   void aFormerHomeThatRebootedIsNamedAsWaitingForTheOperator() {

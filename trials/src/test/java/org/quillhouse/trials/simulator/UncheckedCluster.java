@@ -83,9 +83,18 @@ final class UncheckedCluster {
 
   /// Kills the server, and starts it again with an empty disk.
   Server wipe(Server server) {
+    return restart(server, new DurableState());
+  }
+
+  /// Kills the server, and starts it again with its disk.
+  Server restart(Server server) {
+    return restart(server, server.disk);
+  }
+
+  private Server restart(Server server, DurableState disk) {
     server.process.end();
     server.host.onDeath(false);
-    var fresh = new Server(server.member, new DurableState());
+    var fresh = new Server(server.member, disk);
     servers.set(servers.indexOf(server), fresh);
     return fresh;
   }

@@ -46,6 +46,9 @@ final class FeedCheck {
     /// When the last listing was asked for that had it neither withdrawn nor stopped too late.
     long standingMicros = Long.MIN_VALUE;
 
+    /// When the first customer had it. From then on all are to get it, whatever stopped it.
+    long outMicros = RecordedEdit.NEVER;
+
     boolean isCalledWithdrawn;
 
     SignOff(JsonNode statement) {
@@ -203,6 +206,7 @@ final class FeedCheck {
       if (stories.contains(item.path("story").asString())) {
         SignOff signOff = saw(item, call);
         consumer.receivedMicros.putIfAbsent(text(signOff, "id"), call.answeredMicros());
+        signOff.outMicros = Math.min(signOff.outMicros, call.answeredMicros());
         if (call.answeredMicros() < embargoMicros(signOff) - CLOCKS_DIFFER_MICROS) {
           findings.broken(Guarantee.WHOLE_FEED, call.node() + " broke the embargo of " + item);
         }
@@ -257,7 +261,9 @@ final class FeedCheck {
       Collection<Poll> polls = consumer.polls.tailMap(dueMicros, false).values();
       findings.checked(Guarantee.WHOLE_FEED, polls.isEmpty() ? 0 : 1);
       polls.stream()
-          .takeWhile(poll -> poll.endedMicros() < Math.min(receivedMicros, stoodMicros))
+          .takeWhile(poll -> poll.endedMicros() < receivedMicros)
+          .filter(
+              poll -> poll.endedMicros() < stoodMicros || poll.beganMicros() > signOff.outMicros)
           .forEach(
               poll -> missed.computeIfAbsent(poll, _ -> new ArrayList<>()).add(signOff.statement));
     });

@@ -44,6 +44,11 @@ public final class Oracle {
     }
   }
 
+  /// The laptops' stories, and any that only a fault writes to.
+  public List<String> stories() {
+    return List.copyOf(references.keySet());
+  }
+
   public ReferenceText reference(String story) {
     return Objects.requireNonNull(references.get(story), story);
   }

@@ -109,11 +109,16 @@ final class HandWrittenHistory {
 
   /// The request and the answer are JSON with single quotes, if they are JSON.
   HandWrittenHistory calls(CallKind purpose, String request, int status, String answer) {
+    return calls(purpose, STORY, request, status, answer);
+  }
+
+  HandWrittenHistory calls(
+      CallKind purpose, String subject, String request, int status, String answer) {
     return add(
         new HistoryEntry.Call(
             purpose,
             "n1",
-            STORY,
+            subject,
             JsonMapper.shared().readTree(request.replace('\'', '"')),
             tick(),
             tick(),

@@ -136,6 +136,30 @@ class NonTypingWorkloadCheckerTest {
   }
 
   @Test
+  void anItemThatWasStoppedTooLateGoesToEveryCustomerOrToNone() {
+    String hold =
+        "{'id':'2','story':'verdict','kind':'hold','reason':'take 2','signedAt':'1970-01-01T00:00:01Z'}";
+    String both = hold + "," + EMBARGOED;
+    String listing = "{'signOffs':[" + both + "],'items':[{'tooLate':['1']}]}";
+    BiFunction<String, String, Set<Guarantee>> verdictIf =
+        (oneGot, anotherGot) -> {
+          HandWrittenHistory held =
+              signed(EMBARGOED)
+                  .calls(CallKind.SIGN, "{'kind':'hold','reason':'take 2'}", 200, hold);
+          String page = "{'items':[" + anotherGot + "],'cursor':'c','more':false}";
+          return verdict(
+              fed(held.after(11), oneGot)
+                  .calls(CallKind.FEED, "another", "{}", 200, page)
+                  .calls(CallKind.SIGN_OFFS, "{}", 200, listing));
+        };
+
+    assertThat(verdictIf.apply(hold, hold)).isEmpty();
+    assertThat(verdictIf.apply(both, both)).isEmpty();
+    assertThat(verdictIf.apply(both, hold)).containsExactly(WHOLE_FEED);
+    assertThat(verdictIf.apply(hold, both)).as("the first may get it at its next poll").isEmpty();
+  }
+
+  @Test
   void anHttpPutMayGetNoAnswerButNeitherARefusalNorAnotherText() {
     assertThat(verdict(put(CallKind.HTTP_PUT, 200, "one"))).isEmpty();
     assertThat(verdict(put(CallKind.HTTP_PUT, 0, "one one"))).isEmpty();

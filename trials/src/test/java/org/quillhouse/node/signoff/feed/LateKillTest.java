@@ -1,0 +1,118 @@
+package org.quillhouse.node.signoff.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.SignOffRequest;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.trials.KnownBug;
+
+/// A kill that is saved while one customer's poll is letting its item out, as in `FeedTest`.
+class LateKillTest {
+  private static final Instant NOON = Instant.parse("2031-05-01T12:00:00Z");
+  private static final Instant EMBARGO = NOON.plusSeconds(60);
+
+  private interface Interlude {
+    void happen() throws InterruptedException, CoreBusyException;
+  }
+
+  private final Map<String, List<Edit.SignOff>> stories = new ConcurrentHashMap<>();
+  private int servers;
+
+  @Test
+  @KnownBug("what the second customer got")
+  void anItemThatOneCustomerGotGoesToTheOthers() throws Exception {
+    var fields = new TreeMap<>(Map.of("embargo", EMBARGO.toString()));
+    var words = new SignedText("AA", 0, 1, "00");
+    var release =
+        new SignOffRecord(
+            1,
+            "rates",
+            "ana",
+            NOON,
+            SignOffKind.RELEASE,
+            null,
+            null,
+            1,
+            words,
+            fields,
+            "",
+            null,
+            null);
+    feed().publish(release);
+    SignOffRecord kill =
+        new SignOffRequest(SignOffKind.KILL, NOON, release.id(), null, "")
+            .check("rates", "eve", feed().signOffsOf("rates"), null, NOON);
+    var first = new Customer();
+    var second = new Customer();
+
+    // The first write marks the release as due, and the second as out.
+    first.poll(
+        new Feed(
+            new Server(() -> {
+              feed().publish(kill);
+              second.poll(feed());
+            })));
+    second.poll(feed());
+
+    assertThat(first.got).contains(release.id());
+    assertThat(second.got).contains(kill.id());
+    assertThat(second.got).as("what the second customer got").contains(release.id());
+  }
+
+  private Feed feed() {
+    return new Feed(new Server(() -> {}));
+  }
+
+  private static final class Customer {
+    final List<String> got = new ArrayList<>();
+    private FeedCursor cursor = Feed.beginning(NOON);
+
+    void poll(Feed feed) throws InterruptedException, CoreBusyException {
+      Feed.Page page;
+      do {
+        page = feed.after(cursor, EMBARGO.plusSeconds(1));
+        page.items().forEach(item -> got.add(item.id()));
+        cursor = FeedCursor.parse(page.cursor());
+      } while (page.more());
+    }
+  }
+
+  private final class Server implements SignOffStore {
+    private final Author author = new Author("(sign-off)", ++servers);
+    private final Interlude beforeSecondWrite;
+    private int writes;
+
+    Server(Interlude beforeSecondWrite) {
+      this.beforeSecondWrite = beforeSecondWrite;
+    }
+
+    @Override
+    public List<Edit.SignOff> read(String story) {
+      return List.copyOf(stories.getOrDefault(story, List.of()));
+    }
+
+    @Override
+    public void enter(String story, String statement)
+        throws InterruptedException, CoreBusyException {
+      if (++writes == 2) {
+        beforeSecondWrite.happen();
+      }
+      List<Edit.SignOff> edits = stories.computeIfAbsent(story, _ -> new CopyOnWriteArrayList<>());
+      int number = (int) edits.stream().filter(edit -> edit.author().equals(author)).count();
+      edits.add(new Edit.SignOff(author, number, null, statement));
+    }
+
+    @Override
+    public void announce(String story) {}
+  }
+}
