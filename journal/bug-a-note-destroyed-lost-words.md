@@ -13,5 +13,8 @@ edit could. They are kept, and [marked](bug-remade-sentences-were-not-marked.md)
 
 **Test.** "nobody can cancel lost words", in `RecoveryTest` and `recovery.test.ts`.
 
+**Still open.** A false "preceded" note turns "He is not guilty." into "He is guilty.not ". The test "a
+false note does not move words that are made again", in `recovery.test.ts`, is expected to fail.
+
 **Cost.** The note's format. A laptop that has only part of the deleted characters makes them again,
 and the deleter's laptop then deletes them.

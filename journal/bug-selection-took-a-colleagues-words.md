@@ -26,4 +26,5 @@ Speed was not measured. No format changed.
 was deleted with no mark. What has arrived in the last 3 s now stays unchosen. The test is "a word that
 arrives in a selection while that is being made is not chosen".
 
-**Still open, with no test.** Words that arrive just before a selection is begun count as chosen.
+**Still open.** Words that arrive just before a selection is begun count as chosen. The test "a word
+that arrives just before a selection is not chosen" is expected to fail.

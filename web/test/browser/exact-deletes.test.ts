@@ -1,5 +1,6 @@
 import type { BrowserContextOptions, Locator } from "playwright-core";
 import { describe, expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { arrive, forgive, savedText } from "./support/fixtures";
 import type { Key, Tab } from "./support/tab";
 
@@ -261,6 +262,41 @@ test("a word that arrives in a selection while that is being made is not chosen"
   await agreeOn(DRAFT.replace("him guilty ", "not "), ana, ben);
   await ben.marks(["The jury found not of murder."]);
 });
+
+knownBug("a word that arrives just before a selection is not chosen", /was deleted/, async () => {
+  const [ana, ben] = await twoWith(DRAFT);
+  await ana.caretAfter("The jury");
+  await ana.onShowing("not ", { key: "End", ctrlKey: true, shiftKey: true });
+  await ana.onShowing("not ", { key: "Delete" });
+
+  await addNot(ben);
+
+  await expect.poll(() => ana.text()).not.toContain("guilty");
+  expect(await ana.text(), "the unread word was deleted").toContain("not ");
+});
+
+knownBug(
+  "on Android, Enter gives one line break if the page stalls",
+  /doubled: expected 'Markets fell.\\n\\n'/,
+  async () => {
+    const ana = await arrive("ana", 0, ANDROID);
+    await ana.paste("Markets fell.");
+    await ana.editor.evaluate((editor) => {
+      const stallAndRedraw = () => {
+        const end = Date.now() + 150;
+        while (Date.now() < end);
+        // The review and colleagues' carets ask for such a redraw, at any moment.
+        (editor as unknown as { cmTile: { view: { dispatch(): void } } }).cmTile.view.dispatch();
+      };
+      editor.addEventListener("input", stallAndRedraw, { once: true });
+    });
+
+    await ana.press("Enter");
+
+    await expect.poll(() => savedText()).toContain("\n");
+    expect(await savedText(), "the line break was doubled").toBe("Markets fell.\n");
+  },
+);
 
 test("on Android, Backspace is not lost if a colleague's key comes in its frame", async () => {
   const [ana, ben] = await twoWith("Top\nMarkets fell.", ANDROID);

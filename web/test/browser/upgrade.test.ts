@@ -1,5 +1,6 @@
 import { expect, test } from "vitest";
-import { Machine, savedText, tokenOf } from "./support/fixtures";
+import { knownBug } from "../known-bug";
+import { cluster, forgive, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 const ONLY_PROTOCOLS_8_TO_9 = Buffer.of(31, 8, 9);
 
@@ -51,3 +52,26 @@ test("a browser that is given another release's page during an upgrade does not 
   await ana.page.reload();
   await ana.editor.waitFor();
 });
+
+knownBug(
+  "a first visit that is given another release's page shows something",
+  /blank/,
+  async () => {
+    const machine = await Machine.start();
+    const url = `${cluster.node(0).url}/stories/${story}`;
+    const page = await (await fetch(url)).text();
+    const body = page.replace(/assets\/page-[^"]+\.js/, "assets/page-older.js");
+    let loads = 0;
+    // An old node gives the first page, and a new one is asked for its script.
+    await machine.context.route(url, (route) =>
+      loads++ === 0 ? route.fulfill({ contentType: "text/html", body }) : route.continue(),
+    );
+
+    const ana = await machine.visit(url);
+
+    // Time for the page to explain, or to load itself again.
+    await ana.page.waitForTimeout(1_000);
+    forgive(/status of 404/);
+    expect(await ana.page.locator("body").innerText(), "the page is blank").not.toBe("");
+  },
+);

@@ -150,6 +150,21 @@ test("nobody can cancel lost words by saying that she deleted them, without havi
   expect(recover("ana", laptop, cluster).text()).toBe("He is not guilty");
 });
 
+knownBug("a false note does not move words that are made again", /'He is guilty.not '/, () => {
+  const [ana, eve] = [authorOf("ana"), authorOf("eve")];
+  const cluster = new Replica();
+  cluster.insert(ana, 0, "He is guilty", 0);
+  const laptop = copyOf(cluster);
+  laptop.insert(ana, 6, "not ", 1);
+  cluster.insert(eve, 12, ".", 2);
+  // Eve says that her full stop came just before Ana's next step, which she has never seen.
+  const steps = { author: ana, from: 12, to: 13 };
+  const [lie = ""] = spellNotes([{ writer: eve, steps, fate: "preceded", step: 0 }]);
+  cluster.annotate(eve, false, lie);
+
+  expect(recover("ana", laptop, cluster).text()).toBe("He is not guilty.");
+});
+
 test("the proof of a delete is the same number as in Java", () => {
   const old = new Replica();
   old.insert(authorOf("ben"), 0, "He is 😀 not", 0);
