@@ -84,6 +84,11 @@ public final class PendingChanges {
       return (isBig ? dueAtMillis() + overdueMillis : unreadSinceMillis) <= millis;
     }
 
+    /// Whether the answer to `query` waits for this. A plain list does not wait for new words.
+    public boolean holdsUp(SearchQuery query, long millis) {
+      return isNeededFor(millis) && (affectsList() || query.dependsOnEveryEdit());
+    }
+
     /// When it should be read, if somebody is looking at the desk.
     long dueAtMillis() {
       if (reading == null) {

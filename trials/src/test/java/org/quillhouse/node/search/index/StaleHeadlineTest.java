@@ -30,7 +30,7 @@ class StaleHeadlineTest implements Clock {
     var plainList = new SearchQuery("", "", null, 0, 10);
 
     assertThat(correction.isNeededFor(nowMillis - 3_000)).isTrue();
-    assertThat(correction.affectsList() || plainList.dependsOnEveryEdit()).as(WAITS).isTrue();
+    assertThat(correction.holdsUp(plainList, nowMillis - 3_000)).as(WAITS).isTrue();
   }
 
   @Override
