@@ -25,6 +25,7 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | dde8ae29 | 5 | 6 | 11 | 27,330 | 74 | 2.7 | 25 |
 | dde8ae29 | 2101 | 6 | 29 | 198,317 | 67 | 4.7 | 19, 25 |
 | 8c8e7de8 | 2102 | 6 | 38 | 290,605 | 68 | 3.3 | none |
+| 0a3bc8d3 | 2103 | 6 | 38 | 284,324 | 72 | 7.5 | 7, 25 |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -126,6 +127,41 @@ One run does not clear promises 7 and 15, which also held in some runs at dde8ae
 `--doctor` first caught 65 of its 68 spoilings of this record. The other three were meant to delay or
 hasten a key, and had picked a change of a field. They now pick a key, and all 68 are caught. On the
 short run of seed 3 it missed the replaced slug, since nobody had set one in the story that it spoils.
+
+## Seed 2103, at 0a3bc8d3
+
+The run took 799 s, and **broke promises 7 and 25**. It was run once. Laptops typed 394 keys a second
+in the calm round. All else that it checks held, and all 2,044 refusals were retryable.
+
+**25 was broken once in 1,496 cases, by a new bug.** A list claimed to be whole, and lacked a story
+that had been saved 9 s before. The same node's next list, 1.2 s later, had it.
+
+- In `lone-witness`, the story was saved while one node was cut off. A second was then frozen, and a
+  third lost its disk. The list was asked of that third node, about a second after the frozen one woke.
+- `Shard.onRoundEnded` keeps rounds from before the home is in sync, and `Shard.caughtUpAt` gives the
+  end of the first. One round proves enough only for a disk that has lost nothing. This one's first
+  rounds were with the home that had been cut off. So it names a time at which it lacked the story, and
+  the search does not wait for the index to read it.
+- A scripted scene with those faults confirms the wrong time: the home claimed to have been caught up
+  for 606 ms, and had had the story for 5 ms. The scene has no index, so the last step is by reading.
+  The record does not say which home answered for the shard.
+
+**7 was broken 7 times in 3,542 cases, all in `wiped-disk`.** Seven closed stories of under 2,000
+characters were still missing from the refilling home after five seconds. They matched after 5.7 to
+7.5 s, with the cores 82% busy. The other two homes agreed, and every open story matched within 3.0 s.
+
+- This is [the slow refill](bug-refilling-a-disk-takes-over-five-seconds.md), but far below the
+  thousands of stories at which that was measured. About 450 had been typed in or filed, not counting
+  those of other scripts or the feed's records, and the node was a home of half the shards.
+- Most of its stories had matched by 3.0 s, and the last eleven came over the next 4.5 s. The logs do
+  not say why. The node also hosts ZooKeeper, and became the controller 3.1 s after its start.
+- The same round took 2.3 s with seed 2102. Nothing shows whether the code or chance made the difference.
+
+**With one rack gone, lists and searches were whole.** The live nodes gave 15 answers during the outage
+of `rack-loss`, each within 0.2 s. The judge counts only those after the first five seconds. In
+`rack-cut`, all 17 answers on the larger side were whole, and all in the rack that was cut off said
+`partial`. These are small samples. Over the whole run, 397 of 1,990 answers said `partial`, and none
+of 33 in the calm round.
 
 ## What no run checked
 
