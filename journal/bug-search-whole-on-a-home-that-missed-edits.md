@@ -15,6 +15,10 @@ promised 3 s, and the index has all that was written by its end. Being in sync i
   cover is used only if no home covers that shard.
 - **Rejected.** Asking for any round on the present connection cures the first case. But a paused
   node wakes with its connections intact.
+- **A hole in the first fix.** The check, with seed 2103, got a whole list that lacked a story from
+  9 s before. A wiped home, once in sync, counted a round from while it was still copying, and so did
+  not wait for its index. A shard now forgets its rounds whenever its state changes
+  (`CaughtUpTest.aRefilledHomeNamesNoTimeAtWhichItStillLackedASavedStory`).
 - **Tests.** `WholeSearchTest.aHomeThatMissedAStoryAndCanAskOnlyAnEmptyOneSaysPartial`,
   `CaughtUpTest` and `ScatterGatherTest`.
 - **Cost.** When rounds fall over a second behind on all of a shard's homes, as on a starved machine,

@@ -6,6 +6,7 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// The proof on which a home calls its part of a search whole.
 class CaughtUpTest {
@@ -32,5 +33,34 @@ class CaughtUpTest {
     }
 
     assertThat(scene.isOnDisk(scene.c, missed)).isTrue();
+  }
+
+  @Test
+  void aRefilledHomeNamesNoTimeAtWhichItStillLackedASavedStory() {
+    var scene = new ScriptedCluster(3, 1);
+    scene.partition(List.of(scene.a, scene.c), List.of(scene.b));
+    Author saved = scene.offer(scene.a, "Guilty");
+    scene.pass(3_000);
+    assertThat(scene.isSaved(saved)).isTrue();
+    scene.partition(List.of(scene.a), List.of(scene.b, scene.c));
+    scene.restartWith(scene.c, new DurableState());
+    scene.pass(3_000);
+
+    scene.partition(List.of(scene.a, scene.b, scene.c));
+    int onDiskForMillis = 0;
+    for (int ms = 0; nodeOf(scene.c).caughtUpAt(SHARD, 0).isEmpty(); ms++) {
+      assertThat(ms).isLessThan(10_000);
+      scene.pass(1);
+      onDiskForMillis += scene.isOnDisk(scene.c, saved) ? 1 : 0;
+    }
+
+    // Every round of this incarnation began after the save. Time stands still from here on.
+    long first = nodeOf(scene.c).caughtUpAt(SHARD, 0).orElseThrow();
+    long last = first;
+    for (long since = first; since < first + 10_000; since += 10) {
+      last = Math.max(last, nodeOf(scene.c).caughtUpAt(SHARD, since).orElse(last));
+    }
+    assertThat(scene.isOnDisk(scene.c, saved)).isTrue();
+    assertThat(last - first).as("claimed to have had it for").isLessThanOrEqualTo(onDiskForMillis);
   }
 }
