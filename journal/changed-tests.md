@@ -185,7 +185,7 @@ Such runs count against the cap of one seed in 500. No scripted test stages eith
 | `ShardTest.anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation` required that a summary made before the source knew of the start should count afterwards, which is [the bug](bug-proof-before-the-news.md). It now requires that it does not, and that the next summary does. | Stricter. The earlier assertions stand, and the home must still end in sync. |
 | With that extra round, `DisputeTest.aHomeThatIsRefilledInheritsAQuarantineFromAStoryWithNoSteps` no longer caught `digest-omits-quarantines`: the open story inherits the quarantine first. It is unchanged, and a new test beside it has the story closed. | As strict. No line of the old test changed, and the new one requires the quarantine on the refilled disk. |
 | The simulator no longer caught `keep-catch-up-after-disconnect` within 2,000 seeds, but only at 4453. `LOSS_DURING_MOVE` now prefers a story that nobody has open, and mostly resets the lost home's connections. Two of the first 2,000 seeds catch it, as before, so it still rests on chance. | As strict, but with two seeds one change in seven would have hidden the bug again. See the next row. |
-| `LOSS_DURING_MOVE` now mostly takes short steps, and moves a story that no laptop ever opens if none is closed. A quarter of its scenes keep the long steps, and a third the open story. It also reads the newcomer at once. Eleven of the first 2,000 seeds catch the bug. `StaleReportsTest` caught it throughout. | **Looser in one way, since mended.** `FinalChecks` went through the laptops' stories only. So the unopened story got no five-second match, no last read, and no check that its former home has dropped it. The shorter steps and the extra read excuse nothing. `FinalChecks` now goes through all of the oracle's stories. The 925 of the first 5,000 seeds that have this fault pass, and seed 4 still catches the planted bug. The mend awaits a second reader. |
+| `LOSS_DURING_MOVE` now mostly takes short steps, and moves a story that no laptop ever opens if none is closed. A quarter of its scenes keep the long steps, and a third the open story. It also reads the newcomer at once. Eleven of the first 2,000 seeds catch the bug. `StaleReportsTest` caught it throughout. | **Looser in one way, since mended.** `FinalChecks` went through the laptops' stories only. So the unopened story got no five-second match, no last read, and no check that its former home has dropped it. The shorter steps and the extra read excuse nothing. `FinalChecks` now goes through all of the oracle's stories. The 925 of the first 5,000 seeds that have this fault pass, and seed 4 still catches the planted bug. **A second reader found the mend strict**, by reading: the oracle's stories are the laptops' and the unopened one, all three checks now cover them, and no limit changed. |
 | The simulator ignored a node that told a laptop of lost steps (`Lacks`). That is now a violation, since it restores no backup. | Stricter. Made by the second reader. |
 
 ## A silent standby
@@ -222,7 +222,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `IndexerTest` interrupts the indexer until it ends, where it did so once. | As strict. That comes after the assertions, under the same time limit, and a node never interrupts its indexer. |
 | The independent judge of promise 19 lets a rival branch withdraw a sign-off. | Stricter in that the rival *must* withdraw it. Looser in that it *may*, but only if the story then calls it withdrawn. The frozen promise already says that an item which is superseded under embargo is never listed. |
 | That judge lets a sign-off in `tooLate` go to nobody. This came [after two runs had failed](promise-checks.md#the-rounds-for-known-bugs). | **A looser judge, but the same promise.** It used to require whatever the story did not call withdrawn. The same sign-offs may go unlisted as before: those stopped by a request that was sent before the embargo ended, within 250 ms. If one customer got it, all must. What is lost is that the story's list no longer always says whether it went out: the editor reads "clients may have this version". |
-| WHOLE_FEED, as its second reader tightened it. | **Looser in one way, since mended.** It never required a sign-off in `tooLate` that a rival branch stopped, even if another customer got it. The independent judge does. It is stricter in that nobody may get what is called withdrawn. Once one customer has a sign-off, every poll that begins later must now have it too (`NonTypingWorkloadCheckerTest.anItemThatWasStoppedTooLateGoesToEveryCustomerOrToNone`). The product [can break that](bug-late-kill-reaches-only-some.md). The mend awaits a second reader. |
+| WHOLE_FEED, as its second reader tightened it. | **Looser in one way, since mended.** It never required a sign-off in `tooLate` that a rival branch stopped, even if another customer got it. The independent judge does. It is stricter in that nobody may get what is called withdrawn. Once one customer has a sign-off, every poll that begins later must now have it too (`NonTypingWorkloadCheckerTest.anItemThatWasStoppedTooLateGoesToEveryCustomerOrToNone`). The product [can break that](bug-late-kill-reaches-only-some.md). **A second reader found the mend strict**, by reading: every poll that had to have a sign-off still must, and more must. That race could now fail `FaultRunTest`, but is very unlikely to. An embargoed follow-up needs a rival that is taken before the embargo ends, and saved only between one poll's second read and its mark. Another poll must pass in that same gap. The load aims nothing at an embargo's end, and its customers poll about every 0.5 s and 10 s. The rate was not measured. |
 | The model has a move back, a rebase and the new rules for a home that is copying. | Stricter. It has one more invariant, and `ProtocolModelTest` only gains cases. Its one new assumption, that C notices a closed connection, applies only to the move back. |
 | Three planted bugs are quoted again. | As strict. `trust-copied-folder` now also ignores a reboot, so it does not show that each half is caught alone. |
 | `ClusterFixture`, `GoldenMessagesTest`, `MessageTap`, `history.test.ts`, `cloned-laptop.test.ts`, `storage.test.ts`, `archive.test.ts`, `large-edit.test.ts` and `tab.ts` | As strict: imports, new arguments, a shared setup and new cases. `RestoredFolderTest` changed a comment, and `protocol-1.txt` follows the new messages. |

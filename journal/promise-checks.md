@@ -145,6 +145,10 @@ that had been saved 9 s before. The same node's next list, 1.2 s later, had it.
 - A scripted scene with those faults confirms the wrong time: the home claimed to have been caught up
   for 606 ms, and had had the story for 5 ms. The scene has no index, so the last step is by reading.
   The record does not say which home answered for the shard.
+- [A fix followed](bug-search-whole-on-a-home-that-missed-edits.md), in 3add8f22: a shard forgets its
+  rounds whenever its state changes. The reviewer tried to break it by reading, and found no wrong answer.
+  It also forgets the round that put the home in sync. So a list or search that is asked of that home just
+  then waits for the next round, about a second at most. That cost was not measured.
 
 **7 was broken 7 times in 3,542 cases, all in `wiped-disk`.** Seven closed stories of under 2,000
 characters were still missing from the refilling home after five seconds. They matched after 5.7 to
