@@ -34,3 +34,12 @@ is lost with no backup, laptops refill a new one only as stories are opened. Spe
 the token, with all of the user's words in it. R8 did that before there was a recovery, and
 `restored-cluster.test.ts` shows it as a known bug. Refusing was not tried. It needs a way for the user
 to put that copy aside or to send it after all, or she could never use that story's id at the new desk.
+
+A reviewer staged what follows from that, with a Java laptop. Once such a story is saved at the other
+desk, it counts as that desk's. A restore of its own desk then gets the words only when the story is
+opened, and they can be out of place, since they were made again without the text around them:
+"Verdict: guilty." came back as "guiltyVerdict: .". No test in the suite shows this.
+
+Two more, from reading alone. A restored node whose folder lacks `desk.id` names a new desk and gives
+no warning, so through it words come back only as stories are opened. And a client from before this
+change cannot read the longer `Welcome`, so it keeps its edits until it is upgraded.
