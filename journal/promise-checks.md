@@ -3,6 +3,7 @@
 A reviewer who wrote none of the product repeats one check of [the promises](../docs/promises.md),
 against their wording at dde8ae29, and every run is recorded here. At dde8ae29 no run lost a saved
 edit, but **promises 7, 15, 19 and 25 were broken**. At 8c8e7de8 one run of a larger check broke none.
+Two later runs show that a refilling disk is still too slow for promise 7.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -26,6 +27,7 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | dde8ae29 | 2101 | 6 | 29 | 198,317 | 67 | 4.7 | 19, 25 |
 | 8c8e7de8 | 2102 | 6 | 38 | 290,605 | 68 | 3.3 | none |
 | 0a3bc8d3 | 2103 | 6 | 38 | 284,324 | 72 | 7.5 | 7, 25 |
+| 3add8f22 | 2104 | 6 | 38 | 288,889 | 76 | 5.2 | none by the judge, but 7 was very likely missed |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -166,6 +168,20 @@ of `rack-loss`, each within 0.2 s. The judge counts only those after the first f
 `rack-cut`, all 17 answers on the larger side were whole, and all in the rack that was cut off said
 `partial`. These are small samples. Over the whole run, 397 of 1,990 answers said `partial`, and none
 of 33 in the calm round.
+
+## Seed 2104, at 3add8f22
+
+The run took 814 s, and **the judge found nothing broken, but promise 7 was very likely missed twice**.
+It was run once. Laptops typed 398 keys a second in the calm round, and all 2,533 refusals were retryable.
+
+- The judge reports 7 if a poll that begins after five seconds finds a difference, or if no match is
+  answered within seven. Polls are 200 ms apart, and here the limit fell between two of them.
+- In `forgery`, a refilling home still lacked a story of 2,286 characters when asked at 4.996 s. It had it
+  at 5.23 s, with the cores 91% busy. In `wiped-disk` the same home lacked the same story at 4.977 s, and
+  had it at 5.20 s, with the cores 70% busy.
+- This is the slow refill of seed 2103 again, which is still open. `copied-over` took 4.7 s for the same reason.
+- 25 held in all 1,536 cases, which include a round of `lone-witness`. It also did with seed 2102, before
+  the fix, so the run alone does not prove the fix.
 
 ## What no run checked
 
