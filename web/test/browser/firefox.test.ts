@@ -97,6 +97,8 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await ben.type("No. ");
     await ana.shows("No. Aye. Aye. ");
 
+    // Ben's face shifts the buttons as it appears, and a click at that moment would miss.
+    await ana.page.waitForSelector('[title="Who is here: 2"]');
     await ana.click("History");
     await ana.click("Earlier");
     await ana.click("Restore this version");
