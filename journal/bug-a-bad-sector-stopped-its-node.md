@@ -11,9 +11,8 @@ same place of a table. One passing fault therefore empties no store, where a sin
 used to.
 
 A second reader failed the reads of every table on two homes for 18 s, and both set their stores
-aside. So a node that cannot read several files now waits up to ten minutes for them. A fault that
-lasts longer, or fails only one file on each home, cannot be told from bad disks. The shard then
-answers "not now", and the operations guide says how to put the stores back, which has been tried.
+aside. So a node that cannot read several files now waits up to ten minutes for them. That
+[was not enough](bug-a-passing-read-error-emptied-two-homes.md).
 
 **Tests.** `DataFolderTest.aFileThatGivesAnErrorAtEveryReadIsDamage`,
 `aPassingFaultCostsNothingUnlessItComesBackInTheSamePlace` and
@@ -21,6 +20,3 @@ answers "not now", and the operations guide says how to put the stores back, whi
 
 **Cost.** The start after a disk failure reads the whole store. Not measured. With bad sectors in
 several files, the refill begins ten minutes later.
-
-**Still open.** `PassingReadErrorTest` reports the same read error twice to each of two data folders,
-which both set their stores aside. It is expected to fail.

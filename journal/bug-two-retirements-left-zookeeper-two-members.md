@@ -18,7 +18,5 @@ the retiring ones keep their shards until it comes.
 
 **The tests.** `TwoRetirementsTest` and `RosterTest`.
 
-**The cost.** One more request for each retirement, to the new `/api/cluster/advance-roster`.
-
-**Still open.** `RetirementsAcrossACutTest` has two nodes' rosters each take one retirement, which
-leaves a rack empty when they merge. It is expected to fail.
+**The cost.** See [the second fix](bug-two-retirements-across-a-cut.md), which replaced the first node
+by a majority.

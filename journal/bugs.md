@@ -25,6 +25,7 @@ The README's known issues say which are still open.
 - [A store with a hole stopped its node at every start](bug-a-store-with-a-hole-stopped-its-node.md)
 - [One flipped bit in the log gave old text](bug-a-damaged-log-gave-old-text.md)
 - [A bad sector stopped its node again and again](bug-a-bad-sector-stopped-its-node.md)
+- [A passing read error emptied two homes](bug-a-passing-read-error-emptied-two-homes.md)
 - [A story that did not load stopped its node at every start](bug-an-unreadable-story-stopped-its-node.md)
 - [A start that ran out of files made an intact folder a copy](bug-a-failed-start-broke-the-seal.md)
 - [A disk whose reads hung went unnoticed](bug-reads-that-hang-went-unnoticed.md)
@@ -39,6 +40,7 @@ The README's known issues say which are still open.
 - [With host names, ZooKeeper never formed](bug-zookeeper-never-formed-with-host-names.md)
 - [`status` passed while no dead node could be replaced](bug-status-passed-without-zookeeper.md)
 - [Two retirements at once left ZooKeeper with two members](bug-two-retirements-left-zookeeper-two-members.md)
+- [Two retirements across a cut took a rack's last node](bug-two-retirements-across-a-cut.md)
 - [A damaged snapshot of ZooKeeper went unnoticed](bug-damaged-zookeeper-snapshot-unnoticed.md)
 - [One flipped bit in a roster spread to every node](bug-flipped-bit-in-the-roster-spread.md)
 - [A new node at a retired node's address could not be reached](bug-reused-address-could-not-be-reached.md)

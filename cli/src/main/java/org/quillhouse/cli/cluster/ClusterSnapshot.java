@@ -1,10 +1,7 @@
 package org.quillhouse.cli.cluster;
 
-import static java.util.Comparator.comparingInt;
-
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.quillhouse.node.membership.MembershipReport;
 import org.quillhouse.node.membership.Roster;
 import org.quillhouse.sync.Placement;
@@ -33,22 +30,12 @@ record ClusterSnapshot(Map<String, MembershipReport> reports) {
 
   /// The newest placement of each shard.
   List<Placement> placements() {
-    return IntStream.range(0, shards().count())
-        .mapToObj(shard ->
-            reports.values().stream()
-                .map(report -> report.shards().get(shard).placement())
-                .max(comparingInt(Placement::number))
-                .orElseThrow())
-        .toList();
+    return MembershipReport.newestPlacements(reports.values());
   }
 
   boolean isComplete(String node, Placement placement) {
     MembershipReport report = reports.get(node);
-    if (report == null) {
-      return false;
-    }
-    ShardStatus shard = report.shards().get(placement.shard());
-    return shard.fit() && !shard.copied() && shard.placement().since(node) == placement.since(node);
+    return report != null && report.isComplete(node, placement);
   }
 
   List<String> partialHomes(Placement placement) {

@@ -92,9 +92,21 @@ final class RetireCommand implements Callable<Integer> {
                 new SetupException(
                     "%s is the last node of rack %s that could serve; add or start another first"
                         .formatted(member.name(), member.rack())));
+    requireMajority(snapshot);
     return roster.zooKeeperHosts().contains(member)
         ? retiring.withZooKeeperHost(successor)
         : retiring;
+  }
+
+  /// Otherwise a command on the other side of a cut might be retiring the successor.
+  private static void requireMajority(ClusterSnapshot snapshot) {
+    List<Member> staying = snapshot.roster().staying();
+    long answering = staying.stream().filter(it -> snapshot.answers(it.name())).count();
+    if (2 * answering <= staying.size()) {
+      throw new SetupException(
+          "only %d of %d nodes answer, and retiring takes more than half; start or add others first"
+              .formatted(answering, staying.size()));
+    }
   }
 
   private void awaitMoves(
@@ -111,7 +123,7 @@ final class RetireCommand implements Callable<Integer> {
               .toList();
       long stored = snapshot.shardsStoredBy(name);
       if (!moving.isEmpty()) {
-        // Only if two commands ran at once, and could not both reach the same first node.
+        // Only if another command outlasted its reservation.
         boolean rackIsEmpty =
             snapshot.roster().staying().stream().noneMatch(it -> it.rack().equals(member.rack()));
         String obstacle =

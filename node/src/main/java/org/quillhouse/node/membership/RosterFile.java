@@ -3,6 +3,7 @@ package org.quillhouse.node.membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
@@ -15,8 +16,13 @@ import org.slf4j.LoggerFactory;
 final class RosterFile {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFile.class);
 
+  /// How long a command that was killed holds up the next.
+  static final long RESERVATION_MILLIS = 60_000;
+
   private final Path file;
   private volatile Roster roster;
+  private Roster reserved = new Roster(List.of());
+  private long reservedMillis;
 
   RosterFile(NodeConfig config) {
     file = config.data().resolve("roster.json");
@@ -35,11 +41,18 @@ final class RosterFile {
     return roster;
   }
 
-  /// Takes `decided` only if whoever decided on it knew all that this node knows.
-  synchronized void advanceTo(Roster decided) {
-    if (decided.includes(roster)) {
-      merge(decided);
+  /// Promises to reserve no roster that lacks `decided`, for long enough that its command can hand
+  /// it out. Refuses if whoever decided on it did not know all that this node knows or has
+  /// promised.
+  synchronized boolean reserve(Roster decided, long nowMillis) {
+    boolean isTaken =
+        nowMillis - reservedMillis < RESERVATION_MILLIS && !decided.includes(reserved);
+    if (isTaken || !decided.includes(roster)) {
+      return false;
     }
+    reserved = decided;
+    reservedMillis = nowMillis;
+    return true;
   }
 
   synchronized Roster merge(Roster other) {

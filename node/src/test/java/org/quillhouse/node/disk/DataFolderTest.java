@@ -222,8 +222,9 @@ final class DataFolderTest {
     }
   }
 
+  /// The other homes are whole.
   private Found start() {
-    try (DataFolder folder = DataFolder.claim(config);
+    try (DataFolder folder = DataFolder.claim(config, () -> true);
         RocksStore open = folder.openStore()) {
       NodeMetadata facts = open.read(DiskLayout.factsPrefix(), NodeMetadata::read);
       if (!open.read(new byte[0], Iterator::hasNext)) {

@@ -15,18 +15,17 @@ import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
-import org.quillhouse.trials.KnownBug;
 import org.rocksdb.RocksDBException;
 
 /// Shared storage fails the reads of one file on each of two homes for a while, and then recovers.
-/// Only the data folders are real: no node runs, and no port is opened.
+/// Only the data folders are real: no node runs, and no port is opened. `UnreadableStoresTest` has
+/// real nodes.
 class PassingReadErrorTest {
   private static final String KEPT = "homes that still have their store";
   private static final String EIO = "While pread: store/000009.sst: Input/output error";
   private static final byte[] KEY = {'s', '1'};
 
   @Test
-  @KnownBug(KEPT)
   void twoHomesDoNotBothSetTheirStoresAside(@TempDir Path dir) {
     List<NodeConfig> homes = found(dir);
     homes.forEach(home -> DataFolder.prepare(home, List.of(new Disk.Put(KEY, new byte[100]))));
@@ -48,8 +47,9 @@ class PassingReadErrorTest {
     }
   }
 
+  /// No other home is running, so none can refill this one.
   private static boolean startsWithItsStore(NodeConfig home) {
-    try (DataFolder folder = DataFolder.claim(home);
+    try (DataFolder folder = DataFolder.claim(home, () -> false);
         RocksStore store = folder.openStore()) {
       return store.read(KEY, Iterator::hasNext);
     }

@@ -15,20 +15,42 @@ import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.trials.KnownBug;
 
-/// Two `cluster retire` commands each propose their roster to another node, and those cannot hear
-/// each other. Only the nodes' rosters are real: no node or command runs, and no port is opened.
+/// Two `cluster retire` commands reach different nodes, and those cannot hear each other. Each
+/// needs a majority, so they have one node in common. Only that node's roster is real here, and
+/// [TwoRetirementsTest] has the command that reaches no majority.
 class RetirementsAcrossACutTest {
-  private static final String STAYING = "the racks that have a node that stays";
   private static final Member N1 = new Member("n1", "r1", "http://127.0.0.1:7400");
   private static final Member N2 = new Member("n2", "r2", "http://127.0.0.2:7400");
   private static final Member N3 = new Member("n3", "r3", "http://127.0.0.3:7400");
   private static final Member N4 = new Member("n4", "r1", "http://127.0.0.4:7400");
 
   @Test
-  @KnownBug(STAYING)
   void aRackKeepsItsLastNode(@TempDir Path dir) throws IOException {
+    RosterFile common = rosterOf(found(dir), N2);
+    Roster first = common.get().withZooKeeperHost(N4).with(N1, Standing.RETIRING);
+    Roster second = common.get().with(N4, Standing.RETIRING);
+
+    assertThat(common.reserve(first, 0)).isTrue();
+    assertThat(common.reserve(second, 1)).as("before the first is handed out").isFalse();
+    common.merge(first);
+    assertThat(common.reserve(second, RosterFile.RESERVATION_MILLIS)).as("and after").isFalse();
+
+    assertThat(common.get().staying().stream().map(Member::rack)).contains("r1", "r2", "r3");
+  }
+
+  @Test
+  void aCommandThatWasKilledHoldsUpTheNextOnlyForAWhile(@TempDir Path dir) throws IOException {
+    RosterFile common = rosterOf(found(dir), N2);
+    Roster second = common.get().with(N4, Standing.RETIRING);
+
+    assertThat(common.reserve(common.get().with(N1, Standing.RETIRING), 0)).isTrue();
+
+    assertThat(common.reserve(second, RosterFile.RESERVATION_MILLIS)).isTrue();
+    assertThat(common.get().staying()).contains(N1);
+  }
+
+  private static ClusterFolder found(Path dir) {
     var folder = new ClusterFolder(dir);
     folder.found(
         List.of(N1, N2, N3, N4),
@@ -36,17 +58,7 @@ class RetirementsAcrossACutTest {
         Duration.ofMinutes(1),
         SnapshotRestores.OFFLINE,
         _ -> {});
-    RosterFile left = rosterOf(folder, N2);
-    RosterFile right = rosterOf(folder, N3);
-
-    left.advanceTo(left.get().withZooKeeperHost(N4).with(N1, Standing.RETIRING));
-    right.advanceTo(right.get().with(N4, Standing.RETIRING));
-    assertThat(left.get().staying()).contains(N4);
-    assertThat(right.get().staying()).contains(N1);
-
-    Roster healed = left.merge(right.get());
-
-    assertThat(healed.staying().stream().map(Member::rack)).as(STAYING).contains("r1", "r2", "r3");
+    return folder;
   }
 
   private static RosterFile rosterOf(ClusterFolder folder, Member member) throws IOException {

@@ -70,7 +70,22 @@ final class TwoRetirementsTest {
     awaitStatusPasses();
   }
 
-  /// As when the two commands could not reach the same nodes.
+  /// To the command, n1 and n3 might be beyond a cut, where another command is retiring n4.
+  @Test
+  void aCommandThatReachesOnlyHalfOfTheNodesRetiresNobody() {
+    cluster.kill(List.of(cluster.node("n1"), cluster.node("n3")));
+
+    var command =
+        CompletableFuture.supplyAsync(
+            () -> operate("cluster", "retire", "n1"), Thread.ofPlatform().daemon()::start);
+    ProcessWaits.until(
+        "the command to decide", () -> command.isDone() || rosterOf("n2").staying().size() < 4);
+
+    assertThat(rosterOf("n2").staying()).extracting(Member::name).contains("n1");
+    assertThat(command.join().stderr()).contains("only 2 of 4 nodes answer");
+  }
+
+  /// As when a command was paused for longer than its reservation.
   @Test
   void ifBothGotThroughTheRacksNextNodeTakesOverZooKeeper() {
     Roster before = rosterOf("n2");

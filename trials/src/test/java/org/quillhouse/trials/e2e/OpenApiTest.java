@@ -73,7 +73,7 @@ class OpenApiTest {
     call("post /api/revocations", Map.of("user", "mallory"), 200);
     call("post /api/archive", Map.of("story", "verdict", "successor", "verdict"), 400);
     call("post /api/cluster/roster", call("get /api/cluster/roster", "", 200), 200);
-    call("post /api/cluster/advance-roster", call("get /api/cluster/roster", "", 200), 200);
+    call("post /api/cluster/reserve-roster", call("get /api/cluster/roster", "", 200), 200);
     call("post /api/cluster/recover", List.of(), 200);
     call("post /api/cluster/trust-copy", Map.of(), 200);
     call("post /api/backup/stories", List.of(), 200);
