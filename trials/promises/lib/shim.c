@@ -1,0 +1,60 @@
+// Loaded into each node with LD_PRELOAD. The file that $DIALS names holds two numbers of 64 bits, which may change at any time:
+// milliseconds to add to the time of day, and what fsync does (enum below). The monotonic clock is left alone, as NTP leaves it.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { WORKS, HANGS, FAILS };
+struct dials { int64_t clock_millis, sync; };
+
+static struct dials none;
+static volatile struct dials *dials = &none;
+
+#define REAL(name) ({ static __typeof__(name) *real; if (!real) real = dlsym(RTLD_NEXT, #name); real; })
+
+__attribute__((constructor)) static void begin(void) {
+  int fd = open(getenv("DIALS"), O_RDONLY);
+  if (fd < 0 || (dials = mmap(NULL, sizeof none, PROT_READ, MAP_SHARED, fd, 0)) == MAP_FAILED) abort();
+  close(fd);
+}
+
+static struct timespec shifted(struct timespec time, int64_t millis) {
+  int64_t nanos = time.tv_nsec + millis % 1000 * 1000000 + 1000000000;
+  return (struct timespec){time.tv_sec + millis / 1000 - 1 + nanos / 1000000000, nanos % 1000000000};
+}
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+  int result = REAL(clock_gettime)(clock, time);
+  if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) *time = shifted(*time, dials->clock_millis);
+  return result;
+}
+
+int gettimeofday(struct timeval *restrict time, void *restrict zone) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  *time = (struct timeval){now.tv_sec, now.tv_nsec / 1000};
+  return 0;
+}
+
+// The kernel keeps the true time, so a deadline by the time of day is shifted back. No monotonic deadline is as large as one.
+int pthread_cond_timedwait(pthread_cond_t *restrict condition, pthread_mutex_t *restrict mutex, const struct timespec *restrict until) {
+  struct timespec really = until->tv_sec > 1000000000 ? shifted(*until, -dials->clock_millis) : *until;
+  return REAL(pthread_cond_timedwait)(condition, mutex, &really);
+}
+
+static int may_sync(void) {
+  while (dials->sync == HANGS) usleep(5000);
+  if (dials->sync == FAILS) errno = EIO;
+  return dials->sync != FAILS;
+}
+
+int fsync(int fd) { return may_sync() ? REAL(fsync)(fd) : -1; }
+int fdatasync(int fd) { return may_sync() ? REAL(fdatasync)(fd) : -1; }
