@@ -13,10 +13,10 @@ plain list no longer queues behind questions that wait for words.
 - **Test.** `IndexerTest.allThatASearchWaitsForIsShownAtOnce`. The third thread has no test, only the
   figures below.
 - **Cost.** One more thread. While searches wait, the indexer may take most of a core.
-- **Still open.** When the processors are full the index still falls behind, and answers say `partial`
-  with only one rack gone, or none. They were never wrong. It depends on the machine, so no test
-  shows it. The first answers after ten minutes with no question are partial for longer than they
-  were: 4 to 7 s at a load of 55, and over 20 s at 130.
+- **Later.** When the processors were full the index still fell behind. A question now
+  [reads what it lacks](bug-stalled-indexer-made-answers-partial.md). Before that, the first
+  answers after ten minutes with no question were partial for longer than they had been:
+  4 to 7 s at a load of 55, and over 20 s at 130.
 
 Both builds ran at the same time for 25 s with one rack killed, on 32 cores at a load of 132. It is
 one run, so only large differences count.

@@ -15,6 +15,4 @@ them in 1.5 s. Only the words of a story of over about 50,000 typed characters m
 - **Cost.** While people search, a node reads each small story that is being typed in about once a
   second, where it took 3 s or more, and may use half of a core or more for that. A search can wait
   for it. Neither was timed, and the figures in [search.md](search.md) are from before.
-- **Left as it was.** A row of the plain list is in the right place and state, but on a busy node its
-  headline and excerpt may be older than 3 s.
-  `StaleHeadlineTest` shows that such a list does not wait for a correction, and is expected to fail.
+- **Later.** The plain list [had the same bug](bug-list-showed-old-headlines.md).

@@ -157,6 +157,9 @@ The README's known issues say which are still open.
 ## Search
 
 - [A story of different words killed all its homes](bug-indexer-ran-out-of-memory.md)
+- [Search missed words after 450,000 different ones](bug-search-missed-late-words.md)
+- [The desk's list showed old headlines, and said that it was whole](bug-list-showed-old-headlines.md)
+- [Answers were partial whenever the indexer was behind](bug-stalled-indexer-made-answers-partial.md)
 - [The desk called a list whole on a home that had missed a story](bug-search-whole-on-a-home-that-missed-edits.md)
 - [Search lagged by over 3 s, and said that it was whole](bug-search-lagged-and-said-whole.md)
 - [A busy desk's answers were partial without need](bug-busy-search-was-partial-without-need.md)

@@ -229,3 +229,4 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `RecoveryTest.aStoryThatNobodyOpensAgainGetsItsWordsBack` learns of the new cluster from `Welcome`, and looks for a `.cluster` file. `BackupFileTest`'s bytes end with the desk's id. The known bug of a new desk in `restored-cluster.test.ts` is a test, which waits for another story's check. `RestoreAtNewAddressTest` called a method that is gone, and is now an ordinary case in `RecoveryTest`, with a whole laptop. | A second reader found them as strict or stricter. `RecoveryTest` now checks the marker's cluster too, and the new address by the saved text. The new desk's test checks an absence, so a late send could escape it, but it also requires the story's header to be unchanged. The fixtures only gain arguments. `protocol-1.txt` has only the longer `Welcome` and `replies.hex` only the shorter, so the editor's reading of the ids is tested only against real nodes. |
 | `firefox.test.ts` waits for the colleague's face before it clicks History ([why](bug-firefox-test-missed-a-moving-button.md)). | A second reader found it as strict. It no longer clicks, by accident, while the buttons shift. They still do. |
 | `RetirementsAcrossACutTest` called a method that is gone, and now tests the reservation. `TwoRetirementsTest` has its cut, with real nodes. `PassingReadErrorTest` and `DataFolderTest` say whether other homes can refill the store. | Awaits a second reader. |
+| `StoryIndexTest.oneStoryCanPutOnlySoManyDifferentWordsIntoMemory` required words to be dropped. `ManyWordsTest` now bounds each document's words, and requires all to be found. `StaleHeadlineTest` called a method that is gone, and is now `StalledIndexerTest`, which checks the rows. | Awaits a second reader. |

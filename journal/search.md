@@ -19,7 +19,8 @@ no text to index, thirty share a machine, and a keystroke must not notice.
   committed only once a minute.
 - **The list's order is fresh, and the indexed words lag.** A story's time of last change is updated
   in memory at each write, and overrides the index. Its words are indexed again after 1 s, or later
-  for a big story. An answer [waits for what it must have](bug-search-lagged-and-said-whole.md).
+  for a big story. An answer [waits for what it must have](bug-search-lagged-and-said-whole.md),
+  or [reads it from the disk](bug-stalled-indexer-made-answers-partial.md).
 - **Indexing slows down when nobody searches.** A node that has not been asked for ten minutes waits
   until stories are quiet, and takes a fiftieth of a core at most.
 - **Any node asks one home of each shard**, in its own rack first, and the next after 250 ms or a

@@ -45,12 +45,7 @@ public final class SearchService {
             story -> core.execute(() -> node.readText(story, _ -> {})));
     localSearch =
         new LocalSearch(
-            core,
-            node,
-            watched.changes(),
-            indexer,
-            new SignOffStates(watched.disk(), archived::originOf),
-            archived);
+            core, node, indexer, new SignOffStates(watched.disk(), archived::originOf), archived);
     routes = new SearchRoutes(config.self(), core, node, localSearch, others, archived);
   }
 

@@ -26,11 +26,11 @@ record IndexInput(
   /// A text is read only as far as fits in this: with the usual heap, several million characters.
   private static final long MAX_BUILD_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
-  /// What Lucene and the [VocabularyLimit] hold for each different word of a story, until all of it
-  /// is indexed. The letters themselves are counted with the text.
+  /// What Lucene holds for each different word of a document, until all of it is indexed. The
+  /// letters themselves are counted with the text.
   private static final int BYTES_PER_WORD = 100;
 
-  /// With the usual heap, about 450,000. The largest dictionaries of English have as many.
+  /// The words of one document of the [StoryIndex]: with the usual heap, about 450,000.
   static final int MAX_WORDS = Math.toIntExact(MAX_BUILD_BYTES / 2 / BYTES_PER_WORD);
 
   /// A word takes at least two bytes on disk, and each of those counts as four to build.
@@ -52,8 +52,7 @@ record IndexInput(
       throws IOException, InterruptedException {
     StoryScan scan =
         disk.readNow(DiskLayout.storyPrefix(id), all -> new StoryScan(all, MAX_BUILD_BYTES));
-    long words = Math.min(MAX_WORDS, scan.bytesToBuild() / MIN_BUILD_BYTES_PER_WORD);
-    long bytes = scan.bytesToBuild() + words * BYTES_PER_WORD;
+    long bytes = bytesToIndex(scan.bytesToBuild());
     while (!heapBudget.tryBorrow(bytes)) {
       Thread.sleep(MEMORY_RETRY_MILLIS);
     }
@@ -62,6 +61,11 @@ record IndexInput(
     } finally {
       heapBudget.giveBack(bytes);
     }
+  }
+
+  /// The memory that a history of this size takes, with the index's list of its words.
+  static long bytesToIndex(long buildBytes) {
+    return buildBytes + Math.min(MAX_WORDS, buildBytes / MIN_BUILD_BYTES_PER_WORD) * BYTES_PER_WORD;
   }
 
   /// When the story last changed, given that it had by `seenAtMillis`. A disk is also written by

@@ -70,23 +70,18 @@ public final class PendingChanges {
     }
 
     /// Whether the list may lack the story, or have it in the wrong state.
-    public boolean affectsList() {
+    boolean affectsList() {
       return reading == null || hasUnreadState();
     }
 
-    /// Whether an answer that must have all that was written by `millis` has to wait for this.
-    public boolean isNeededFor(long millis) {
+    /// Whether an answer that must have all that was written by `millis` needs this.
+    boolean isNeededFor(long millis) {
       if (isRead()) {
         return false;
       }
       boolean isBig = reading != null && reading.sizeDelayMillis() > BIG_DELAY_MILLIS;
       long overdueMillis = hasUnreadState() ? 0 : BIG_OVERDUE_MILLIS;
       return (isBig ? dueAtMillis() + overdueMillis : unreadSinceMillis) <= millis;
-    }
-
-    /// Whether the answer to `query` waits for this. A plain list does not wait for new words.
-    public boolean holdsUp(SearchQuery query, long millis) {
-      return isNeededFor(millis) && (affectsList() || query.dependsOnEveryEdit());
     }
 
     /// When it should be read, if somebody is looking at the desk.

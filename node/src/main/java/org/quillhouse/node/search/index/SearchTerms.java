@@ -1,10 +1,11 @@
 package org.quillhouse.node.search.index;
 
 import java.io.IOException;
+import java.io.StringReader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
@@ -30,26 +31,28 @@ final class SearchTerms {
   static final String FIELD = "words";
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "2";
+  static final String VERSION = "3";
 
-  private static final Analyzer ANALYZER = analyzer(UnaryOperator.identity());
+  static final Analyzer ANALYZER = analyzer();
 
   private static final Pattern QUOTES = Pattern.compile("[\"“”]");
   private static final Pattern SPACES = Pattern.compile("\\s+");
   private static final int EXCERPT_CHARS = 200;
   private static final int LEAD_IN_CHARS = 50;
 
+  /// A range of a text's chars.
+  record Stretch(int from, int to) {}
+
   private SearchTerms() {}
 
-  /// @param lastFilter is given the finished words
-  static Analyzer analyzer(UnaryOperator<TokenStream> lastFilter) {
+  private static Analyzer analyzer() {
     return new Analyzer() {
       @Override
       protected TokenStreamComponents createComponents(String field) {
         var tokens = new StandardTokenizer();
         var plain = new ASCIIFoldingFilter(new LowerCaseFilter(new CaseAndAccentFilter(tokens)));
         return new TokenStreamComponents(
-            tokens, lastFilter.apply(new PorterStemFilter(new EnglishPossessiveFilter(plain))));
+            tokens, new PorterStemFilter(new EnglishPossessiveFilter(plain)));
       }
 
       // A phrase must not run from the headline into the byline.
@@ -60,8 +63,9 @@ final class SearchTerms {
     };
   }
 
-  /// Anything may be typed. What has no word in it matches no story.
-  static Query queryFor(String typed) {
+  /// One clause for each word or phrase. Anything may be typed. What has no word in it matches no
+  /// story.
+  static BooleanQuery queryFor(String typed) {
     var phrases = new ArrayList<String>();
     String[] stretches = QUOTES.split(typed, -1);
     for (int i = 0; i < stretches.length; i++) {
@@ -77,6 +81,30 @@ final class SearchTerms {
       }
     }
     return all.build();
+  }
+
+  /// Cuts `text` between words, into stretches that begin `words` words apart. They overlap by as
+  /// many words as a search can have, so every phrase is whole in one of them.
+  static List<Stretch> stretchesOf(String text, int words) throws IOException {
+    var starts = new ArrayDeque<Integer>();
+    var stretches = new ArrayList<Stretch>();
+    try (var tokens = new StandardTokenizer()) {
+      var offset = tokens.addAttribute(OffsetAttribute.class);
+      tokens.setReader(new StringReader(text));
+      tokens.reset();
+      for (int count = 0; tokens.incrementToken(); count++) {
+        if (count % words == 0) {
+          starts.add(offset.startOffset());
+        }
+        if (count == (stretches.size() + 1L) * words + SearchQuery.MAX_WORDS_CHARS - 1) {
+          stretches.add(new Stretch(starts.remove(), offset.endOffset()));
+        }
+      }
+    }
+    if (!starts.isEmpty()) {
+      stretches.add(new Stretch(starts.remove(), text.length()));
+    }
+    return stretches;
   }
 
   /// The passage of `text` that has the most of the words of `query`, or else its opening.

@@ -31,10 +31,12 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.QueryTimeoutImpl;
+import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.StoredFields;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.FieldDoc;
@@ -48,6 +50,7 @@ import org.apache.lucene.search.SortedNumericSelector;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.util.Bits;
@@ -62,10 +65,15 @@ import org.quillhouse.sync.StoryState;
 /// the story that it was made from, so the index needs no log: whatever a crash loses shows as a
 /// digest that differs.
 ///
+/// Lucene keeps all the different words of a document in memory until the document ends. So a text
+/// that may have too many is indexed in *parts*: further documents, with only the id and some
+/// words.
+///
 /// One thread writes, and also does the merging. Any may search, but must never be interrupted,
 /// which would close the files. They are read and not mapped, to keep the node's memory small.
 public final class StoryIndex implements Closeable {
   private static final String ID = "id";
+  private static final Term PART = new Term("kind", "part");
   private static final String SHARD = "shard";
   private static final String DIGEST = "digest";
   private static final String CHANGED = "changed";
@@ -107,23 +115,32 @@ public final class StoryIndex implements Closeable {
   private final Shards shards;
   private final IndexWriter writer;
   private final SearcherManager searchers;
-  private final VocabularyLimit vocabulary;
+  private final int maxWords;
   private int lastChecked;
 
   /// Reads the whole index, because a search does not notice a damaged word: it just misses it.
   ///
-  /// @param maxWords see [VocabularyLimit]
+  /// @param maxWords about how many words one document may have
   StoryIndex(Path folder, Shards shards, int maxWords) throws IOException {
+    this(new NIOFSDirectory(folder), shards, maxWords);
+  }
+
+  /// An empty index on the heap.
+  static StoryIndex inMemory(Shards shards) throws IOException {
+    return new StoryIndex(new ByteBuffersDirectory(), shards, IndexInput.MAX_WORDS);
+  }
+
+  private StoryIndex(Directory directory, Shards shards, int maxWords) throws IOException {
+    this.directory = directory;
     this.shards = shards;
-    vocabulary = new VocabularyLimit(maxWords);
-    directory = new NIOFSDirectory(folder);
+    this.maxWords = maxWords;
     if (DirectoryReader.indexExists(directory)) {
       checkCommitted(directory);
     }
     writer =
         new IndexWriter(
             directory,
-            new IndexWriterConfig(SearchTerms.analyzer(vocabulary::filter))
+            new IndexWriterConfig(SearchTerms.ANALYZER)
                 .setRAMBufferSizeMB(BUFFER_MEGABYTES)
                 .setMergeScheduler(new SerialMergeScheduler())
                 .setMergePolicy(new TieredMergePolicy().setMaxMergedSegmentMB(SEGMENT_MEGABYTES))
@@ -170,9 +187,7 @@ public final class StoryIndex implements Closeable {
   }
 
   void put(IndexInput story, StorySummary summary, long digest) throws IOException {
-    var document = new Document();
-    document.add(new StringField(ID, story.id(), Field.Store.NO));
-    document.add(new BinaryDocValuesField(ID, new BytesRef(story.id())));
+    Document document = documentOf(story.id());
     document.add(new StringField(SHARD, Integer.toString(shards.of(story.id())), Field.Store.NO));
     document.add(new NumericDocValuesField(DIGEST, digest));
     document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.NO));
@@ -182,15 +197,42 @@ public final class StoryIndex implements Closeable {
     Stream.of(summary.id(), summary.slug(), summary.headline(), summary.byline(), summary.urgency())
         .forEach(value -> document.add(new StoredField(SUMMARY, value)));
     document.add(new StoredField(TEXT, SearchTerms.beginning(story.text(), KEPT_CHARS)));
-    // The text comes last, so that it cannot use up the vocabulary before the headline.
-    Stream.of(
-            Stream.of(story.id()),
-            SEARCHED_FIELDS.stream().map(name -> story.fields().getOrDefault(name, "")),
-            Stream.of(story.text()))
-        .flatMap(words -> words)
-        .forEach(words -> document.add(new Field(SearchTerms.FIELD, words, UNRANKED_TEXT)));
+    var tooLong = new ArrayList<String>();
+    int room = maxWords;
+    for (String text : searchedTextsOf(story)) {
+      // No text has more words than chars.
+      if (text.length() <= room) {
+        room -= text.length();
+        document.add(new Field(SearchTerms.FIELD, text, UNRANKED_TEXT));
+      } else {
+        tooLong.add(text);
+      }
+    }
     writer.updateDocument(new Term(ID, story.id()), document);
-    vocabulary.onStoryEnded();
+    // One by one, since Lucene cannot flush inside a block. Only this thread refreshes or commits.
+    for (String text : tooLong) {
+      for (SearchTerms.Stretch stretch : SearchTerms.stretchesOf(text, maxWords)) {
+        Document part = documentOf(story.id());
+        part.add(new StringField(PART.field(), PART.text(), Field.Store.NO));
+        String words = text.substring(stretch.from(), stretch.to());
+        part.add(new Field(SearchTerms.FIELD, words, UNRANKED_TEXT));
+        writer.addDocument(part);
+      }
+    }
+  }
+
+  private static Document documentOf(String story) {
+    var document = new Document();
+    document.add(new StringField(ID, story, Field.Store.NO));
+    document.add(new BinaryDocValuesField(ID, new BytesRef(story)));
+    return document;
+  }
+
+  private static List<String> searchedTextsOf(IndexInput story) {
+    var texts = new ArrayList<>(List.of(story.id()));
+    SEARCHED_FIELDS.forEach(name -> texts.add(story.fields().getOrDefault(name, "")));
+    texts.add(story.text());
+    return texts;
   }
 
   void remove(String story) throws IOException {
@@ -223,14 +265,12 @@ public final class StoryIndex implements Closeable {
   /// @param isListed says which of the matches count, by what the index does not know
   public Found find(SearchQuery question, List<Integer> unwanted, Predicate<StorySummary> isListed)
       throws IOException {
-    Query words = SearchTerms.queryFor(question.words());
+    BooleanQuery words = SearchTerms.queryFor(question.words());
     var query = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+    query.add(new TermQuery(PART), Occur.MUST_NOT);
     if (!unwanted.isEmpty()) {
       var names = unwanted.stream().map(shard -> new BytesRef(shard.toString())).toList();
       query.add(new TermInSetQuery(SHARD, names), Occur.MUST_NOT);
-    }
-    if (question.hasWords()) {
-      query.add(words, Occur.FILTER);
     }
     if (!question.writer().isEmpty()) {
       query.add(new TermQuery(new Term(WRITER, question.writer())), Occur.FILTER);
@@ -247,6 +287,9 @@ public final class StoryIndex implements Closeable {
       var searcher = new IndexSearcher(shared.getIndexReader());
       searcher.setQueryCache(null);
       searcher.setTimeout(new QueryTimeoutImpl(TIMEOUT.toMillis()));
+      if (question.hasWords()) {
+        query.add(alsoInParts(words, searcher), Occur.FILTER);
+      }
       StoredFields stored = searcher.storedFields();
       var summaries = new ArrayList<StorySummary>();
       int limit = question.limit();
@@ -269,6 +312,30 @@ public final class StoryIndex implements Closeable {
     } finally {
       searchers.release(shared);
     }
+  }
+
+  /// Lets each word or phrase be in a story's own document or in any of its parts.
+  private static Query alsoInParts(BooleanQuery words, IndexSearcher searcher) throws IOException {
+    int parts = searcher.getIndexReader().docFreq(PART);
+    if (parts == 0) {
+      return words;
+    }
+    List<LeafReaderContext> segments = searcher.getIndexReader().leaves();
+    var all = new BooleanQuery.Builder();
+    for (BooleanClause phrase : words) {
+      var inPart = new BooleanQuery.Builder().add(phrase).add(new TermQuery(PART), Occur.FILTER);
+      var stories = new ArrayList<BytesRef>();
+      for (ScoreDoc hit : searcher.search(inPart.build(), parts).scoreDocs) {
+        LeafReaderContext segment = segments.get(ReaderUtil.subIndex(hit.doc, segments));
+        var ids = DocValues.getBinary(segment.reader(), ID);
+        if (ids.advanceExact(hit.doc - segment.docBase)) {
+          stories.add(BytesRef.deepCopyOf(ids.binaryValue()));
+        }
+      }
+      var either = new BooleanQuery.Builder().add(phrase.query(), Occur.SHOULD);
+      all.add(either.add(new TermInSetQuery(ID, stories), Occur.SHOULD).build(), Occur.FILTER);
+    }
+    return all.build();
   }
 
   /// Keeps only what was committed.

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.env.Disk;
@@ -15,7 +16,7 @@ import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
-/// One pass over a story on disk, by the indexer's thread. Text and fields need a history, so they
+/// One pass over a story on disk, off the core's thread. Text and fields need a history, so they
 /// come only from the first batches, as many as fit in memory. The state, the writers and the time
 /// need none and come from all, or the desk would never hear that a very large story is ready.
 final class StoryScan {
@@ -38,6 +39,23 @@ final class StoryScan {
         }
       }
     });
+  }
+
+  /// Empty if building the whole story would take more than `maxBuildBytes`. It then reads no
+  /// further.
+  static Optional<StoryScan> ifAtMost(Iterator<Disk.Entry> entries, long maxBuildBytes) {
+    var edits = new ArrayList<Disk.Entry>();
+    long bytes = 0;
+    while (entries.hasNext() && bytes <= maxBuildBytes) {
+      Disk.Entry entry = entries.next();
+      if (DiskLayout.holdsEdits(entry.key())) {
+        bytes += Batch.bytesToBuild(entry.value());
+        edits.add(entry);
+      }
+    }
+    return bytes <= maxBuildBytes
+        ? Optional.of(new StoryScan(edits.iterator(), Long.MAX_VALUE))
+        : Optional.empty();
   }
 
   /// The memory that [#build] takes.

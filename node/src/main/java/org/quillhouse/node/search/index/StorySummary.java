@@ -47,6 +47,22 @@ public record StorySummary(
         id, slug, headline, byline, urgency, state, excerpt, millis, present, presentCount, wire);
   }
 
+  /// The same place and state in the list, with the words of a later reading.
+  StorySummary withWordsOf(StorySummary later) {
+    return new StorySummary(
+        id,
+        later.slug,
+        later.headline,
+        later.byline,
+        later.urgency,
+        state,
+        later.excerpt,
+        changedAtMillis,
+        present,
+        presentCount,
+        wire);
+  }
+
   public StorySummary with(List<String> users, List<WireItem.State> states) {
     List<String> some = users.stream().sorted().limit(MAX_PRESENT).toList();
     return new StorySummary(

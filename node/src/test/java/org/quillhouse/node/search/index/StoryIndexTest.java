@@ -64,18 +64,6 @@ final class StoryIndexTest {
   }
 
   @Test
-  void oneStoryCanPutOnlySoManyDifferentWordsIntoMemory() throws IOException {
-    try (var index = open()) {
-      put(index, "junk", "Verdict", "one two three four five six four one");
-      put(index, "other", "", "five six");
-
-      assertThat(find(index, "verdict \"four one\"")).containsExactly("junk");
-      assertThat(find(index, "five")).containsExactly("other");
-      assertThat(find(index, "\"four four\"")).as("a phrase across dropped words").isEmpty();
-    }
-  }
-
-  @Test
   void aFlippedBitIsNoticedWhileTheIndexIsOpenAndWhenItIsOpened() throws IOException {
     try (var index = open()) {
       put(index, "story", "", "The XYLOFONZ broke.");

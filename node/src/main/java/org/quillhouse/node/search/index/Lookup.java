@@ -1,0 +1,245 @@
+package org.quillhouse.node.search.index;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.node.search.index.PendingChanges.Change;
+import org.quillhouse.node.search.index.PendingChanges.Reading;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.storage.DiskLayout;
+
+/// One question to this node's stories. It is answered from the index, with the latest
+/// [PendingChanges] laid over it, so the order of stories is current to the last keystroke.
+///
+/// It does not depend on the [Indexer] keeping up. It reads from the disk any story that it needs
+/// and the index has not read, and searches those in a small index of its own. A plain list needs
+/// the words of only the stories that it shows. What is too large, or finds no time or memory,
+/// leaves its shard uncovered.
+///
+/// `caughtUpAt` always gives, for each shard, the time by which all that the answer needs was
+/// written. For one thread, which must close it.
+public final class Lookup implements AutoCloseable {
+  /// About a million typed characters. A larger story is left to the indexer.
+  private static final long MAX_STORY_BUILD_BYTES = 4 << 20;
+
+  private static final long MAX_KEPT_BYTES = 32 << 20;
+
+  /// @param covered the shards of which nothing is missing or too old
+  public record Answer(List<StorySummary> summaries, BitSet covered) {}
+
+  private final SearchQuery query;
+  private final Predicate<StorySummary> isListed;
+  private final Shards shards;
+  private final PendingChanges changes;
+  private final RocksDisk disk;
+  private final HeapBudget heapBudget;
+  private final Clock clock;
+  private final Set<String> tried = new HashSet<>();
+
+  /// The stories that are in `own`, which are then not looked for in the node's index.
+  private final Set<String> read = new HashSet<>();
+
+  /// The stories that have been written again, but are in the node's index as they are.
+  private final Set<String> indexed = new HashSet<>();
+
+  private @Nullable StoryIndex own;
+  private long borrowedBytes;
+  private long keptBytes;
+
+  Lookup(
+      SearchQuery query,
+      Predicate<StorySummary> isListed,
+      Shards shards,
+      PendingChanges changes,
+      RocksDisk disk,
+      HeapBudget heapBudget,
+      Clock clock) {
+    this.query = query;
+    this.isListed = isListed;
+    this.shards = shards;
+    this.changes = changes;
+    this.disk = disk;
+    this.heapBudget = heapBudget;
+    this.clock = clock;
+  }
+
+  /// The shards for which it is known which stories match.
+  public BitSet covered(Map<Integer, Long> caughtUpAt) {
+    return covered(caughtUpAt, unread(caughtUpAt));
+  }
+
+  /// Reads what keeps shards from being [#covered], until `deadlineMillis`.
+  public void readWhatIsLacking(
+      StoryIndex index, Map<Integer, Long> caughtUpAt, long deadlineMillis) throws IOException {
+    for (Change change : unread(caughtUpAt).values()) {
+      if (clock.nowMillis() >= deadlineMillis
+          || !mayChangeMatches(change)
+          || !tried.add(change.story())) {
+        continue;
+      }
+      // A snapshot changes only a story's form, and must not move it up the list.
+      if (change.reading() == null && index.has(change.story(), change.digest())) {
+        indexed.add(change.story());
+        continue;
+      }
+      IndexInput story = read(change.story());
+      if (story != null) {
+        own = own == null ? StoryIndex.inMemory(shards) : own;
+        long changedAtMillis = story.changedAtMillis(change.atEpochMillis());
+        own.put(story, story.summary(changedAtMillis), change.digest());
+        read.add(story.id());
+        keptBytes += story.buildBytes();
+      }
+    }
+  }
+
+  /// The shards that are not covered are searched apart, so that their stories, which may be out of
+  /// date, do not use up the limit.
+  ///
+  /// @param stored the shards that this node's disk has
+  public Answer answer(
+      StoryIndex index,
+      BitSet asked,
+      BitSet stored,
+      Map<Integer, Long> caughtUpAt,
+      long deadlineMillis)
+      throws IOException {
+    // Before the index is searched, since a story passes from the changes to the index.
+    Map<String, Change> unread = unread(caughtUpAt);
+    BitSet covered = covered(caughtUpAt, unread);
+    var others = (BitSet) asked.clone();
+    others.andNot(covered);
+    StoryIndex.Found sure = latestIn(covered, stored, index);
+    var summaries = new ArrayList<StorySummary>();
+    for (StorySummary row : sure.summaries()) {
+      if (!unread.containsKey(row.id())) {
+        summaries.add(row);
+        continue;
+      }
+      IndexInput story = clock.nowMillis() < deadlineMillis ? read(row.id()) : null;
+      if (story == null) {
+        covered.clear(shards.of(row.id()));
+      }
+      summaries.add(story == null ? row : row.withWordsOf(story.summary(0)));
+    }
+    summaries.addAll(latestIn(others, stored, index).summaries());
+    return new Answer(summaries, sure.complete() ? covered : new BitSet());
+  }
+
+  @Override
+  public void close() {
+    if (own != null) {
+      own.close();
+    }
+    heapBudget.giveBack(borrowedBytes);
+    borrowedBytes = 0;
+  }
+
+  /// The changes that the answer needs, and that neither index has.
+  private Map<String, Change> unread(Map<Integer, Long> caughtUpAt) {
+    var unread = new HashMap<String, Change>();
+    for (Change change : changes.all()) {
+      Long millis = caughtUpAt.get(shards.of(change.story()));
+      // The cluster's own records are not for the desk.
+      if (millis != null
+          && change.isNeededFor(millis)
+          && Names.isValid(change.story())
+          && !read.contains(change.story())
+          && !indexed.contains(change.story())) {
+        unread.put(change.story(), change);
+      }
+    }
+    return unread;
+  }
+
+  private BitSet covered(Map<Integer, Long> caughtUpAt, Map<String, Change> unread) {
+    var covered = new BitSet();
+    caughtUpAt.keySet().stream().filter(it -> changes.doubtsAbout(it) == 0).forEach(covered::set);
+    unread.values().stream()
+        .filter(this::mayChangeMatches)
+        .forEach(change -> covered.clear(shards.of(change.story())));
+    return covered;
+  }
+
+  private boolean mayChangeMatches(Change change) {
+    return change.affectsList() || query.dependsOnEveryEdit();
+  }
+
+  /// Null if the story is too large, there is no memory for it, or it has left this disk. A damaged
+  /// story is left to the indexer, which reports it.
+  private @Nullable IndexInput read(String id) {
+    try {
+      Optional<StoryScan> scan =
+          disk.readNow(
+              DiskLayout.storyPrefix(id), all -> StoryScan.ifAtMost(all, MAX_STORY_BUILD_BYTES));
+      long buildBytes = scan.map(StoryScan::bytesToBuild).orElse(0L);
+      if (buildBytes == 0 || !tryBorrow(buildBytes)) {
+        return null;
+      }
+      return scan.orElseThrow().build(id);
+    } catch (RuntimeException _) {
+      return null;
+    }
+  }
+
+  /// Makes sure of room for what `own` keeps, and for reading one more story.
+  private boolean tryBorrow(long buildBytes) {
+    long moreBytes = Math.max(0, keptBytes + IndexInput.bytesToIndex(buildBytes) - borrowedBytes);
+    boolean hasRoom = keptBytes < MAX_KEPT_BYTES && heapBudget.tryBorrow(moreBytes);
+    borrowedBytes += hasRoom ? moreBytes : 0;
+    return hasRoom;
+  }
+
+  private StoryIndex.Found latestIn(BitSet wanted, BitSet stored, StoryIndex index)
+      throws IOException {
+    if (wanted.isEmpty()) {
+      return new StoryIndex.Found(List.of(), true);
+    }
+    Predicate<StorySummary> counts = isListed.and(story -> !read.contains(story.id()));
+    var summaries = new ArrayList<StorySummary>();
+    for (Change change : changes.all()) {
+      if (wanted.get(shards.of(change.story()))) {
+        freshSummary(change).filter(counts).ifPresent(summaries::add);
+      }
+    }
+    List<Integer> unwanted =
+        IntStream.range(0, shards.count())
+            .filter(shard -> !wanted.get(shard))
+            .filter(shard -> stored.get(shard) || changes.doubtsAbout(shard) > 0)
+            .boxed()
+            .toList();
+    StoryIndex.Found found = index.find(query, unwanted, counts);
+    summaries.addAll(found.summaries());
+    boolean complete = found.complete();
+    if (own != null) {
+      own.refresh();
+      found = own.find(query, unwanted, isListed);
+      summaries.addAll(found.summaries());
+      complete &= found.complete();
+    }
+    return new StoryIndex.Found(StorySummary.latest(summaries, query.limit()), complete);
+  }
+
+  private Optional<StorySummary> freshSummary(Change change) {
+    Reading reading = change.reading();
+    if (reading == null || reading.summary() == null || query.hasWords()) {
+      return Optional.empty();
+    }
+    return query.writer().isEmpty() || reading.writers().contains(query.writer())
+        ? Optional.of(reading.summary().changedAt(change.atEpochMillis()))
+        : Optional.empty();
+  }
+}

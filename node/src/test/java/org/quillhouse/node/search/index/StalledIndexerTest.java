@@ -1,0 +1,180 @@
+package org.quillhouse.node.search.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.TestConfigs;
+import org.quillhouse.node.disk.DataFolder;
+import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// Promise 25 on a real disk, while the indexer does nothing. It has read one story, "verdict".
+@Timeout(60)
+final class StalledIndexerTest implements Clock {
+  private static final Shards SHARDS = new Shards(16);
+  private static final BitSet ALL = BitSet.valueOf(new long[] {0xffff});
+  private static final Author ANA = new Author("ana", 1);
+  private static final int HEAP_BYTES = 1 << 30;
+  private static final SearchQuery PLAIN_LIST = new SearchQuery("", "", null, 0, 10);
+
+  private final HeapBudget heap = new HeapBudget(HEAP_BYTES);
+  private final Map<String, Replica> replicas = new HashMap<>();
+  private final DataFolder folder;
+  private final RocksDisk disk;
+  private final WatchedDisk watched;
+  private final PendingChanges changes;
+  private final StoryIndex index;
+  private volatile long nowMillis;
+  private int writes;
+
+  StalledIndexerTest(@TempDir Path dir) throws IOException, InterruptedException {
+    folder = DataFolder.claim(TestConfigs.found(dir, false).getFirst());
+    disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {});
+    watched = new WatchedDisk(SHARDS, disk, this);
+    changes = watched.changes();
+    ALL.stream().forEach(shard -> changes.onCompared(shard, changes.doubtsAbout(shard)));
+    index = new StoryIndex(dir.resolve("index"), SHARDS, IndexInput.MAX_WORDS);
+
+    write("verdict", story -> story.insert(ANA, 0, "Guilty.", 0));
+    write("verdict", story -> story.setField(ANA, "slug", "CONVICTED", 0));
+    long digest = Objects.requireNonNull(changes.of("verdict")).digest();
+    IndexInput.read("verdict", disk, heap, it -> index.put(it, it.summary(0), digest));
+    index.refresh();
+    changes.onRead("verdict", new PendingChanges.Reading(digest, 0, 0, 0, null, Set.of()));
+    nowMillis += 1_000;
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    index.close();
+    disk.close();
+    folder.close();
+  }
+
+  @Test
+  void aListShowsACorrection() throws IOException {
+    write("verdict", story -> story.insert(ANA, 0, "Not ", 1));
+    write("verdict", story -> story.setField(ANA, "slug", "CLEARED", 1));
+
+    StorySummary row = wholeAnswerTo(PLAIN_LIST).getFirst();
+
+    assertThat(List.of(row.slug(), row.excerpt())).containsExactly("CLEARED", "Not Guilty.");
+  }
+
+  @Test
+  void aListThatCannotReadACorrectionIsNotWhole() throws IOException {
+    write("verdict", story -> story.insert(ANA, 0, "Not ", 1));
+    assertThat(heap.tryBorrow(HEAP_BYTES / 4 * 3)).isTrue();
+
+    Lookup.Answer answer = ask(PLAIN_LIST);
+
+    assertThat(answer.summaries()).hasSize(1);
+    assertThat(answer.covered().get(SHARDS.of("verdict"))).isFalse();
+  }
+
+  @Test
+  void aSearchFindsNewWordsAndNotDeletedOnes() throws IOException {
+    write("verdict", story -> story.insert(ANA, 7, " Acquitted.", 1));
+    write("verdict", story -> story.delete(ANA, 0, 8, 1).getFirst());
+    write("appeal", story -> story.insert(ANA, 0, "Acquitted on appeal.", 1));
+
+    assertThat(idsFor(new SearchQuery("acquitted", "", null, 0, 10)))
+        .containsExactlyInAnyOrder("verdict", "appeal");
+    assertThat(idsFor(new SearchQuery("guilty", "", null, 0, 10))).isEmpty();
+    assertThat(heap.tryBorrow(HEAP_BYTES / 4 * 3)).as("all memory is given back").isTrue();
+  }
+
+  @Test
+  void aListHasNewStoriesAndNewStates() throws IOException {
+    write("appeal", story -> story.insert(ANA, 0, "Appeal lodged.", 1));
+    watched.onStateWritten("verdict");
+    write("verdict", story -> story.setField(ANA, StoryState.FIELD, "ready", 1));
+
+    assertThat(idsFor(new SearchQuery("", "", StoryState.DRAFT, 0, 10))).containsExactly("appeal");
+    assertThat(idsFor(new SearchQuery("", "", StoryState.READY, 0, 10))).containsExactly("verdict");
+  }
+
+  @Test
+  void aStoryThatIsTooLargeToReadAtOnceMakesTheAnswerPartial() throws IOException {
+    write("transcript", story -> story.insert(ANA, 0, "Order. ".repeat(200_000), 1));
+
+    assertThat(ask(PLAIN_LIST).covered().get(SHARDS.of("transcript"))).isFalse();
+  }
+
+  private List<String> idsFor(SearchQuery query) throws IOException {
+    return wholeAnswerTo(query).stream().map(StorySummary::id).toList();
+  }
+
+  /// Lucene gives up after 700 ms by its own clock, which a busy machine can use up.
+  private List<StorySummary> wholeAnswerTo(SearchQuery query) throws IOException {
+    Lookup.Answer answer = ask(query);
+    for (int tries = 0; tries < 10 && !answer.covered().equals(ALL); tries++) {
+      answer = ask(query);
+    }
+    assertThat(answer.covered()).as("the shards that are whole").isEqualTo(ALL);
+    return answer.summaries();
+  }
+
+  /// Asks ten seconds after the last write.
+  private Lookup.Answer ask(SearchQuery query) throws IOException {
+    nowMillis += 10_000;
+    var caughtUpAt = new HashMap<Integer, Long>();
+    ALL.stream().forEach(shard -> caughtUpAt.put(shard, nowMillis - 3_000));
+    try (var lookup =
+        new Lookup(query, it -> query.admits(it, _ -> false), SHARDS, changes, disk, heap, this)) {
+      lookup.readWhatIsLacking(index, caughtUpAt, nowMillis + 1);
+      return lookup.answer(index, ALL, ALL, caughtUpAt, nowMillis + 1);
+    }
+  }
+
+  private void write(String story, Function<Replica, Edit> change) {
+    Edit edit = change.apply(replicas.computeIfAbsent(story, _ -> new Replica()));
+    byte[] key = DiskLayout.batch(story, DiskLayout.Section.LOG, ++writes);
+    var done = new Semaphore(0);
+    watched.write(
+        List.of(
+            new Disk.Put(key, Batch.encode(List.of(edit))),
+            DiskLayout.digest(SHARDS, story, writes)),
+        () -> {});
+    // The changes hear of a write after its writer does, and before the next write's.
+    watched.write(List.of(), done::release);
+    done.acquireUninterruptibly();
+  }
+
+  @Override
+  public long nowMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long epochMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+}
