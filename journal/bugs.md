@@ -65,6 +65,7 @@ The README's known issues say which are still open.
 - [A PUT that came a line at a time was cut off](bug-streamed-put-was-cut-off.md)
 - [PUTs that found no room were cut off, and not told "not now"](bug-crowded-puts-got-no-answer.md)
 - [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md)
+- [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
 
 ## The wire, scripts and backups
 

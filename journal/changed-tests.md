@@ -230,3 +230,4 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `firefox.test.ts` waits for the colleague's face before it clicks History ([why](bug-firefox-test-missed-a-moving-button.md)). | A second reader found it as strict. It no longer clicks, by accident, while the buttons shift. They still do. |
 | `RetirementsAcrossACutTest` called a method that is gone, and now tests the reservation. `TwoRetirementsTest` has its cut, with real nodes. `PassingReadErrorTest` and `DataFolderTest` say whether other homes can refill the store. | Awaits a second reader. |
 | `StoryIndexTest.oneStoryCanPutOnlySoManyDifferentWordsIntoMemory` required words to be dropped. `ManyWordsTest` now bounds each document's words, and requires all to be found. `StaleHeadlineTest` called a method that is gone, and is now `StalledIndexerTest`, which checks the rows. | Awaits a second reader. |
+| `UserShareLimitsTest.oneUserMakesAtMostAMillionPiecesWhichABrowserCanOpen` required a limit that [is removed](bug-a-busy-robot-was-refused-for-good.md). The same edits must now all be saved. | Awaits a second reader. |

@@ -22,8 +22,6 @@ public enum Limit {
   WRITTEN_BYTES_PER_DAY("this user has written more than a node allows in a day"),
   BYTES_PER_STORY("this user has used up their share of the story's size limit"),
   AUTHORS_PER_STORY("this user has written in the story from too many laptops"),
-  /// The spans of a `History`.
-  PIECES_PER_STORY("this user has made too many separate changes to the story"),
   DISPUTES_PER_STORY("too many of this user's laptops have sent different edits under one id");
 
   private final String refusal;
@@ -65,7 +63,6 @@ public enum Limit {
       // A story beyond three eighths of the heap could not be loaded again.
       case BYTES_PER_STORY -> Math.min(176L << 20, heapBytes / 32 * 11);
       case AUTHORS_PER_STORY -> 32_768;
-      case PIECES_PER_STORY -> 1_000_000;
       case DISPUTES_PER_STORY -> 100;
     };
   }

@@ -46,7 +46,6 @@ public final class Quotas {
             WEIGHT_PER_SECOND,
             CORE_MILLIS_PER_SECOND,
             WRITTEN_BYTES_PER_DAY,
-            PIECES_PER_STORY,
             DISPUTES_PER_STORY -> {
           // Each user has the whole of these.
         }

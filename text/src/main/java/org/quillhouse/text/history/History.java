@@ -153,12 +153,6 @@ public final class History implements KnownSteps {
     return log == null ? 0 : log.sizeBytes();
   }
 
-  /// How many spans `author`'s steps make.
-  public int spanCount(Author author) {
-    AuthorLog log = logs.find(author);
-    return log == null ? 0 : log.spanCount();
-  }
-
   /// About the most memory that `edit` can come to take, here and in a packed batch together.
   public static int mostBytesFor(Edit edit) {
     CausalStamp stamp = edit.stamp();

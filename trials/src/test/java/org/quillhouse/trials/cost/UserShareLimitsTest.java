@@ -74,18 +74,19 @@ class UserShareLimitsTest {
   }
 
   @Test
-  void oneUserMakesAtMostAMillionPieces() {
+  void aRobotThatHasMadeAMillionSeparateChangesMayGoOn() {
     var cluster = new InProcessCluster(3, Map.of());
     Node home = cluster.homesOf(STORY).getFirst();
-    ScriptedLaptop mallory = open(cluster, home, "mallory");
+    ScriptedLaptop robot = open(cluster, home, "robot");
+    var author = new Author("robot", 1);
 
-    for (int step = 0; step < 1_100_000 && mallory.lastingRefusals().isEmpty(); step += 20_000) {
-      var letters = IntStream.range(step, step + 20_000).mapToObj(i -> typed(MALLORY, i, "x"));
-      mallory.save(EncodedEdits.of(letters.toList()));
+    for (int step = 0; step < 1_100_000 && robot.lastingRefusals().isEmpty(); step += 20_000) {
+      var figures = IntStream.range(step, step + 20_000).mapToObj(i -> typed(author, i, "7"));
+      robot.save(EncodedEdits.of(figures.toList()));
     }
 
-    assertThat(cluster.read(home, STORY).text().length()).isEqualTo(MILLION);
-    assertThat(mallory.lastingRefusals()).singleElement().asString().contains("separate changes");
+    assertThat(robot.lastingRefusals()).isEmpty();
+    assertThat(cluster.read(home, STORY).text().length()).isEqualTo(1_100_000);
     assertThat(open(cluster, home, "ben").save(offer(typed(new Author("ben", 1), 0, "NOT "))))
         .isTrue();
   }

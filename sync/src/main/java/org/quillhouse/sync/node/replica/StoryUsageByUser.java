@@ -6,9 +6,9 @@ import java.util.function.ObjLongConsumer;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.history.History;
 
-/// How much of one story each user has written, in bytes, spans and authors. It follows from the
-/// edits in a [StoryReplica], so it needs no place on disk, and replicas with the same edits
-/// roughly agree on it. Counting is O(1).
+/// How much of one story each user has written, in bytes and in authors. It follows from the edits
+/// in a [StoryReplica], so it needs no place on disk, and replicas with the same edits roughly
+/// agree on it. Counting is O(1).
 public final class StoryUsageByUser {
   /// The sums for one author, one user or the whole story.
   public static final class Account {
@@ -16,8 +16,6 @@ public final class StoryUsageByUser {
     private long unsavedBytes;
     private long smallPendingBytes;
     private long largePendingBytes;
-    private long savedSpans;
-    private long unsavedEdits;
     private int savedAuthors;
     private int newAuthors;
     private int quarantinedAuthors;
@@ -37,15 +35,6 @@ public final class StoryUsageByUser {
       return smallPendingBytes + (withLargeTransactions ? largePendingBytes : 0);
     }
 
-    long savedSpans() {
-      return savedSpans;
-    }
-
-    /// Each makes at most one span.
-    long unsavedEdits() {
-      return unsavedEdits;
-    }
-
     /// Those with a saved step.
     public int savedAuthors() {
       return savedAuthors;
@@ -61,8 +50,7 @@ public final class StoryUsageByUser {
       return quarantinedAuthors;
     }
 
-    private void addUnsaved(int edits, long bytes, long mostBytes, int graceMillis) {
-      unsavedEdits += edits;
+    private void addUnsaved(long bytes, long mostBytes, int graceMillis) {
       unsavedBytes += bytes;
       if (graceMillis > 0) {
         largePendingBytes += mostBytes;
@@ -73,7 +61,6 @@ public final class StoryUsageByUser {
 
     private void add(Account other, int sign) {
       savedBytes += sign * other.savedBytes;
-      savedSpans += sign * other.savedSpans;
       savedAuthors += sign * other.savedAuthors;
       newAuthors += sign * other.newAuthors;
     }
@@ -117,15 +104,15 @@ public final class StoryUsageByUser {
   void countUnsaved(AuthorProgress progress, AuthorProgress.Unsaved entry, int sign) {
     long bytes = sign * (entry.edit().weight() + UNSAVED_OBJECTS_BYTES);
     long mostBytes = (long) sign * History.mostBytesFor(entry.edit());
-    progress.userUsage.addUnsaved(sign, bytes, mostBytes, entry.graceMillis());
-    total.addUnsaved(sign, bytes, mostBytes, entry.graceMillis());
+    progress.userUsage.addUnsaved(bytes, mostBytes, entry.graceMillis());
+    total.addUnsaved(bytes, mostBytes, entry.graceMillis());
   }
 
   /// The same for edits that have all become unsaved.
   void countUnsaved(AuthorProgress progress, MeasuredParts parts, int graceMillis) {
     long bytes = parts.weight() + UNSAVED_OBJECTS_BYTES * parts.edits().size();
-    progress.userUsage.addUnsaved(parts.edits().size(), bytes, parts.mostBytes(), graceMillis);
-    total.addUnsaved(parts.edits().size(), bytes, parts.mostBytes(), graceMillis);
+    progress.userUsage.addUnsaved(bytes, parts.mostBytes(), graceMillis);
+    total.addUnsaved(bytes, parts.mostBytes(), graceMillis);
   }
 
   void countQuarantined(Author author) {
@@ -141,7 +128,6 @@ public final class StoryUsageByUser {
     total.add(own, -1);
     own.savedBytes =
         progress.saved() == 0 ? 0 : AUTHOR_PROGRESS_BYTES + saved.sizeBytes(progress.author);
-    own.savedSpans = progress.saved() == 0 ? 0 : saved.spanCount(progress.author);
     own.savedAuthors = progress.saved() > 0 ? 1 : 0;
     own.newAuthors = progress.saved() == 0 && progress.applied() > 0 ? 1 : 0;
     user.add(own, 1);

@@ -13,10 +13,6 @@ import org.quillhouse.text.edit.Edit;
 /// editors the whole. So a feed robot can write nearly the largest story alone, nobody can fill
 /// one, and it is always the user with the most who is refused first.
 ///
-/// A node pays for a story by the byte, but a browser by the span. So each user may also write only
-/// so many spans, far fewer than a browser opens. That limit is not shared, since a crowd that
-/// types at once makes a span of nearly every key.
-///
 /// It judges what a laptop or a guest offers, before that is applied. What another home has taken,
 /// and what is saved, is never judged. So replicas that count a little differently still converge.
 public final class UserShareLimits {
@@ -36,7 +32,6 @@ public final class UserShareLimits {
   private final StoryReplica replica;
   private final long maxBytes;
   private final long maxAuthors;
-  private final long maxSpans;
   private final long maxDisputes;
   private final Set<String> editors = new LinkedHashSet<>();
 
@@ -44,7 +39,6 @@ public final class UserShareLimits {
     this.replica = replica;
     maxBytes = quotas.valueOf(Limit.BYTES_PER_STORY);
     maxAuthors = quotas.valueOf(Limit.AUTHORS_PER_STORY);
-    maxSpans = quotas.valueOf(Limit.PIECES_PER_STORY);
     maxDisputes = quotas.valueOf(Limit.DISPUTES_PER_STORY);
   }
 
@@ -75,20 +69,15 @@ public final class UserShareLimits {
     long bytes = parts.mostBytes();
     long bytesLeft = roomLeft(maxBytes, byEditor, own.savedBytes(), all.savedBytes()) - bytes;
     long authorsLeft = roomLeft(maxAuthors, byEditor, own.savedAuthors(), all.savedAuthors()) - 1;
-    long spansLeft = maxSpans - own.savedSpans() - parts.edits().size();
     if (bytesLeft < 0) {
       return new Excess(Limit.BYTES_PER_STORY, false);
     } else if (known == 0 && authorsLeft < 0) {
       return new Excess(Limit.AUTHORS_PER_STORY, false);
-    } else if (spansLeft < 0) {
-      return new Excess(Limit.PIECES_PER_STORY, false);
     }
     if (bytesLeft < ROOM_PER_UNSAVED * own.pendingBytes(bytes >= LARGE_BYTES)) {
       return new Excess(Limit.BYTES_PER_STORY, true);
     } else if (known == 0 && authorsLeft < (long) ROOM_PER_UNSAVED * own.newAuthors()) {
       return new Excess(Limit.AUTHORS_PER_STORY, true);
-    } else if (spansLeft < own.unsavedEdits()) {
-      return new Excess(Limit.PIECES_PER_STORY, true);
     }
     return null;
   }
