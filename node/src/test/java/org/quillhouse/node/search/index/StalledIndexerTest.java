@@ -46,7 +46,7 @@ final class StalledIndexerTest implements Clock {
   private final WatchedDisk watched;
   private final PendingChanges changes;
   private final StoryIndex index;
-  private volatile long nowMillis;
+  private long nowMillis;
   private int writes;
 
   StalledIndexerTest(@TempDir Path dir) throws IOException, InterruptedException {
