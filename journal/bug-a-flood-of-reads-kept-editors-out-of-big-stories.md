@@ -13,6 +13,4 @@ their stories once those have been quiet for a second.
 
 **Cost.** The message `Need` has a new flag. When memory is full, a read or a repair waits for laptops.
 
-**Still open.** Such a flood still gets colleagues' reads of big stories 503, since a node does not
-know whose reads are whose when it gives out memory. Sign-offs and PUTs wait in the same line.
-`aFloodOfReadsKeepsNobodyElseFromReading` is expected to fail. Passing the user down was not tried.
+**Later.** Such a flood also [kept colleagues from reading](bug-a-flood-of-reads-kept-others-from-reading.md).

@@ -152,6 +152,7 @@ The README's known issues say which are still open.
 - [A silent standby was kept for up to seven seconds](bug-a-silent-standby-was-kept-for-seven-seconds.md)
 - [Repeated cuts made a laptop wait up to 17 s for a dead node](bug-cuts-made-a-laptop-wait-17-s-for-a-dead-node.md)
 - [A flood of reads kept editors from saving in big stories](bug-a-flood-of-reads-kept-editors-out-of-big-stories.md)
+- [One user's flood of reads got colleagues' reads of big stories 503](bug-a-flood-of-reads-kept-others-from-reading.md)
 - [Refilling a disk takes over five seconds (open)](bug-refilling-a-disk-takes-over-five-seconds.md)
 - [Backlogs take over five seconds on busy processors (open)](bug-backlogs-take-over-five-seconds-on-busy-processors.md)
 

@@ -67,7 +67,7 @@ public final class StoryRoutes {
     }
     Function<TextSnapshot, ApiResponse> text = snapshot -> tagged(snapshot.utf8());
     if (!local) {
-      return saved(story, text);
+      return saved(request, text);
     }
     ApiResponse copy =
         renderer
@@ -80,15 +80,13 @@ public final class StoryRoutes {
 
   private ApiResponse headline(ApiRequest request) throws InterruptedException, CoreBusyException {
     String name = Section.HEADLINE.fieldName();
-    return saved(
-        request.name("story"),
-        story -> tagged(story.fields().getOrDefault(name, "").getBytes(UTF_8)));
+    return saved(request, story -> tagged(story.fields().getOrDefault(name, "").getBytes(UTF_8)));
   }
 
-  private ApiResponse saved(String story, Function<TextSnapshot, ApiResponse> reader)
+  private ApiResponse saved(ApiRequest request, Function<TextSnapshot, ApiResponse> reader)
       throws InterruptedException, CoreBusyException {
     return renderer
-        .saved(story, reader)
+        .saved(request.user(), request.name("story"), reader)
         .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
   }
 

@@ -51,9 +51,9 @@ public final class TextRenderer {
   }
 
   /// Reads all that was saved anywhere before this call (R10), unless there is no such story.
-  public <T> Optional<T> saved(String story, Function<TextSnapshot, T> reader)
+  public <T> Optional<T> saved(String user, String story, Function<TextSnapshot, T> reader)
       throws InterruptedException, CoreBusyException {
-    OptionalLong bytes = joinReadersOf(story);
+    OptionalLong bytes = joinReadersOf(user, story);
     if (bytes.isEmpty()) {
       return Optional.empty();
     }
@@ -91,9 +91,11 @@ public final class TextRenderer {
   }
 
   /// Returns the memory that reading will take, unless there is no such story.
-  private OptionalLong joinReadersOf(String story) throws InterruptedException, CoreBusyException {
+  private OptionalLong joinReadersOf(String user, String story)
+      throws InterruptedException, CoreBusyException {
     long asked = asks.incrementAndGet();
-    Optional<TextSnapshot> found = contentOf(core.await(answer -> node.readText(story, answer)));
+    Optional<TextSnapshot> found =
+        contentOf(core.await(answer -> node.readTextFor(user, story, answer)));
     if (found.isEmpty()) {
       return OptionalLong.empty();
     }

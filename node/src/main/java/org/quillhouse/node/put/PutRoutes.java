@@ -91,7 +91,7 @@ public final class PutRoutes {
     String wanted = inputOf(request, section);
     EntityTags expected = EntityTags.in(request, "If-Match");
     EntityTags unwanted = EntityTags.in(request, "If-None-Match");
-    Optional<Long> bytesToRead = bytesToRead(story);
+    Optional<Long> bytesToRead = bytesToRead(request.user(), story);
     if (expected.isWildcard() && bytesToRead.isEmpty()) {
       throw new HttpProblem(412, "There is no such story.");
     }
@@ -117,9 +117,10 @@ public final class PutRoutes {
     };
   }
 
-  private Optional<Long> bytesToRead(String story) throws InterruptedException, CoreBusyException {
+  private Optional<Long> bytesToRead(String user, String story)
+      throws InterruptedException, CoreBusyException {
     Optional<TextSnapshot> saved =
-        TextRenderer.contentOf(core.await(answer -> node.readText(story, answer)));
+        TextRenderer.contentOf(core.await(answer -> node.readTextFor(user, story, answer)));
     return saved.map(TextSnapshot::bytesToRead);
   }
 

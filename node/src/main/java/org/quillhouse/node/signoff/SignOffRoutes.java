@@ -139,7 +139,7 @@ public final class SignOffRoutes {
         words == null
             ? null
             : renderer
-                .saved(draft, saved -> VersionedText.of(words, saved))
+                .saved(user, draft, saved -> VersionedText.of(words, saved))
                 .orElseThrow(VersionedText::notSaved);
     SignOffRecord signOff = signOffRequest.check(story, user, signOffs, proof, clock.instant());
     if (words != null && proof != null) {
@@ -176,7 +176,7 @@ public final class SignOffRoutes {
   private ApiResponse proof(ApiRequest request) throws InterruptedException, CoreBusyException {
     return ApiResponse.json(
         renderer
-            .saved(request.name("story"), VersionedText::whole)
+            .saved(request.user(), request.name("story"), VersionedText::whole)
             .orElseThrow(() -> HttpProblem.notFound("There is no such story.")));
   }
 

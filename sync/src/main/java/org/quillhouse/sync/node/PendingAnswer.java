@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.story.HostedStory;
+import org.quillhouse.sync.protocol.Need;
 
 /// The answer to one read or sign-off. The caller gets exactly one, within 2.5 s, even if the node
 /// fails meanwhile. Answering ends any wait for a read quorum. For the node's thread.
@@ -26,10 +27,10 @@ final class PendingAnswer<T> {
   /// first.
   ///
   /// @param startOver runs instead if the story leaves memory, as when its homes change
-  void awaitReadQuorum(HostedStory story, Runnable onQuorum, Runnable startOver) {
+  void awaitReadQuorum(HostedStory story, Need need, Runnable onQuorum, Runnable startOver) {
     if (isPending()) {
       cancelWait.run();
-      cancelWait = story.whenCurrent(onQuorum, startOver);
+      cancelWait = story.whenCurrent(need, onQuorum, startOver);
     }
   }
 

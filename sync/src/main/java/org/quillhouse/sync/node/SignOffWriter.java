@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
+import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
@@ -60,7 +61,10 @@ final class SignOffWriter {
       stories.with(story.id(), answer::isPending, loaded -> awaitSaved(loaded, edit, answer));
     } else {
       answer.awaitReadQuorum(
-          story, () -> onReadQuorum(story, edit, answer), () -> awaitSaved(story, edit, answer));
+          story,
+          Need.REQUEST,
+          () -> onReadQuorum(story, edit, answer),
+          () -> awaitSaved(story, edit, answer));
     }
   }
 

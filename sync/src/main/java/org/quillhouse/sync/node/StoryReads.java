@@ -8,6 +8,7 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
+import org.quillhouse.sync.protocol.Need;
 
 /// Answers one-off reads of a story, such as those over HTTP, each exactly once and within 2.5 s.
 /// At most 10,000 may wait. For the node's thread.
@@ -28,20 +29,30 @@ final class StoryReads {
   /// Gives `part` of a story once it has all that was saved before.
   <T> void saved(String id, Function<HostedStory, T> part, Consumer<ReadResult<T>> asker) {
     if (admits(asker)) {
-      awaitSaved(id, part, begin(asker));
+      awaitSaved(id, Need.REQUEST, part, begin(asker));
+    }
+  }
+
+  /// The same for a user, who may have to let others go first.
+  <T> void savedFor(
+      String user, String id, Function<HostedStory, T> part, Consumer<ReadResult<T>> asker) {
+    if (admits(asker)) {
+      awaitSaved(id, stories.needOfRead(user, id), part, begin(asker));
     }
   }
 
   private <T> void awaitSaved(
-      String id, Function<HostedStory, T> part, PendingAnswer<ReadResult<T>> read) {
+      String id, Need need, Function<HostedStory, T> part, PendingAnswer<ReadResult<T>> read) {
     stories.with(
         id,
         read::isPending,
+        need,
         story ->
             read.awaitReadQuorum(
                 story,
+                need,
                 () -> read.give(resultOf(story.saved().weight() > 0, part.apply(story))),
-                () -> awaitSaved(id, part, read)));
+                () -> awaitSaved(id, need, part, read)));
   }
 
   void local(String id, Consumer<ReadResult<List<byte[]>>> asker) {

@@ -97,10 +97,8 @@ public sealed interface Request {
   record Pace(int subscriptionId, boolean awaited) implements OnSubscription, FromNode {}
 
   /// An edit, a read or a repair at the asker is waiting for the story. For the next second, it
-  /// goes ahead of stories that are only watched if the receiver is short of memory.
-  ///
-  /// @param byLaptop whether a laptop is waiting, which also puts it ahead of reads and repairs
-  record Need(int subscriptionId, boolean byLaptop) implements OnSubscription, FromNode {}
+  /// goes ahead of stories of lower need if the receiver is short of memory.
+  record Needed(int subscriptionId, Need need) implements OnSubscription, FromNode {}
 
   /// A guest says that `user`, whose edits it is about to offer, has an editor's token.
   record Editor(int subscriptionId, String user) implements OnSubscription, FromNode {}

@@ -19,7 +19,7 @@ import org.quillhouse.sync.protocol.Request.Hello;
 import org.quillhouse.sync.protocol.Request.Here;
 import org.quillhouse.sync.protocol.Request.ListBucket;
 import org.quillhouse.sync.protocol.Request.More;
-import org.quillhouse.sync.protocol.Request.Need;
+import org.quillhouse.sync.protocol.Request.Needed;
 import org.quillhouse.sync.protocol.Request.Offer;
 import org.quillhouse.sync.protocol.Request.Open;
 import org.quillhouse.sync.protocol.Request.Pace;
@@ -109,9 +109,9 @@ public final class RequestCodec {
         begin(out, 38, subscriptionId);
         out.writeBoolean(awaited);
       }
-      case Need(int subscriptionId, boolean byLaptop) -> {
+      case Needed(int subscriptionId, Need need) -> {
         begin(out, 93, subscriptionId);
-        out.writeBoolean(byLaptop);
+        out.writeVarint(need.ordinal());
       }
       case Editor(int subscriptionId, String user) -> {
         begin(out, 49, subscriptionId);
@@ -189,7 +189,7 @@ public final class RequestCodec {
           case 50 -> new CountAudience(in.readString());
           case 66 -> new TellSaved(in.readInt(), readList(in, ReplyCodec::readVote));
           case 73 -> new CheckStory(in.readString());
-          case 93 -> new Need(in.readInt(), in.readBoolean());
+          case 93 -> new Needed(in.readInt(), ValueCodecs.readEnum(in, Need.values()));
           default -> throw new MalformedException("unknown kind of request: " + kind);
         };
     in.expectEnd();

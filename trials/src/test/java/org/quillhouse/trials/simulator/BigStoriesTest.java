@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
@@ -102,23 +105,37 @@ class BigStoriesTest {
     }
   }
 
-  /// A node does not know whose reads are whose when it gives out memory.
-  @Test
-  @KnownBug("the colleague's reads")
-  void aFloodOfReadsKeepsNobodyElseFromReading() {
-    var cluster = new UncheckedCluster(3, HEAP_BYTES);
+  /// With six nodes, half of the reads are on guests.
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void aFloodOfReadsKeepsNobodyElseFromReading(int nodes) {
+    var cluster = new UncheckedCluster(nodes, HEAP_BYTES);
     List<OpenStory> stories = write(cluster, 40, true);
     stories.forEach(OpenStory::close);
     var flood = new ReadFlood(cluster, stories.subList(8, 40));
     flood.lastUntil(() -> false);
 
-    var answers = new ArrayList<ReadResult<List<byte[]>>>();
+    var answers = new ArrayList<ReadResult<TextSnapshot>>();
     stories
         .subList(0, 8)
-        .forEach(it -> cluster.servers.getFirst().node.read(it.id(), answers::add));
+        .forEach(it -> cluster.servers.getFirst().node.readTextFor("ana", it.id(), answers::add));
     flood.lastUntil(() -> answers.size() == 8);
 
     assertThat(answers).as("the colleague's reads").allMatch(ReadResult.Found.class::isInstance);
+  }
+
+  @Test
+  void aUserWhoReadsEveryStoryInTurnGetsThemAll() {
+    var cluster = new UncheckedCluster(3, HEAP_BYTES);
+    List<OpenStory> stories = write(cluster, 24, true);
+    cluster.pass(10_000);
+
+    for (OpenStory story : stories) {
+      var answers = new ArrayList<ReadResult<TextSnapshot>>();
+      cluster.servers.getFirst().node.readTextFor("archivist", story.id(), answers::add);
+      cluster.millisUntil(() -> !answers.isEmpty());
+      assertThat(answers.getFirst()).as(story.id()).isInstanceOf(ReadResult.Found.class);
+    }
   }
 
   @Test
@@ -176,7 +193,7 @@ class BigStoriesTest {
     void lastUntil(BooleanSupplier isDone) {
       for (int millis = 0; millis < 5_000 && !isDone.getAsBoolean(); millis += 50) {
         String id = stories.get(turns++ % stories.size()).id();
-        cluster.servers.forEach(server -> server.node.read(id, _ -> {}));
+        cluster.servers.forEach(server -> server.node.readTextFor("mallory", id, _ -> {}));
         cluster.pass(50);
       }
     }

@@ -6,15 +6,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.quillhouse.sync.protocol.Need;
 
 /// Decides which laptops make their story *needed* in the [MemoryQueue]: those that have an edit
 /// waiting, or that may lack something. Only four of a user's subscriptions do so at a time, so
-/// nobody gains by opening hundreds of stories. For the node's thread.
+/// nobody gains by opening hundreds of stories. In the same way, a user who has read more than
+/// eight stories in ten seconds, which were or may have been big, reads after all others. For the
+/// node's thread.
 final class StoryNeeds {
   private static final int MAX_PER_USER = 4;
   private static final int MAX_REMEMBERED_STORIES = 10_000;
+  private static final int MAX_READ_STORIES = 8;
+  private static final int READ_MILLIS = 10_000;
 
   private final Map<String, List<Subscriber>> needyByUser = new HashMap<>();
+
+  /// When each user last read each of their latest stories.
+  private final Map<String, SequencedMap<String, Long>> readByUser = new HashMap<>();
 
   /// How many saved steps each story had when it was evicted, or when a home last reported. Without
   /// this, the laptops of an evicted story would evict another as they reopened it, and so for
@@ -46,7 +54,24 @@ final class StoryNeeds {
     return needy.contains(laptop);
   }
 
-  void sweep() {
+  /// Counts a read of a story that may be big, and gives its need.
+  Need onRead(String user, String story, long nowMillis) {
+    SequencedMap<String, Long> read = readByUser.computeIfAbsent(user, _ -> new LinkedHashMap<>());
+    read.putLast(story, nowMillis);
+    if (read.size() > MAX_READ_STORIES + 1) {
+      read.pollFirstEntry();
+    }
+    return needOfReader(user);
+  }
+
+  Need needOfReader(String user) {
+    Map<String, Long> read = readByUser.get(user);
+    return read != null && read.size() > MAX_READ_STORIES ? Need.BULK_READ : Need.REQUEST;
+  }
+
+  void sweep(long nowMillis) {
+    readByUser.values().forEach(read -> read.values().removeIf(at -> nowMillis - at > READ_MILLIS));
+    readByUser.values().removeIf(Map::isEmpty);
     needyByUser.values().forEach(needy -> needy.removeIf(it -> !it.isWaitingForStory()));
     needyByUser.values().removeIf(List::isEmpty);
   }
