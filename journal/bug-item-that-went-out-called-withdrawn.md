@@ -12,6 +12,7 @@ customers had been given.
 reads again, and saves "out" only if nothing has stopped it (`Feed.letOut`). A sign-off is withdrawn
 only if it has no mark, which needs no clock. Otherwise the Wire panel says "Not withdrawn in time".
 A page of the feed finishes all of a story's entries before it decides on any.
+[Votes](bug-late-kill-reaches-only-some.md) have since replaced the marks.
 
 **Test.** `FeedTest`: `whatWentOutWhileItsKillWasOnItsWayIsNotCalledWithdrawn` and the two after it.
 

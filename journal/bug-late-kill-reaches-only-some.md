@@ -1,15 +1,21 @@
-# Open: an item that is killed as its embargo ends can reach only some customers
+# An item that was killed as its embargo ended reached only some customers
 
-This is open. Every customer gets the kill, and the editor is told that it came too late.
+**How it showed.** A node had found that nothing stopped an item, and was about to mark it "out". A
+kill was saved, and a second customer polled. The first customer got the item, and the second never
+did. If that node died instead, nobody got it, and the editor still read "Not withdrawn in time".
 
-**How it shows.** It was found by reading, and then staged. A node has found that nothing stops an
-item, and is about to mark it "out". A kill is saved, and a second customer polls. The first customer
-gets the item, and the second never does. By reading, a hold or an update does the same.
+**Cause.** [Two marks](bug-item-that-went-out-called-withdrawn.md) left a state that nobody could
+settle: stopped, "due", and not "out". A poll could not tell whether "out" was on its way.
 
-**The cause.** The second poll finds the item stopped and not out, so its cursor passes it for good.
-It cannot tell that [the mark](bug-item-that-went-out-called-withdrawn.md) is on its way.
+**Fix.** The nodes agree on the outcome by rounds of votes among the story's sign-offs (`Ballot`), as
+puts agree on a plan. A poll that finds the item due proposes "out". Whoever finds it stopped proposes
+"withdrawn". Anybody who finds a vote unfinished finishes it. No poll passes an item, and no editor is
+told of it, before the choice. So `withdrawn` means no customer, and `tooLate` means all.
 
-**A fix that is left to try.** File the item in the feed log again if it is found stopped after it was
-marked out. No fix has been attempted.
+We did not file the item in the feed again, as was first suggested. That would leave the editor's
+answer open.
 
-**The test.** `LateKillTest` is expected to fail. WHOLE_FEED would report it in a fault run.
+**Test.** `LateKillTest`. `CrossedSignOffsTest` no longer excuses a sign-off in `tooLate`.
+
+**Cost.** Withdrawing a sign-off takes two more writes and four more reads, once. Listing one that had
+an embargo takes one more read each time. A story's list may have to write. Not measured.

@@ -172,7 +172,7 @@ public record SignOffRequest(
       throw HttpProblem.badRequest("A hold or a kill has no words.");
     }
     if (signOffs.followsEmbargoAt(earlier, signedAt.minus(LEEWAY))
-        || signOffs.isKeptBack(earlier.id())) {
+        || signOffs.isWithdrawn(earlier.id())) {
       return new TreeMap<>();
     }
     var labels = new TreeMap<>(earlier.fields());

@@ -235,7 +235,7 @@ public final class SignOffRoutes {
       return signOff;
     }
     String id = request.name("id");
-    if (signOffs.isKeptBack(id)) {
+    if (signOffs.isWithdrawn(id)) {
       throw withdrawn();
     }
     Instant now = clock.instant();

@@ -1,12 +1,14 @@
 package org.quillhouse.node.signoff.feed;
 
 import java.time.Instant;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
@@ -28,6 +30,9 @@ public final class Feed {
 
   private static final int MANY_SIGN_OFFS = 32;
   private static final int MAX_DECODED = 8;
+
+  /// A [Ballot] takes five reads, and a few more when nodes vote at once.
+  private static final int MAX_READS_TO_DECIDE = 64;
 
   /// @param more whether to ask again at once
   /// @param delayed how many sign-offs the cursor is still owed, since they could not be read
@@ -59,47 +64,45 @@ public final class Feed {
     store.announce(signOff.story());
   }
 
-  /// Whatever these call withdrawn is certain never to go out.
+  /// Each of these that was stopped is either withdrawn or out, for good.
   public SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
-    // A read is not atomic, so it may have a kill and lack a mark that was saved just before. One
-    // that begins after the kill was seen has that mark.
+    return decide(story, read(story), SignOffs::stopped);
+  }
+
+  /// Decides whether customers get those of these sign-offs that are not under embargo, and returns
+  /// the story's as they then stand. Only one that [SignOffs#isOut] may be given to a customer, and
+  /// no other of these will ever be.
+  public SignOffs letOut(String story, SignOffs known, List<String> ids, Instant now)
+      throws InterruptedException, CoreBusyException {
+    return decide(
+        story,
+        known,
+        signOffs ->
+            ids.stream()
+                .filter(id -> signOffs.find(id).filter(it -> !it.isEmbargoedAt(now)).isPresent())
+                .toList());
+  }
+
+  /// Votes until each [Ballot] that is `wanted` has chosen.
+  private SignOffs decide(
+      String story, SignOffs known, Function<SignOffs, Collection<String>> wanted)
+      throws InterruptedException, CoreBusyException {
     var earlier = new SignOffs(List.of());
-    SignOffs signOffs = read(story);
-    while (signOffs.withdrawsMoreThan(earlier)) {
+    SignOffs signOffs = known;
+    for (int reads = 0; reads < MAX_READS_TO_DECIDE; reads++) {
+      Collection<String> ids = wanted.apply(signOffs);
+      // A read is not atomic. Two that agree show the votes as they were at a moment between them.
+      if (signOffs.hasTheVotesOf(earlier, ids)) {
+        List<String> votes = signOffs.nextVotesOn(ids);
+        if (votes.isEmpty()) {
+          return signOffs;
+        }
+        store.enterAll(SignOffs.storedAs(story), votes);
+      }
       earlier = signOffs;
       signOffs = read(story);
     }
-    return signOffs;
-  }
-
-  /// Decides whether customers get these sign-offs, and returns the story's as they then stand.
-  /// Only one that [SignOffs#isOut] may be given to a customer.
-  ///
-  /// A kill may be on its way as an embargo ends. So this writes that a sign-off is due, reads
-  /// again, and lets it out only if it is still not stopped. Either that read finds the kill, or
-  /// whoever has seen the kill finds the mark (R10). No clock or dead node can make both miss.
-  public SignOffs letOut(String story, SignOffs known, List<String> ids, Instant now)
-      throws InterruptedException, CoreBusyException {
-    List<String> due = undecided(known, ids, now);
-    if (due.isEmpty()) {
-      return known;
-    }
-    mark(story, due.stream().filter(id -> !known.isDue(id)).toList(), SignOffs.Mark.DUE);
-    mark(story, undecided(read(story), due, now), SignOffs.Mark.OUT);
-    return read(story);
-  }
-
-  private static List<String> undecided(SignOffs signOffs, List<String> ids, Instant now) {
-    return ids.stream()
-        .distinct()
-        .filter(id -> !signOffs.isOut(id) && !signOffs.isKeptBack(id))
-        .filter(id -> signOffs.find(id).filter(it -> !it.isEmbargoedAt(now)).isPresent())
-        .toList();
-  }
-
-  private void mark(String story, List<String> ids, SignOffs.Mark mark)
-      throws InterruptedException, CoreBusyException {
-    store.enterAll(SignOffs.storedAs(story), ids.stream().map(mark::about).toList());
+    throw HttpProblem.notNow("This story's sign-offs are busy. Ask again.");
   }
 
   SignOffs read(String story) throws InterruptedException, CoreBusyException {

@@ -257,8 +257,8 @@ class CrossedSignOffsTest {
       for (Customer customer : customers) {
         assertThat(customer.received).as("withdrawn, and out").noneMatch(calledWithdrawn::contains);
       }
-      assertThat(before).as("withdrawn, and then not").allMatch(signOffs::isKeptBack);
-      assertThat(signOffs.isKeptBack(signOffs.items(now).getFirst().latest()))
+      assertThat(before).as("withdrawn, and then not").allMatch(signOffs::isWithdrawn);
+      assertThat(signOffs.isWithdrawn(signOffs.items(now).getFirst().latest()))
           .as("the item's state is that of words which will never go out")
           .isFalse();
       return signOffs;
@@ -293,7 +293,7 @@ class CrossedSignOffsTest {
       for (Customer customer : customers) {
         assertThat(signOffs.summaries())
             .as("missed")
-            .filteredOn(it -> !it.withdrawn() && !item.tooLate().contains(it.id()))
+            .filteredOn(it -> !it.withdrawn())
             .allMatch(it -> customer.received.contains(it.id()));
         if (item.state() == WireItem.State.RELEASED) {
           assertThat(customer.received).as("called released").contains(item.latest());

@@ -10,11 +10,11 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.SignOffRequest;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.trials.KnownBug;
 
 /// A kill that is saved while one customer's poll is letting its item out, as in `FeedTest`.
 class LateKillTest {
@@ -29,8 +29,46 @@ class LateKillTest {
   private int servers;
 
   @Test
-  @KnownBug("what the second customer got")
   void anItemThatOneCustomerGotGoesToTheOthers() throws Exception {
+    SignOffRecord release = release();
+    SignOffRecord kill = killOf(release);
+    var first = new Customer();
+    var second = new Customer();
+
+    // The first write proposes that the release goes out, and the second chooses that.
+    first.poll(
+        new Feed(
+            new Server(() -> {
+              feed().publish(kill);
+              second.poll(feed());
+            })));
+    second.poll(feed());
+
+    assertThat(first.got).contains(release.id());
+    assertThat(second.got).contains(kill.id());
+    assertThat(second.got).as("what the second customer got").contains(release.id());
+  }
+
+  @Test
+  void anItemWhoseNodeDiedAsItWentOutIsWhatTheEditorIsToldThatItIs() throws Exception {
+    SignOffRecord release = release();
+    SignOffRecord kill = killOf(release);
+    var customer = new Customer();
+    customer.poll(
+        new Feed(
+            new Server(() -> {
+              throw HttpProblem.notNow("dead");
+            })));
+
+    feed().publish(kill);
+    List<String> tooLate = feed().signOffsOf("rates").items(EMBARGO).getFirst().tooLate();
+    customer.poll(feed());
+
+    assertThat(tooLate).containsExactly(release.id());
+    assertThat(customer.got).contains(release.id(), kill.id());
+  }
+
+  private SignOffRecord release() throws InterruptedException, CoreBusyException {
     var fields = new TreeMap<>(Map.of("embargo", EMBARGO.toString()));
     var words = new SignedText("AA", 0, 1, "00");
     var release =
@@ -49,24 +87,13 @@ class LateKillTest {
             null,
             null);
     feed().publish(release);
-    SignOffRecord kill =
-        new SignOffRequest(SignOffKind.KILL, NOON, release.id(), null, "")
-            .check("rates", "eve", feed().signOffsOf("rates"), null, NOON);
-    var first = new Customer();
-    var second = new Customer();
+    return release;
+  }
 
-    // The first write marks the release as due, and the second as out.
-    first.poll(
-        new Feed(
-            new Server(() -> {
-              feed().publish(kill);
-              second.poll(feed());
-            })));
-    second.poll(feed());
-
-    assertThat(first.got).contains(release.id());
-    assertThat(second.got).contains(kill.id());
-    assertThat(second.got).as("what the second customer got").contains(release.id());
+  private SignOffRecord killOf(SignOffRecord release)
+      throws InterruptedException, CoreBusyException {
+    return new SignOffRequest(SignOffKind.KILL, NOON, release.id(), null, "")
+        .check("rates", "eve", feed().signOffsOf("rates"), null, NOON);
   }
 
   private Feed feed() {
