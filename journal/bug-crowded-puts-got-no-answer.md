@@ -12,5 +12,4 @@ request, not 2 MB, since many clients read no answer until they have sent all.
 
 **Test.** `HostileCallersTest.aPutThatFindsNoRoomWhileItArrivesIsToldNotNow`.
 
-**Cost.** Not measured. The node still closes a second after its answer, so a client on a slow line
-that does not read while it sends can miss it.
+**Cost.** Not measured. A client on a slow line [still missed the answer](bug-slow-put-missed-its-refusal.md).

@@ -250,6 +250,25 @@ final class HostileCallersTest {
   }
 
   @Test
+  void soIsASlowClientThatReadsNothingUntilItHasSentAll() throws Exception {
+    String head = "PUT /api/length HTTP/1.1\r\n" + mallory + "Content-Length: 360000\r\n\r\n";
+    unfinished.add("mallory", QUOTA_BYTES / 2);
+    Socket caller = open();
+
+    try {
+      send(caller, head);
+      for (int parts = 0; parts < 30; parts++) {
+        send(caller, "x".repeat(12_000));
+        Thread.sleep(100);
+      }
+    } finally {
+      unfinished.giveBack("mallory", QUOTA_BYTES / 2);
+    }
+
+    assertThat(restFrom(caller)).startsWith("HTTP/1.1 503").contains("Retry-After");
+  }
+
+  @Test
   void aScriptMayPutATextALineAtATime() throws IOException {
     String head = "PUT /api/length HTTP/1.1\r\n" + mallory + "Transfer-Encoding: chunked\r\n\r\n";
     String put = head + "3\r\n12\n\r\n".repeat(20_000) + "0\r\n\r\n";
