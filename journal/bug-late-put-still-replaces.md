@@ -1,17 +1,26 @@
-# Two kinds of late PUT still replace a later text (open)
+# A PUT that was held up before its node replaces a later text (partly open)
 
-**How it showed.** A script gives up on a PUT without `If-Match`, and puts another text. The first
-then takes effect if it was held up before it reached its node, or if the second changed nothing.
-It needs a proxy that keeps the node's connection open, which the shipped one does not.
+**How it showed.** A script gives up on a PUT without `If-Match`, and puts another text. The first was
+held up on its way to its node, and then takes effect.
 
-**Cause.** The node's [guard](bug-abandoned-put-replaced-a-later-text.md) compares the times at
-which PUTs reached nodes, and only a PUT that changes something records its time.
+**Cause.** The [guard](bug-abandoned-put-replaced-a-later-text.md) went by the time at which the node
+had read all of the request.
 
-**Fix.** None. A request that is held up before the node has the same bytes as a new one, so no node
-can tell them apart. For the other kind, an unchanged PUT could take a turn in the log. We did not
-try that: a user can write to one story about 5,000 times, so a script that repeats its text every
-second would be locked out within two hours.
+**Fix.** A PUT is now as old as the earliest of three times: when the node read its headers, when the
+shipped balancer did, and when the script says that it sent it. The last two are `X-Request-Start`. So a
+delay anywhere after the balancer is covered, and for a script that sends the header, any delay.
 
-**Test.** Both tests of `LatePutTest` are expected to fail.
+**What no fix can cover.** Take two runs. In the first, a script sends A, gives up, and sends B, which
+gets 200. A proxy holds A, and later delivers it on a connection that it keeps open. In the second, the
+script sends B, gets 200, and then sends A through that proxy. With no time and no tag in A, the balancer
+and the nodes get the same bytes at the same moments in both runs, so they do the same. The first run
+needs the text to stay B. In the second, promise 21 needs it to become A, or else A must be refused each
+time. So the only cure is to refuse every PUT that has neither header, such as a plain `curl -T`.
 
-**Cost.** None.
+**Test.** `HttpPutTest.norDoesOneThatWasHeldUpAfterABalancerHadIt` and `norDoesOneWhoseBodyCameLate`.
+`BalancerTest` runs the shipped configuration, and fails without the header or without `abortonclose`.
+`LatePutTest.aPutThatWasHeldUpBeforeItsNodeDoesNotReplaceALaterOne` is the first run, and is expected
+to fail.
+
+**Cost.** If the balancer's clock is behind, a PUT that follows another within that time gets 503 until
+the time has passed.

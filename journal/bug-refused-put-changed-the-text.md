@@ -15,6 +15,5 @@ then sends it and replaces its words. If it did not wait, two PUTs with one tag 
 **Cost.** After a PUT is abandoned halfway, a different text with `If-Match` waits for up to 31 s.
 Finishing another attempt's plan copies the story once more.
 
-**This changed a promise.** Promise 21 said that a PUT with `If-Match` deletes only words of the tagged
-text. It may now also delete those of the abandoned PUT that it has just finished.
-`TaggedPutTest` shows that, and is expected to fail.
+**This broke a promise.** A PUT with `If-Match` could then delete words that the tagged text lacked. It
+[no longer replaces them](bug-tagged-put-deleted-other-words.md).

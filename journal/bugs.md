@@ -64,6 +64,7 @@ The README's known issues say which are still open.
 - [A guest refused an editor's stories on an idle desk](bug-guest-refused-stories-on-an-idle-desk.md)
 - [A PUT that came a line at a time was cut off](bug-streamed-put-was-cut-off.md)
 - [PUTs that found no room were cut off, and not told "not now"](bug-crowded-puts-got-no-answer.md)
+- [A slow client was cut off before it could read its 503](bug-slow-put-missed-its-refusal.md)
 - [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
 
@@ -71,7 +72,7 @@ The README's known issues say which are still open.
 
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)
 - [An item that went out was called "withdrawn before it went out"](bug-item-that-went-out-called-withdrawn.md)
-- [Open: an item that is killed as its embargo ends can reach only some customers](bug-late-kill-reaches-only-some.md)
+- [An item that was killed as its embargo ended reached only some customers](bug-late-kill-reaches-only-some.md)
 - [A hold that was sent twice let withdrawn words out](bug-late-attempt-undid-a-withdrawal.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bug-wrong-state-after-crossed-sign-offs.md)
 - [A kill was refused because it followed withdrawn words](bug-kill-of-withdrawn-words-refused.md)
@@ -80,7 +81,9 @@ The README's known issues say which are still open.
 - [Sending a sign-off again broke a new embargo](bug-retry-broke-a-new-embargo.md)
 - [A customer's made-up cursors slowed every key](bug-made-up-cursors-slowed-every-key.md)
 - [An abandoned PUT replaced a later text](bug-abandoned-put-replaced-a-later-text.md)
-- [Two kinds of late PUT still replace a later text (open)](bug-late-put-still-replaces.md)
+- [A late PUT replaced a later one that had changed nothing](bug-late-put-replaced-an-unchanged-text.md)
+- [A PUT that was held up before its node replaces a later text (partly open)](bug-late-put-still-replaces.md)
+- [A PUT with `If-Match` deleted words that its script had not seen](bug-tagged-put-deleted-other-words.md)
 - [A PUT of the headline, or one that got 412, changed the text](bug-refused-put-changed-the-text.md)
 - [A revoked admin read and archived stories through a node that was down](bug-revoked-admin-gave-orders.md)
 - [A node that is alone shows a revoked admin its own copies (open)](bug-revoked-admin-reads-local-copies.md)
@@ -90,7 +93,7 @@ The README's known issues say which are still open.
 - [A backup during a fault could take unsaved edits for saved](bug-backup-took-unsaved-edits.md)
 - [One story that was too large to load failed every backup](bug-large-story-failed-every-backup.md)
 - [`cat` waited for ever if its node stopped in the middle of the answer](bug-cat-hung-in-an-answer.md)
-- [Junk in a story's history stops every PUT to it (partly open)](bug-junk-stopped-every-put.md)
+- [Junk in a story's history stopped every PUT to it](bug-junk-stopped-every-put.md)
 - [Three things that the operations guide said were not so](bug-operations-guide-was-untrue.md)
 
 ## The editor

@@ -231,3 +231,11 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `RetirementsAcrossACutTest` called a method that is gone, and now tests the reservation. `TwoRetirementsTest` has its cut, with real nodes. `PassingReadErrorTest` and `DataFolderTest` say whether other homes can refill the store. | Awaits a second reader. |
 | `StoryIndexTest.oneStoryCanPutOnlySoManyDifferentWordsIntoMemory` required words to be dropped. `ManyWordsTest` now bounds each document's words, and requires all to be found. `StaleHeadlineTest` called a method that is gone, and is now `StalledIndexerTest`, which checks the rows. | Awaits a second reader. |
 | `UserShareLimitsTest.oneUserMakesAtMostAMillionPiecesWhichABrowserCanOpen` required a limit that [is removed](bug-a-busy-robot-was-refused-for-good.md). The same edits must now all be saved. | Awaits a second reader. |
+
+## PUTs and the late kill
+
+| Change | Verdict |
+| --- | --- |
+| `AbandonedPutTest.aPutWithTheRightTagWaits…ThenReplacesItsWords` required [the bug](bug-tagged-put-deleted-other-words.md) that `TaggedPutTest` forbids. It is now two tests: a proposed plan is cancelled and the text is as before, and a chosen one is finished and left alone. | Awaits a second reader. |
+| `CrossedSignOffsTest` requires every customer to get a sign-off in `tooLate`. It calls `isWithdrawn`, since `isKeptBack` now means the same and is gone. | Awaits a second reader. |
+| The planted bug `put-ignores-earlier-plan` is quoted again. | Awaits a second reader. |

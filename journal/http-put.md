@@ -47,7 +47,7 @@ refused. It cannot be lost, because the edit deletes only characters of the text
 - **A try can outlive its caller.** A script that gives up on `put` kills it. A paused node instead
   wakes with the request in its socket, after the script has repeated it elsewhere and gone on to a
   newer text. So a try stops as soon as its connection has closed. If the network hides the close,
-  only `If-Match` protects the newer text, as with any PUT.
+  [its time of arrival](bug-late-put-still-replaces.md) protects the newer text.
 - **The comparison now runs on a server.** Two texts of 45,000 lines with little in common took
   billions of steps. After 50 million, what is left is replaced whole.
 

@@ -252,6 +252,16 @@ public final class Replica {
     return ranges;
   }
 
+  /// The edit that would type `text` at `at`, as `first`'s author. It is not applied.
+  public Edit.Insert draftInsert(
+      Id first, @Nullable CausalStamp stamp, Section section, int at, String text) {
+    checkRange(section, at, at);
+    TextOrder.Anchor anchor = order.anchorAt(first.author(), section, at);
+    Section root = anchor.parent() == null ? section : null;
+    return new Edit.Insert(
+        first.author(), first.number(), stamp, anchor.parent(), root, anchor.side(), text);
+  }
+
   public Caret caretAt(int position) {
     return position == 0 ? Caret.START : new Caret(idAt(position - 1));
   }

@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
 @Command(name = "put", description = "Makes a story's text equal to stdin. Safe to repeat.")
 public final class PutCommand implements Callable<Integer> {
   private static final int MAX_INPUT_BYTES = 4 * OpenStory.MAX_EDIT_CHARACTERS;
+  private static final int PAUSE_MILLIS = 250;
 
   @Mixin TargetOptions options;
 
@@ -46,6 +47,7 @@ public final class PutCommand implements Callable<Integer> {
     try (var script = new ScriptLaptop(target, options.timeout)) {
       Laptop laptop = script.laptop();
       Story story = script.story();
+      attempt.arriveNow();
       while (true) {
         script.awaitSettled();
         // Connecting again is how a laptop makes a fresh read.
@@ -55,8 +57,10 @@ public final class PutCommand implements Callable<Integer> {
           case PutAttempt.Write write ->
               write.values().forEach(it -> story.setField(PutAttempt.FIELD, it));
           case PutAttempt.Send send -> story.take(send.edits());
-          case PutAttempt.Conflict _, PutAttempt.Wait _, PutAttempt.Overtaken _ ->
-              throw new IllegalStateException("it has no precondition, and no time of arrival");
+          case PutAttempt.Wait _ -> Thread.sleep(PAUSE_MILLIS);
+          // Whoever ran the command is still waiting for it, and so still wants this text.
+          case PutAttempt.Overtaken _ -> attempt.arriveNow();
+          case PutAttempt.Conflict _ -> throw new IllegalStateException("it has no precondition");
           case PutAttempt.Done done -> {
             System.err.println(done.changed() ? "Saved." : "Unchanged.");
             return 0;

@@ -24,7 +24,8 @@ final class Cors {
     return allowing(API, ApiResponse.text(""))
         .with("Access-Control-Allow-Methods", "GET, POST, PUT")
         .with(
-            "Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match")
+            "Access-Control-Allow-Headers",
+            "Authorization, Content-Type, If-Match, If-None-Match, X-Request-Start")
         .with("Access-Control-Max-Age", "7200");
   }
 

@@ -112,7 +112,7 @@ final class InProcessPut {
   /// Runs after each of the laptop's events.
   private void advance(OpenStory story) {
     story.whyClosed().ifPresent(this::refuse);
-    if (request.isAbandoned()) {
+    if (request.isAbandoned() && !attempt.owesItsEdits()) {
       // The caller may have repeated it elsewhere, and gone on to a newer text.
       outcome.completeExceptionally(notSaved("the caller hung up"));
     }
@@ -125,7 +125,7 @@ final class InProcessPut {
     switch (attempt.next(story.replica())) {
       case PutAttempt.LookAgain _ -> {}
       case PutAttempt.Wait _ -> {
-        whyWaiting = "an earlier PUT of this user is unfinished";
+        whyWaiting = "an earlier PUT of this user may be unfinished";
         clock.schedule(PAUSE_MILLIS, laptop::online);
         return;
       }

@@ -1,23 +1,18 @@
 package org.quillhouse.node.put;
 
-import static org.quillhouse.text.edit.Preconditions.checkState;
-
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.config.TextHash;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
-import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -33,7 +28,11 @@ public final class PutAttempt {
   /// A node answers a PUT within this time.
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  private static final int PAGE_WEIGHT = 256 << 10;
+  /// In a quiet log, a put that changes nothing looks again so long after it arrived. By then an
+  /// older put has woken the log, or will find that it is too late.
+  static final int QUIET_MILLIS = 1_000;
+
+  private static final int NO_TURN = -1;
 
   public sealed interface Step {}
 
@@ -42,7 +41,7 @@ public final class PutAttempt {
 
   public record LookAgain() implements Step {}
 
-  /// Look again after a pause. Another put's plan is in the way, and that put may still be running.
+  /// Look again after a pause. Another put may still be running.
   public record Wait() implements Step {}
 
   /// Set the field [#FIELD] to each in turn.
@@ -67,13 +66,29 @@ public final class PutAttempt {
   private final RandomGenerator random;
   private final InstantSource clock;
 
-  private @Nullable Set<PutLog.Vote> seen;
-  private List<Edit> plan = List.of();
-  private boolean sent;
-  private @Nullable Arrival arrival;
+  /// @param steps of its edits, and 0 if the text was already as wanted
+  private record Proposal(int turn, Author author, int steps) {
+    boolean hasEdits() {
+      return steps > 0;
+    }
 
-  /// The hash of the text that an abandoned plan made, when this attempt had to send that.
-  private @Nullable String leftByAbandonedPlan;
+    String name() {
+      return PutLog.nameOf(author);
+    }
+  }
+
+  private @Nullable Set<PutLog.Vote> seen;
+  private @Nullable Proposal proposal;
+  private @Nullable Arrival arrival;
+  private boolean sent;
+  private boolean hasCancelled;
+  private boolean owesItsEdits;
+
+  /// The quiet turn in which the text was found to be as wanted.
+  private int unchangedInTurn = NO_TURN;
+
+  /// Whether the present read began after the wait of [#QUIET_MILLIS].
+  private boolean hasWaited;
 
   /// An attempt to replace the body, whatever it says now.
   public PutAttempt(String user, String wanted, RandomGenerator random, InstantSource clock) {
@@ -102,6 +117,12 @@ public final class PutAttempt {
   /// Its caller may have given up since then. So it replaces no text that its user put later.
   void setArrival(Arrival arrival) {
     this.arrival = arrival;
+    hasWaited = false;
+  }
+
+  /// The same for a caller that is still there, and so may ask again once it is [Overtaken].
+  public void arriveNow() {
+    setArrival(Arrival.at(clock.millis()));
   }
 
   /// The story may have grown, in a download or by somebody's edit.
@@ -109,10 +130,18 @@ public final class PutAttempt {
     memory.reserveFor(history);
   }
 
+  /// Whether it has voted for its own edits, so that nobody may be able to cancel them. It should
+  /// then go on, caller or no caller. Otherwise they would land with the next put, hours later.
+  boolean owesItsEdits() {
+    return owesItsEdits;
+  }
+
   /// Each call needs a read (R10) that began after the last returned, and its step saved.
   public Step next(Replica story) {
     History history = story.history();
-    if (!plan.isEmpty() && isIn(history, plan)) {
+    if (proposal != null
+        && proposal.hasEdits()
+        && history.count(proposal.author()) >= proposal.steps()) {
       return new Done(true);
     }
     onGrowth(history);
@@ -123,63 +152,110 @@ public final class PutAttempt {
       seen = putLog.votes();
       return new LookAgain();
     }
-    Optional<List<Edit>> chosen = putLog.chosen(memory);
-    if (chosen.isEmpty()) {
-      seen = null;
-      return new Write(List.of(putLog.nextVote()));
-    }
-    boolean isPending = !isIn(history, chosen.get());
-    if (isPending && chosen.get().getFirst().author().equals(planAuthor())) {
-      return send(chosen.get());
-    }
-    memory.reserveForComparing(story.length(section), 0);
-    String text = story.text(section);
-    if (!isAcceptable(text)) {
-      return leftByAbandonedPlan == null ? new Conflict() : new Overtaken();
-    }
-    if (isPending) {
-      return finishAnothers(chosen.get(), history);
-    }
-    if (text.equals(wanted)) {
+    owesItsEdits = false;
+    if (proposal != null
+        && !proposal.hasEdits()
+        && putLog.hasChosen(proposal.turn(), proposal.name())) {
       return new Done(sent);
     }
+    Optional<String> chosen = putLog.chosen();
+    if (chosen.isEmpty()) {
+      return vote(putLog, story);
+    }
+    List<Edit> edits =
+        putLog.isApplied(chosen.get()) ? List.of() : putLog.editsOf(chosen.get(), memory);
+    boolean isPending = !isIn(history, edits);
+    if (isPending && isOwn(chosen.get())) {
+      owesItsEdits = true;
+      return send(edits);
+    }
+    boolean isUndisturbed = putLog.isQuiet() && !putLog.isWoken();
+    if (isUndisturbed && putLog.turn() == unchangedInTurn) {
+      return waitInQuiet();
+    }
+    String text = textOf(story);
+    if (!text.equals(wanted) && !mayReplace.test(text)) {
+      // A put that gets 412 has changed nothing.
+      return sent ? new Overtaken() : new Conflict();
+    } else if (isPending) {
+      return isInTheWay(chosen.get(), putLog, text) && mayBeRunning(edits)
+          ? new Wait()
+          : send(edits);
+    } else if (text.equals(wanted) && isUndisturbed && arrival != null) {
+      unchangedInTurn = putLog.turn();
+      return waitInQuiet();
+    } else if (putLog.isQuiet()) {
+      return endQuiet(putLog);
+    } else if (!text.equals(wanted)) {
+      return propose(putLog, story, text);
+    }
+    proposal = new Proposal(putLog.turn() + 1, new Author(user, random.nextLong()), 0);
+    return write(putLog.proposalOfNoChange(proposal.name(), arrival != null, arrivedMillis()));
+  }
+
+  /// It cancels only once, so that two puts cannot go on cancelling each other.
+  private Step vote(PutLog putLog, Replica story) {
+    String favourite = putLog.favourite();
+    if (putLog.isInFirstRound()
+        && !hasCancelled
+        && (proposal == null || proposal.turn() != putLog.turn())
+        && isInTheWay(favourite, putLog, textOf(story))) {
+      hasCancelled = true;
+      return write(List.of(putLog.voteToCancel()));
+    }
+    owesItsEdits = isOwn(favourite) && putLog.hasEdits(favourite);
+    return write(List.of(putLog.nextVote()));
+  }
+
+  /// Whether another put's plan would probably make a text that this one may not replace. If it is
+  /// chosen it must be saved all the same, since it may be on a disk already. This put then ends as
+  /// [Overtaken], and leaves its words alone.
+  private boolean isInTheWay(String plan, PutLog putLog, String text) {
+    boolean isConditional = !mayReplace.test(text + " and more");
+    return isConditional && putLog.hasEdits(plan) && !putLog.makes(plan, changeFrom(text));
+  }
+
+  private boolean mayBeRunning(List<Edit> plan) {
+    CausalStamp stamp = plan.getFirst().stamp();
+    long ageSeconds = clock.instant().getEpochSecond() - (stamp == null ? 0 : stamp.epochSeconds());
+    return Math.abs(ageSeconds) <= TIMEOUT.toSeconds() + 1;
+  }
+
+  private Step waitInQuiet() {
+    if (hasWaited) {
+      return new Done(sent);
+    }
+    hasWaited = clock.millis() >= arrivedMillis() + QUIET_MILLIS;
+    return hasWaited ? new LookAgain() : new Wait();
+  }
+
+  /// A put that wrote nothing began its last read before the log was woken, which is before now.
+  private Step endQuiet(PutLog putLog) {
+    return new Write(
+        List.of(
+            putLog.isWoken() ? putLog.endOfQuiet(clock.millis() - QUIET_MILLIS) : putLog.waking()));
+  }
+
+  private Step propose(PutLog putLog, Replica story, String text) {
     if (arrival != null && arrival.isOvertakenIn(putLog, clock.millis())) {
       return new Overtaken();
     }
     List<Splice> splices = TextDiff.between(text, wanted);
     memory.reserveForComparing(story.length(section), splices.size());
-    Replica draft = copyOf(history);
-    plan = planFor(draft, splices);
+    var author = new Author(user, random.nextLong());
+    List<Edit> plan =
+        new PlanBuilder(story, section, author, memory)
+            .build(splices, clock.instant().getEpochSecond());
+    proposal = new Proposal(putLog.turn() + 1, author, plan.getLast().end());
     byte[] packed = Batch.pack(plan);
-    memory.reserveForProposing(draft.history(), packed);
+    memory.reserveForProposing(packed);
+    var change = new PutLog.Change(proposal.steps(), changeFrom(text));
+    return write(putLog.proposalOf(proposal.name(), packed, change, arrivedMillis()));
+  }
+
+  private Step write(List<String> valuesWithAVote) {
     seen = null;
-    long arrivedMillis = arrival == null ? clock.millis() : arrival.readMillis();
-    return new Write(putLog.proposalOf(plan.getFirst().author(), packed, arrivedMillis));
-  }
-
-  private boolean isAcceptable(String text) {
-    return text.equals(wanted)
-        || mayReplace.test(text)
-        || (leftByAbandonedPlan != null && leftByAbandonedPlan.equals(TextHash.sha256(text)));
-  }
-
-  /// A chosen plan may be on a disk already, so it has to be saved before any other. But a put must
-  /// not bring a plan's words into the text, and then refuse to replace them. So it leaves such a
-  /// plan to the put that made it, for as long as that can be running, and then replaces them.
-  private Step finishAnothers(List<Edit> theirs, History history) {
-    Replica after = copyOf(history);
-    theirs.forEach(after::apply);
-    String text = after.text(section);
-    if (!isAcceptable(text)) {
-      CausalStamp stamp = theirs.getFirst().stamp();
-      long ageSeconds =
-          clock.instant().getEpochSecond() - (stamp == null ? 0 : stamp.epochSeconds());
-      if (Math.abs(ageSeconds) <= TIMEOUT.toSeconds() + 1) {
-        return new Wait();
-      }
-      leftByAbandonedPlan = TextHash.sha256(text);
-    }
-    return send(theirs);
+    return new Write(valuesWithAVote);
   }
 
   private Step send(List<Edit> edits) {
@@ -187,44 +263,21 @@ public final class PutAttempt {
     return new Send(edits);
   }
 
-  private @Nullable Author planAuthor() {
-    return plan.isEmpty() ? null : plan.getFirst().author();
+  private String textOf(Replica story) {
+    memory.reserveForComparing(story.length(section), 0);
+    return story.text(section);
   }
 
-  /// A page at a time, since all of a story's edits take far more memory than its replica.
-  private static Replica copyOf(History history) {
-    var copy = new Replica();
-    List<Edit> page;
-    do {
-      page = history.lacking(copy.history().version(), PAGE_WEIGHT);
-      for (Edit edit : page) {
-        checkState(copy.apply(edit) instanceof ApplyResult.Applied, "a page is out of order");
-      }
-    } while (!page.isEmpty());
-    return copy;
+  private String changeFrom(String text) {
+    return TextHash.sha256(Stream.of(TextHash.sha256(text), wanted));
   }
 
-  private List<Edit> planFor(Replica draft, List<Splice> splices) {
-    var planAuthor = new Author(user, random.nextLong());
-    long now = clock.instant().getEpochSecond();
-    var edits = new ArrayList<Edit>();
-    draft.beginTransaction(
-        splices.stream()
-            .mapToInt(it -> it.deleted() + it.inserted().codePointCount(0, it.inserted().length()))
-            .sum());
-    for (Splice splice : splices) {
-      if (splice.deleted() > 0) {
-        edits.addAll(
-            draft.delete(planAuthor, section, splice.at(), splice.at() + splice.deleted(), now));
-      }
-      if (!splice.inserted().isEmpty()) {
-        edits.add(draft.insert(planAuthor, section, splice.at(), splice.inserted(), now));
-      }
-    }
-    if (edits.size() > Protocol.MAX_TRANSACTION_RANGES) {
-      throw new SetupException("one put changes at most 300,000 separately typed pieces");
-    }
-    return edits;
+  private long arrivedMillis() {
+    return arrival == null ? clock.millis() : arrival.readMillis();
+  }
+
+  private boolean isOwn(String plan) {
+    return proposal != null && proposal.name().equals(plan);
   }
 
   private static boolean isIn(History history, List<Edit> plan) {

@@ -36,6 +36,9 @@ public final class PutRoutes {
 
   private static final Pattern CHARSET = Pattern.compile("(?i);\\s*charset=\"?([^\\s\";]+)");
 
+  /// Milliseconds since 1970, as HAProxy writes them, or seconds and a fraction, as nginx does.
+  private static final Pattern START = Pattern.compile("(?:t=)?(\\d{10})\\.?(\\d{3})\\d{0,3}");
+
   private record Saved(boolean changed) {}
 
   private final CoreLoop core;
@@ -72,7 +75,7 @@ public final class PutRoutes {
         "/api/stories/{story}/" + name,
         UserRole.REPORTER,
         request -> {
-          Arrival arrival = stalls.arrivalNow();
+          Arrival arrival = stalls.arrivalNow().sentBy(sentMillis(request));
           return puts.serve(
               request,
               () -> {
@@ -81,6 +84,20 @@ public final class PutRoutes {
                 }
               });
         });
+  }
+
+  /// The earliest time at which the script, a balancer or this node is known to have had it.
+  private static long sentMillis(ApiRequest request) {
+    long earliest = request.raw().headMillis();
+    for (String header : request.headers("X-Request-Start")) {
+      for (String value : header.split(",", -1)) {
+        Matcher start = START.matcher(value.strip());
+        if (start.matches()) {
+          earliest = Math.min(earliest, Long.parseLong(start.group(1) + start.group(2)));
+        }
+      }
+    }
+    return earliest;
   }
 
   private ApiResponse put(

@@ -49,17 +49,32 @@ class AbandonedPutTest {
     assertThat(story.text()).isEqualTo(RIGHT);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 4})
-  void aPutWithTheRightTagWaitsUntilTheOtherCannotBeRunningAndThenReplacesItsWords(int steps) {
-    abandonGuiltyAfter(steps);
+  @Test
+  void aPutWithTheRightTagCancelsOneThatWasOnlyProposed() {
+    PutAttempt guilty = abandonGuiltyAfter(2);
+    assertThat(guilty.owesItsEdits()).isFalse();
+
+    assertThat(run(put(Section.BODY, RIGHT + " today", RIGHT::equals)))
+        .isEqualTo(new PutAttempt.Done(true));
+
+    assertThat(run(guilty)).isInstanceOf(PutAttempt.Conflict.class);
+    assertThat(story.text()).isEqualTo(RIGHT + " today");
+  }
+
+  @Test
+  void oneThatWasChosenIsWaitedForAndThenFinishedAndItsWordsAreNotReplacedUnseen() {
+    assertThat(abandonGuiltyAfter(4).owesItsEdits()).isTrue();
     PutAttempt next = put(Section.BODY, RIGHT + " today", RIGHT::equals);
 
     assertThat(run(next)).isInstanceOf(PutAttempt.Wait.class);
     assertThat(story.text()).isEqualTo(RIGHT);
 
     now = now.plusSeconds(32);
-    assertThat(run(next)).isEqualTo(new PutAttempt.Done(true));
+    assertThat(run(next)).isInstanceOf(PutAttempt.Overtaken.class);
+    String merged = story.text();
+    assertThat(merged).contains("guilty", "innocent").doesNotContain("today");
+    assertThat(run(put(Section.BODY, RIGHT + " today", merged::equals)))
+        .isEqualTo(new PutAttempt.Done(true));
     assertThat(story.text()).isEqualTo(RIGHT + " today");
   }
 
@@ -158,12 +173,13 @@ class AbandonedPutTest {
   }
 
   /// After two steps its plan is proposed, and after four it is chosen. Then an editor types.
-  private void abandonGuiltyAfter(int steps) {
+  private PutAttempt abandonGuiltyAfter(int steps) {
     PutAttempt guilty = put(Section.BODY, FIRST + " guilty", FIRST::equals);
     for (int step = 0; step < steps; step++) {
       step(guilty);
     }
     story.insert(new Author("eve", 1), FIRST.length(), " innocent", 0);
+    return guilty;
   }
 
   private PutAttempt put(Section section, String wanted, Predicate<String> mayReplace) {

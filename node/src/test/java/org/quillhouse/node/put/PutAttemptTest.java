@@ -19,6 +19,7 @@ import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Preconditions;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.Version;
@@ -189,6 +190,21 @@ class PutAttemptTest {
     assertThat(saved.history().spanCount()).isGreaterThan(90_000);
 
     assertThat(attemptWithin(16 << 20).next(saved)).isInstanceOf(PutAttempt.LookAgain.class);
+  }
+
+  /// One user may add a million pieces, and a node with the default heap lends 192 MB.
+  @Test
+  void allTheLettersThatAUserCanHideLeaveRoomForAPut() {
+    var mallory = new Author("mallory", 1);
+    for (int pieces = 0; pieces < 1_000_000; pieces++) {
+      saved.insert(mallory, 0, "x", 0);
+    }
+    saved.apply(
+        new Edit.Delete(mallory, 1_000_000, null, new IdRange(mallory, 0, 1_000_000), false));
+    PutAttempt attempt = attemptWithin(192 << 20);
+
+    assertThat(attempt.next(saved)).isInstanceOf(PutAttempt.LookAgain.class);
+    assertThat(attempt.next(saved)).isInstanceOf(PutAttempt.Write.class);
   }
 
   private PutAttempt attemptWithin(long mostBytes) {

@@ -10,7 +10,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.KnownBug;
 
 /// PUTs without `If-Match` that a script has given up on, behind a proxy that keeps its connection
-/// to the node open. `AbandonedPutTest` has the cases that a node does stop.
+/// to the node open. `AbandonedPutTest` and `RepeatedPutTest` have more cases.
 class LatePutTest {
   private static final String LAST = "the text that was put last";
 
@@ -19,7 +19,6 @@ class LatePutTest {
   private Instant now = Instant.parse("2031-05-01T12:00:00Z");
 
   @Test
-  @KnownBug(LAST)
   void aStalledPutDoesNotReplaceALaterOneThatChangedNothing() {
     run(arrive("Not guilty"));
     PutAttempt stalled = arrive("Guilty");
@@ -30,6 +29,20 @@ class LatePutTest {
     assertThat(story.text()).as(LAST).isEqualTo("Not guilty");
   }
 
+  @Test
+  void norDoesOneThatWasHeldUpAfterABalancerHadIt() {
+    long sentMillis = now.toEpochMilli();
+    var heldUp = new PutAttempt("robot", "Guilty", random, () -> now);
+    run(arrive("Not guilty"));
+
+    now = now.plusSeconds(5);
+    heldUp.setArrival(Arrival.at(now.toEpochMilli()).sentBy(sentMillis));
+    run(heldUp);
+
+    assertThat(story.text()).as(LAST).isEqualTo("Not guilty");
+  }
+
+  /// With no time on it, it is the same to the cluster as a new PUT, which must replace the text.
   @Test
   @KnownBug(LAST)
   void aPutThatWasHeldUpBeforeItsNodeDoesNotReplaceALaterOne() {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
-import org.quillhouse.trials.KnownBug;
 
 /// A PUT with `If-Match` should delete only words of the text that its tag names.
 class TaggedPutTest {
@@ -20,13 +20,13 @@ class TaggedPutTest {
   private final Replica story = new Replica();
   private Instant now = Instant.parse("2031-05-01T12:00:00Z");
 
-  @Test
-  @KnownBug(UNTAGGED)
-  void aPutDeletesNoWordsOfAnAbandonedOne() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void aPutDeletesNoWordsOfAnAbandonedOne(int abandonedAfter) {
     story.insert(new Author("ana", 1), 0, FIRST, 0);
     PutAttempt abandoned = put(FIRST, FIRST + " guilty");
-    // Its plan is chosen after four steps, and not yet sent.
-    for (int step = 0; step < 4; step++) {
+    // Its plan is proposed after two steps, chosen after four, and sent after six.
+    for (int step = 0; step < abandonedAfter; step++) {
       step(abandoned);
     }
     story.insert(new Author("eve", 1), FIRST.length(), " innocent", 0);

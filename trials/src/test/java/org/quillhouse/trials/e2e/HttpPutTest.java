@@ -25,7 +25,6 @@ import org.quillhouse.laptop.Story;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
@@ -203,6 +202,51 @@ class HttpPutTest {
   }
 
   @Test
+  void norDoesOneThatWasHeldUpAfterABalancerHadIt() {
+    long sentMillis = System.currentTimeMillis() - 2_000;
+    put(n2, "held/text", "Toll: 12.");
+
+    for (String start :
+        List.of("t=" + sentMillis, "t=%d.000, t=9999999999999".formatted(sentMillis / 1000))) {
+      Answer late = send(n1, "held/text", "Toll: 11.", robot, "X-Request-Start", start).join();
+      assertThat(late.status()).isEqualTo(503);
+    }
+
+    assertThat(get("held/text").body()).isEqualTo("Toll: 12.");
+  }
+
+  @Test
+  void norDoesOneWhoseBodyCameLate() throws IOException, InterruptedException {
+    try (var socket =
+        new Socket(InetAddress.getLoopbackAddress(), URI.create(n1.url()).getPort())) {
+      String head =
+          "PUT /api/stories/slow/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n"
+              .formatted(robot);
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readNBytes(25), UTF_8)).contains("100");
+      // The script's timeout.
+      Thread.sleep(500);
+      put(n2, "slow/text", "Toll: 12.");
+
+      socket.getOutputStream().write("Toll: 11.".getBytes(UTF_8));
+
+      // A body that took over 10 s gets no answer.
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isIn("HTTP/1.1 503", "");
+    }
+    assertThat(get("slow/text").body()).isEqualTo("Toll: 12.");
+  }
+
+  @Test
+  void aTextThatIsRepeatedAgainAndAgainCanStillBeChanged() {
+    for (int repeats = 0; repeats < 5; repeats++) {
+      assertThat(put(n1, "same/text", "Toll: 10.").status()).isEqualTo(200);
+    }
+
+    assertThat(put(n2, "same/text", "Toll: 11.").body()).isEqualTo("{\"changed\":true}");
+  }
+
+  @Test
   void aBodyInAnotherCharsetIsRefused() {
     assertThat(
             put(n1, "coded/text", "Guilty", "Content-Type", "text/plain; charset=utf-16le")
@@ -297,9 +341,8 @@ class HttpPutTest {
     assertThat(send(n2, "tiny/text", "a ".repeat(2_000_000), token).join().status()).isEqualTo(200);
   }
 
-  /// With the default heap it takes 550,000 pieces.
+  /// As 600,000 pieces would be with the default heap.
   @Test
-  @KnownBug("needs more memory than this node gives one user")
   void lettersThatWereTypedApartDoNotStopAPut() {
     try (var small = LocalCluster.brief(3).start();
         var desk = new SignOffFixture(small, scratch)) {
@@ -321,6 +364,10 @@ class HttpPutTest {
           SignOffFixture.firstAnswer(() -> small.send(request.copy(), desk.editorToken).join());
 
       assertThat(answer.status()).as(answer.body()).isEqualTo(200);
+      request.PUT(BodyPublishers.ofString("Three"));
+      Answer next =
+          SignOffFixture.firstAnswer(() -> small.send(request.copy(), desk.editorToken).join());
+      assertThat(next.status()).as(next.body()).isEqualTo(200);
     }
   }
 

@@ -1,0 +1,76 @@
+package org.quillhouse.node.put;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
+
+/// Compares a plan with the same changes typed on a copy of the story.
+class PlanBuilderTest {
+  private static final Author ROBOT = new Author("robot", 7);
+
+  @Test
+  void aPlanIsOneTransactionThatDoesWhatTypingItsSplicesWould() {
+    for (int seed = 0; seed < 3_000; seed++) {
+      var random = new Random(seed * 0x9E3779B97F4A7C15L);
+      Section section = random.nextBoolean() ? Section.BODY : Section.HEADLINE;
+      Replica story = typed(random);
+      Replica copy = Replica.load(List.of(story.snapshot()));
+      var splices = new ArrayList<Splice>();
+      for (int end = story.length(section); splices.isEmpty() || random.nextInt(5) > 0; ) {
+        int to = Math.max(0, end - random.nextInt(4));
+        end = Math.max(0, to - random.nextInt(4));
+        String inserted = end == to || random.nextBoolean() ? "<😀" + splices.size() : "";
+        splices.add(new Splice(end, to - end, inserted));
+      }
+
+      List<Edit> plan =
+          new PlanBuilder(story, section, ROBOT, new PutMemory("", _ -> {})).build(splices, 0);
+
+      for (Splice it : splices) {
+        if (it.deleted() > 0) {
+          copy.delete(ROBOT, section, it.at(), it.at() + it.deleted(), 0);
+        }
+        if (!it.inserted().isEmpty()) {
+          copy.insert(ROBOT, section, it.at(), it.inserted(), 0);
+        }
+      }
+      plan.forEach(story::apply);
+      story.checkInvariants();
+      assertThat(story.text(section)).as("seed %d", seed).isEqualTo(copy.text(section));
+      assertThat(Math.max(1, plan.getFirst().transactionSteps())).isEqualTo(plan.getLast().end());
+    }
+  }
+
+  @Test
+  void aLongRunIsDeletedByOneEdit() {
+    var story = new Replica();
+    story.insert(new Author("ana", 1), 0, "x".repeat(20_000), 0);
+
+    assertThat(
+            new PlanBuilder(story, Section.BODY, ROBOT, new PutMemory("", _ -> {}))
+                .build(List.of(new Splice(0, 20_000, "")), 0))
+        .hasSize(1);
+  }
+
+  private static Replica typed(Random random) {
+    var story = new Replica();
+    for (int edits = 1 + random.nextInt(30); edits > 0; edits--) {
+      var author = new Author("ana", random.nextInt(3));
+      Section section = random.nextBoolean() ? Section.BODY : Section.HEADLINE;
+      int at = random.nextInt(story.length(section) + 1);
+      if (at < story.length(section) && random.nextInt(3) == 0) {
+        story.delete(author, section, at, at + 1, 0);
+      } else {
+        story.insert(author, section, at, "a" + edits, 0);
+      }
+    }
+    return story;
+  }
+}
