@@ -129,6 +129,7 @@ The [words](#words) that the entries share are at the end.
 | [Checks of the promises](promise-checks.md) | One independent check, repeated, with a row for each run. At dde8ae29 it found promises 7, 15, 19 and 25 broken. |
 | [The suite](suite.md) | It passes on two cores, in 28.5 minutes. We had hoped for 15. |
 | [Bugs](bugs.md) | Every bug in code that was thought finished, and what found it. |
+| [What the fixes cost](cost-of-the-fixes.md) | Typing and saving cost the same as at dde8ae29, at three tenths of the full size. |
 
 ## Words
 
