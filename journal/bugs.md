@@ -16,6 +16,7 @@ The README's known issues say which are still open.
 - [A refilled home counted what a source said before it knew of the new disk](bug-proof-before-the-news.md)
 - [A home dropped steps for a held edit, and left its subscriptions open](bug-dropped-steps-left-subscriptions-open.md)
 - [A large story might never load again](bug-large-story-never-loaded.md)
+- [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md)
 - [Open: two complete copies need an operator when a newcomer and a home are lost](bug-two-copies-need-an-operator.md)
 - [Open: a node that rejoins with a quarantine needs an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bug-clone-waits-for-the-third-home.md)

@@ -1,0 +1,86 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
+import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
+import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.actors.HostileClient;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+
+/// Only `b` and `c` have the verdict. `d` takes the slot of `c`, and then `b` and `d` lose their
+/// disks. So the operator rebuilds the shard while the one copy is on a node that is no home.
+class RecoverDuringMoveTest {
+  private static final Author FORGER = new Author("forger", 100);
+
+  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
+  private final HostileClient forger = new HostileClient(scene.world);
+  private final SimServer a = scene.a;
+  private final SimServer b = scene.b;
+  private final SimServer c = scene.c;
+  private final SimServer d = scene.spareBeside(c);
+
+  @Test
+  void aRebuiltShardHasWhatOnlyTheFormerHomeHad() {
+    loseTwoDisks();
+
+    recover();
+
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
+  @Test
+  void aRebuiltShardKeepsTheSavedContentAgainstARival() {
+    scene.partition(List.of(a));
+    forger.equivocate(STORY, a, FORGER, "exempt");
+    scene.pass(200);
+    loseTwoDisks();
+
+    recover();
+
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
+  @Test
+  void aFormerHomeThatIsDeadDoesNotHoldUpTheRebuilding() {
+    loseTwoDisks();
+    c.crash(true);
+    scene.pass(2_000);
+
+    recover();
+
+    assertThat(scene.awaitInSync(b, 5_000)).isTrue();
+  }
+
+  private void loseTwoDisks() {
+    scene.partition(List.of(a));
+    forger.equivocate(STORY, b, FORGER, "guilty");
+    scene.pass(2_000);
+    assertThat(scene.isSaved(FORGER)).isTrue();
+    forger.leave();
+    // They forget that it is saved, and have only their pledges.
+    List.of(b, c).forEach(home -> home.crash(false));
+    List.of(b, c).forEach(SimServer::start);
+    scene.partition();
+    scene.cut(a, b);
+    scene.cut(a, c);
+    scene.pass(3_000);
+    scene.cut(d, c);
+    scene.join(d, c);
+    List.of(b, d).forEach(home -> home.crash(true));
+    List.of(a, c).forEach(home -> nodeOf(home).learn(scene.granted()));
+    scene.pass(1_000);
+    List.of(b, d).forEach(home -> scene.restartWith(home, new DurableState()));
+    scene.partition();
+    scene.pass(3_000);
+    assertThat(scene.read(a)).isEqualTo(NOT_NOW);
+  }
+
+  private void recover() {
+    List.of(a, b, d).forEach(home -> nodeOf(home).recover(ScriptedWorld.SHARDS.of(STORY)));
+  }
+}
