@@ -18,8 +18,13 @@ final class ModelNode {
 
   boolean complete;
 
-  /// Whether its completeness mark came in a copied folder, which has yet to catch up (R16).
+  /// Whether its completeness mark came in a folder that may be old, and has yet to catch up (R16).
   boolean copied;
+
+  /// With `copied`: whether that is only for a reboot, so that it is `UNVERIFIED` and in truth
+  /// current. A snapshot is `UNVERIFIED` too, but the rules tell it from a `RESTORED` copy only if
+  /// two disks are old at once.
+  boolean rebooted;
 
   /// Whether this is the disk with which it asked to join (R11).
   boolean askedToJoin;
@@ -38,8 +43,10 @@ final class ModelNode {
     pledged = in.takeFlag();
     quarantined = in.takeFlag();
     placement = in.take(2);
-    complete = in.takeFlag();
-    copied = in.takeFlag();
+    int mark = in.take(2);
+    complete = mark > 0;
+    copied = mark > 1;
+    rebooted = mark > 2;
     askedToJoin = in.takeFlag();
     knowsSaved = in.takeFlag();
     inSync = in.takeFlag();
@@ -47,7 +54,8 @@ final class ModelNode {
   }
 
   void packInto(BitPacker out) {
-    out.put(content, 2).put(pledged).put(quarantined).put(placement, 2).put(complete).put(copied);
+    int mark = !complete ? 0 : !copied ? 1 : !rebooted ? 2 : 3;
+    out.put(content, 2).put(pledged).put(quarantined).put(placement, 2).put(mark, 2);
     out.put(askedToJoin).put(knowsSaved).put(inSync).put(caughtUpWith, 4);
   }
 

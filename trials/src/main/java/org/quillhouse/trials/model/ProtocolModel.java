@@ -34,12 +34,14 @@ import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
+import static org.quillhouse.trials.model.Scenario.Feature.REBOOT;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
 import static org.quillhouse.trials.model.Scenario.Feature.SKIP_QUARANTINED;
 import static org.quillhouse.trials.model.Scenario.Feature.STALE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.TAKE_SIDES;
+import static org.quillhouse.trials.model.Scenario.Feature.TRUST_COPY;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
@@ -124,6 +126,7 @@ final class ProtocolModel {
   void steps(ModelState state, Steps steps) {
     for (int node = A; node <= lastNode; node++) {
       restart(state, node, steps);
+      reboot(state, node, steps);
       loseDisk(state, node, steps);
       hearOfMove(state, node, steps);
       if (state.isHome(node)) {
@@ -834,6 +837,26 @@ final class ProtocolModel {
           next.isReturning &= node != C;
           self.copied |= scenario.has(RESTORES_SNAPSHOTS) && self.complete && !isInSyncAtOnce;
         });
+  }
+
+  /// A newcomer forgets that it asked to join, since its folder may be from before it voted.
+  private void reboot(ModelState state, int node, Steps steps) {
+    if (scenario.has(REBOOT)) {
+      steps.external(
+          "%s REBOOTS",
+          node,
+          next -> {
+            ModelNode self = next.nodes[node];
+            self.restart();
+            self.rebooted |= self.isSource();
+            self.copied = self.complete;
+            self.askedToJoin = false;
+            next.isReturning &= node != C;
+          });
+    }
+    if (scenario.has(TRUST_COPY) && state.nodes[node].rebooted) {
+      steps.automatic("the operator trusts %s", node, next -> next.nodes[node].copied = false);
+    }
   }
 
   /// A further disk is lost only once the cluster says that it is whole again.

@@ -29,6 +29,10 @@ record Scenario(Set<Feature> features) {
     WIPE,
     /// A disk comes back rolled back.
     ROLLBACK,
+    /// Any machines reboot, at any time, and their homes are then `UNVERIFIED` (R16).
+    REBOOT,
+    /// An operator runs `cluster recover --trust-copy` for a home that has only rebooted.
+    TRUST_COPY,
     /// A second disk is lost, once the shard is whole again.
     TWICE,
     /// The disk that was lost is put back with its seal, once the shard is whole again.

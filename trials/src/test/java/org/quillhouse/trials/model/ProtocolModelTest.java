@@ -25,9 +25,11 @@ import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
+import static org.quillhouse.trials.model.Scenario.Feature.REBOOT;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.TRUST_COPY;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
@@ -46,6 +48,7 @@ class ProtocolModelTest {
         Scenario.of(READ, WIPE, ROLLBACK, TWICE),
         Scenario.of(READ, MOVE, WIPE, ROLLBACK),
         Scenario.of(READ, WIPE, PUT_BACK),
+        Scenario.of(READ, REBOOT, WIPE, ROLLBACK, TRUST_COPY),
         Scenario.of(FORGER, WIPE));
   }
 
@@ -66,6 +69,8 @@ class ProtocolModelTest {
         arguments(Scenario.of(READ, MOVE, ROLLBACK, REFILL_FROM_PREDECESSOR), ONE_COPY),
         arguments(Scenario.of(READ, MOVE, MIX_PLACEMENTS), OLD_READ),
         arguments(Scenario.of(READ, MOVE, WIPE, DELETE_EARLY), LOST),
+        // Only an operator can tell a reboot from a snapshot while another disk is lost (R16).
+        arguments(Scenario.of(READ, REBOOT, WIPE), ModelChecker.STUCK),
         // The setting keeps a snapshot from doing harm, and its price is an operator's time.
         arguments(Scenario.of(READ, ROLLBACK, NO_SEAL, RESTORES_SNAPSHOTS), ModelChecker.STUCK));
   }
