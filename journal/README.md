@@ -125,6 +125,7 @@ The [words](#words) that the entries share are at the end.
 | [The model](model.md) | Every state of a small model is explored. It found three faults that the simulator had missed. |
 | [Fault runs](fault-runs.md) | Real processes, partitions and power cuts, judged from what clients saw. |
 | [Changed tests](changed-tests.md) | A second reader judges each test that was changed after a failure. Several had been loosened. |
+| [What the simulator allows](simulator-allowances.md) | Each allowance was removed or has a reason. An operator comes only for a named cause. |
 | [The independent check](independent-check.md) | At 1a04bef and c0786e5 every promise held, in 34 of 36 kinds of fault at full size. |
 | [Checks of the promises](promise-checks.md) | One independent check, repeated, with a row for each run. At dde8ae29 it found promises 7, 15, 19 and 25 broken. |
 | [The suite](suite.md) | It passes on two cores, in 28.5 minutes. We had hoped for 15. |

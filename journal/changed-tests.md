@@ -239,3 +239,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `AbandonedPutTest.aPutWithTheRightTagWaits…ThenReplacesItsWords` required [the bug](bug-tagged-put-deleted-other-words.md) that `TaggedPutTest` forbids. It is now two tests: a proposed plan is cancelled and the text is as before, and a chosen one is finished and left alone. | Awaits a second reader. |
 | `CrossedSignOffsTest` requires every customer to get a sign-off in `tooLate`. It calls `isWithdrawn`, since `isKeptBack` now means the same and is gone. | Awaits a second reader. |
 | The planted bug `put-ignores-earlier-plan` is quoted again. | Awaits a second reader. |
+## The simulator's allowances
+
+| Change | Verdict |
+| --- | --- |
+| The simulator has more faults, reboots and an `Operator` with named causes, so every seed is a different run ([the list](simulator-allowances.md)). Runs with a long paste have nine nodes on fast lines. Calls of the operator are counted by cause, and no longer fall under the cap of one seed in 500, since a reboot with a lost disk is now an ordinary draw. | Awaits a second reader |

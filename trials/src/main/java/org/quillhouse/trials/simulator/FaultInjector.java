@@ -135,6 +135,7 @@ final class FaultInjector {
           cluster.servers().stream().filter(_ -> !random.oneIn(5)).forEach(this::crash);
       case NODE_PAUSE -> server.process().ifPresent(this::pause);
       case BUSY_NODE -> keepBusy(server, random.scaled(30, 300), random.scaled(3, 100));
+      case FULL_MEMORY -> later(server.fillMemory(random.scaled(1, 100 << 20)));
       case CLOCK_JUMP ->
           (random.oneIn(4) ? laptop : server.host).clockErrorMillis +=
               (random.nextBoolean() ? 1L : -1L) * random.scaled(100, 1_000_000_000);
@@ -155,6 +156,10 @@ final class FaultInjector {
           server.diskIsFull = false;
           server.start();
         });
+      }
+      case FAILED_FSYNC -> {
+        server.failsNextWrite = true;
+        later(() -> server.failsNextWrite = false);
       }
       case CORRUPT_DISK -> {
         if (losses.claim(server)) {
@@ -211,6 +216,12 @@ final class FaultInjector {
         move(moved, rack);
       }
       case LONE_WITNESS -> leaveOneWitness(story);
+      case TWO_DISKS_LOST -> {
+        // It ends the saving of these shards, so most runs should get further first.
+        if (random.oneIn(3)) {
+          loseTwoDisks(server, aimAt(story));
+        }
+      }
       case DEAD_NODE -> {
         if (losses.claim(server)) {
           losses.destroy(server);
@@ -405,6 +416,17 @@ final class FaultInjector {
               return split(List.of(witness));
             }),
         () -> {});
+  }
+
+  private void loseTwoDisks(SimServer one, SimServer other) {
+    DurableState backupOfOne = one.durableState().copy();
+    DurableState backupOfOther = other.durableState().copy();
+    later(() -> {
+      if (!over && losses.loseTwo(one, backupOfOne, other, backupOfOther)) {
+        later(one::start);
+        later(other::start);
+      }
+    });
   }
 
   /// If the limit allows, restarts the server at once with an empty disk or with `backup`.

@@ -1,6 +1,11 @@
 package org.quillhouse.trials.simulator;
 
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +25,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.history.Version;
+import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.SimCluster;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.actors.SimUser;
@@ -27,6 +33,8 @@ import org.quillhouse.trials.simulator.actors.World;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.SeededRandom;
+import org.quillhouse.trials.simulator.world.SimHost;
+import org.quillhouse.trials.simulator.world.SimNetwork;
 import org.quillhouse.trials.simulator.world.Violation;
 
 /// The checks that run once every fault is healed and nobody types: convergence within five
@@ -34,6 +42,14 @@ import org.quillhouse.trials.simulator.world.Violation;
 final class FinalChecks {
   private static final long CONVERGE_MICROS = 5 * EventQueue.SECOND;
   private static final long MOVE_MICROS = 60 * EventQueue.SECOND;
+
+  /// Trusting one folder may be what shows that the next command is needed.
+  private static final int MOST_CALLS = 5;
+
+  private static final long LOOK_MICROS = 10 * EventQueue.SECOND;
+
+  /// Before the five seconds are up, so that no clone starts to rebase just as copies are compared.
+  private static final long CLONE_WAIT_MICROS = 3 * EventQueue.SECOND;
 
   /// A laptop that vanished is hung up on after two minutes, and its stories then linger a little.
   private static final long IDLE_MICROS = 150 * EventQueue.SECOND;
@@ -53,10 +69,16 @@ final class FinalChecks {
   private final SimCluster cluster;
   private final SeededRandom random;
   private final List<SimUser> users;
-  private final DiskLosses losses;
+  private final Operator operator;
+
+  /// The stories that had a dead home when all else was healed.
+  private final List<String> lackedAHome = new ArrayList<>();
+
+  /// The clones that are kept offline until their story has three homes.
+  private final List<ClonedLaptop> waiting = new ArrayList<>();
 
   FinalChecks(World world, List<SimUser> users, DiskLosses losses) {
-    this.losses = losses;
+    operator = new Operator(world, losses);
     this.world = world;
     this.users = users;
     time = world.time;
@@ -64,47 +86,149 @@ final class FinalChecks {
     random = world.random.fork();
   }
 
+  /// Keeps one rack cut off when all else has been healed. After five seconds, each story whose
+  /// other two homes are complete and not in doubt (R16) must answer a read.
+  void twoRacksAnswer() {
+    String rack = random.pick(SimCluster.RACKS);
+    var hosts =
+        cluster.servers().stream()
+            .collect(
+                partitioningBy(
+                    it -> it.member.rack().equals(rack), mapping(it -> it.host, toList())));
+    List<SimHost> inside = Objects.requireNonNull(hosts.get(true));
+    List<SimHost> outside = Objects.requireNonNull(hosts.get(false));
+    var cuts = List.of(new SimNetwork.Cut(inside, outside), new SimNetwork.Cut(outside, inside));
+    time.note(() -> "RACK " + rack + " STAYS CUT OFF");
+    cuts.forEach(world.network::cut);
+    time.runFor(CONVERGE_MICROS);
+    for (String story : world.oracle.stories()) {
+      Placement placement = cluster.placementOf(story);
+      List<SimServer> sound =
+          placement.names().stream()
+              .map(cluster::server)
+              .filter(home -> outside.contains(home.host) && isSound(home, placement))
+              .toList();
+      if (sound.size() == 2) {
+        world.coverage.count("checked: two racks answer without the third");
+        ask(random.pick(sound), story);
+      }
+    }
+    cuts.forEach(world.network::mend);
+  }
+
+  private static boolean isSound(SimServer home, Placement placement) {
+    return home.node()
+        .map(node -> node.shards().get(placement.shard()))
+        .filter(it -> it.placement().equals(placement) && it.fit() && !it.copied())
+        .isPresent();
+  }
+
+  /// The copies match, and the shards get to their places.
+  void clusterSettles() {
+    world.oracle.stories().stream().filter(cluster::hasDeadHome).forEach(lackedAHome::add);
+    allCopiesMatch();
+    shardsSettle();
+    if (!lackedAHome.isEmpty()) {
+      // The first comparison left out a new home that was still copying.
+      waiting.forEach(ClonedLaptop::online);
+      waiting.clear();
+      lackedAHome.clear();
+      allCopiesMatch();
+      shardsSettle();
+    }
+    for (String story : world.oracle.stories()) {
+      for (String home : cluster.placementOf(story).names()) {
+        world.oracle.checkContents(story, cluster.server(home).durableState(), home + "'s disk");
+      }
+    }
+  }
+
   /// Five seconds from now, with nobody reading or typing, every copy is the same and complete.
-  void allCopiesMatch() {
-    var numbers = new HashMap<String, Integer>();
-    do {
-      world
-          .oracle
-          .stories()
-          .forEach(story -> numbers.put(story, cluster.placementOf(story).number()));
+  /// Only for a shard that needs the [Operator] do the five seconds count from its command.
+  private void allCopiesMatch() {
+    List<String> due = world.oracle.stories();
+    for (int calls = 0; !due.isEmpty(); calls++) {
+      Violation.unless(calls <= MOST_CALLS, () -> "the operator's commands do not help");
+      var numbers = new HashMap<String, Integer>();
+      due.forEach(story -> numbers.put(story, cluster.placementOf(story).number()));
+      time.after(CLONE_WAIT_MICROS, this::holdBackClonesInDispute);
       time.runFor(CONVERGE_MICROS);
-    } while (losses.callOperatorIfNeeded());
-    time.note(() -> "FIVE SECONDS HAVE PASSED");
+      time.note(() -> "FIVE SECONDS HAVE PASSED");
+      var failures = new LinkedHashMap<String, Violation>();
+      for (String story : due) {
+        try {
+          checkCopies(story, numbers.getOrDefault(story, 0));
+        } catch (Violation failure) {
+          failures.put(
+              story,
+              new Violation(
+                  failure.getMessage() + "; " + operator.describe(cluster.shards.of(story))));
+        }
+      }
+      BitSet helped = operator.attend();
+      failures.forEach((story, failure) -> {
+        if (!helped.get(cluster.shards.of(story))) {
+          throw failure;
+        }
+      });
+      due = due.stream().filter(story -> helped.get(cluster.shards.of(story))).toList();
+    }
+  }
+
+  /// Open bug: `StalledShardTest.clonesInDisputeAreSavedWhileOneHomeIsDown`. Only three homes can
+  /// tell a clone that its steps will never be saved (R8). So for one whose ids are in dispute, the
+  /// fault is over only when its story's dead home has been replaced.
+  private void holdBackClonesInDispute() {
+    for (ClonedLaptop clone : world.clones) {
+      if (!waiting.contains(clone)
+          && lackedAHome.contains(clone.storyId())
+          && clone.isInDispute()
+          && !cluster.hasThreeHomesInSync(clone.storyId())) {
+        world.coverage.count("waited: a clone in dispute, for a third home");
+        clone.offline();
+        waiting.add(clone);
+      }
+    }
+  }
+
+  private void checkCopies(String story, int placementWhenHealed) {
     for (SimUser person : present()) {
       Violation.unless(
-          !person.awaitsSaving(), () -> person.host + " has unsaved edits after five seconds");
+          !person.awaitsSaving(story),
+          () -> person.host + " has unsaved edits of " + story + " after five seconds");
     }
-    var copies = new LinkedHashMap<String, Map<String, Version>>();
-    world
-        .oracle
-        .stories()
-        .forEach(story -> copies.put(story, copiesOf(story, numbers.getOrDefault(story, 0))));
-    copies.forEach((story, versions) -> {
-      Violation.unless(
-          Set.copyOf(versions.values()).size() == 1,
-          () -> "after five seconds the copies of " + story + " differ: " + differences(versions));
-      Version published = Version.of(world.oracle.reference(story).published);
-      Violation.unless(
-          versions.values().iterator().next().covers(published),
-          () -> "saved edits of " + story + " are lost: " + versions + " of " + published);
-    });
+    Map<String, Version> versions = copiesOf(story, placementWhenHealed);
+    Violation.unless(
+        Set.copyOf(versions.values()).size() == 1,
+        () -> "after five seconds the copies of " + story + " differ: " + differences(versions));
+    Version published = Version.of(world.oracle.reference(story).published);
+    Violation.unless(
+        versions.values().iterator().next().covers(published),
+        () -> "saved edits of " + story + " are lost: " + versions + " of " + published);
+    world.clones.stream()
+        .filter(clone -> clone.storyId().equals(story) && !waiting.contains(clone))
+        .forEach(ClonedLaptop::checkSettled);
   }
 
   /// Each shard gets to where it is assigned, with three homes in sync, and is deleted elsewhere.
   void shardsSettle() {
-    do {
-      time.runUntil(() -> cluster.unsettledReason().isEmpty(), MOVE_MICROS);
-    } while (losses.callOperatorIfNeeded());
-    cluster
-        .unsettledReason()
-        .ifPresent(unsettledReason -> {
-          throw new Violation("the shards do not settle: " + unsettledReason);
-        });
+    long endMicros = time.nowMicros() + MOVE_MICROS;
+    for (int calls = 0; !time.runUntil(() -> cluster.unsettledReason().isEmpty(), LOOK_MICROS); ) {
+      if (calls < MOST_CALLS && !operator.attend().isEmpty()) {
+        calls++;
+        endMicros = time.nowMicros() + MOVE_MICROS;
+      } else if (time.nowMicros() >= endMicros) {
+        cluster
+            .unsettledReason()
+            .ifPresent(reason -> {
+              throw new Violation(
+                  "the shards do not settle: "
+                      + reason.why()
+                      + "; "
+                      + operator.describe(reason.shard()));
+            });
+      }
+    }
     world.oracle.onAllRecovered();
   }
 
@@ -252,7 +376,14 @@ final class FinalChecks {
     time.runUntil(() -> !answers.isEmpty(), CONVERGE_MICROS);
     Violation.unless(
         answers.size() == 1 && !(answers.getFirst() instanceof ReadResult.NotNow),
-        () -> server + " of a healthy cluster answers a read of " + story + " with " + answers);
+        () ->
+            server
+                + " of a healthy cluster answers a read of "
+                + story
+                + " with "
+                + answers
+                + "; "
+                + operator.describe(cluster.shards.of(story)));
     return answers.getFirst() instanceof ReadResult.Found(var batches)
         ? Replica.load(batches).history().version()
         : Version.EMPTY;

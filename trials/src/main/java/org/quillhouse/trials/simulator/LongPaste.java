@@ -11,7 +11,7 @@ import org.quillhouse.trials.simulator.world.SeededRandom;
 /// it a page at a time, so a download can get ahead of them, and then fall behind.
 final class LongPaste {
   private static final int LEAST_CHARACTERS = 300_000;
-  private static final int MOST_READERS = 2;
+  private static final int MOST_READERS = 4;
   private static final int POLL_MILLIS = 2;
 
   private final World world;
@@ -57,7 +57,7 @@ final class LongPaste {
   private void readInFits(SimServer server, String story) {
     server.read(story, _ -> {});
     after(
-        random.nextInt(2, 25),
+        random.scaled(1, 25),
         () ->
             server
                 .process()

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -19,6 +20,11 @@ final class SeedRunner {
   private static final int SPARE_WAITS = 5;
   private static final String WAITED = "waited: ";
 
+  /// The [Operator] came for a case that the documents name, or for an open bug.
+  private static final String OPERATOR = "operator: ";
+
+  private static final String OPEN_BUG = "open bug: ";
+
   /// How often runs had to wait, and how often they may.
   record Cap(String what, long used, long most) {
     boolean isExceeded() {
@@ -28,6 +34,7 @@ final class SeedRunner {
 
   private final Map<Long, Simulation.Outcome> failures = new TreeMap<>();
   private final Map<String, Long> seedsWith = new TreeMap<>();
+  private final LongFunction<Simulation.Outcome> simulation;
   private final int maxFailures;
   private final Consumer<Simulation.Outcome> listener;
   private long seeds;
@@ -36,7 +43,11 @@ final class SeedRunner {
   private long fingerprint;
 
   /// @param listener hears of each run, on any thread, but of one at a time
-  SeedRunner(int maxFailures, Consumer<Simulation.Outcome> listener) {
+  SeedRunner(
+      LongFunction<Simulation.Outcome> simulation,
+      int maxFailures,
+      Consumer<Simulation.Outcome> listener) {
+    this.simulation = simulation;
     this.maxFailures = maxFailures;
     this.listener = listener;
   }
@@ -54,7 +65,7 @@ final class SeedRunner {
         () -> {
           for (long next; !hasFailedEnough() && (next = taken.getAndIncrement()) < count; ) {
             if (isWanted.test(first + next)) {
-              add(Simulation.run(first + next, null));
+              add(simulation.apply(first + next));
             } else {
               skipped.incrementAndGet();
             }
@@ -87,7 +98,9 @@ final class SeedRunner {
   /// For each reason to wait, in how many seeds.
   synchronized Map<String, Long> waits() {
     Map<String, Long> waits = seedsWith();
-    waits.keySet().removeIf(what -> !what.startsWith(WAITED));
+    waits
+        .keySet()
+        .removeIf(what -> Stream.of(WAITED, OPERATOR, OPEN_BUG).noneMatch(what::startsWith));
     return waits;
   }
 

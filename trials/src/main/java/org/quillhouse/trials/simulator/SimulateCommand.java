@@ -1,7 +1,10 @@
 package org.quillhouse.trials.simulator;
 
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.simulator.world.FaultKind;
 import picocli.CommandLine.Command;
@@ -29,8 +32,13 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--with",
       paramLabel = "FAULT",
-      description = "Skips the seeds that lack this fault, such as wiped_disk.")
-  private @Nullable FaultKind with;
+      description = "Skips the seeds that lack this fault, such as wiped_disk, or a long_paste.")
+  private @Nullable String with;
+
+  @Option(
+      names = "--disputes",
+      description = "Runs scenes of one story that are dense with forgers, clones and moves.")
+  private boolean disputes;
 
   @Option(names = "--endless", description = "Goes on until a seed fails.")
   private boolean endless;
@@ -52,8 +60,12 @@ public final class SimulateCommand implements Callable<Integer> {
     return (seed != null ? replay(seed) : runMany()) ? 0 : 1;
   }
 
+  private Simulation.Outcome run(long one, @Nullable Consumer<String> notes) {
+    return disputes ? Simulation.runDisputes(one, notes) : Simulation.run(one, notes);
+  }
+
   private boolean replay(long one) {
-    Simulation.Outcome outcome = Simulation.run(one, trace ? System.out::println : null);
+    Simulation.Outcome outcome = run(one, trace ? System.out::println : null);
     System.out.printf(
         "Seed %d: %d steps, fingerprint %016x%n", one, outcome.steps(), outcome.fingerprint());
     Throwable failure = outcome.failure();
@@ -68,13 +80,8 @@ public final class SimulateCommand implements Callable<Integer> {
     long first = from != null ? from : endless ? new SplittableRandom().nextLong(1L << 48) : 0;
     System.out.println("Starting at seed " + first);
     long startNanos = System.nanoTime();
-    var seedRunner = new SeedRunner(maxFailures, this::onOutcome);
-    FaultKind wanted = with;
-    seedRunner.run(
-        first,
-        endless ? Long.MAX_VALUE : seeds,
-        threads,
-        each -> wanted == null || Simulation.shapeOf(each).allows(wanted));
+    var seedRunner = new SeedRunner(each -> run(each, null), maxFailures, this::onOutcome);
+    seedRunner.run(first, endless ? Long.MAX_VALUE : seeds, threads, wanted());
     (sightings ? seedRunner.seedsWith() : seedRunner.waits())
         .forEach((what, count) -> System.out.printf("%,9d  %s%n", count, what));
     for (SeedRunner.Cap cap : seedRunner.caps()) {
@@ -90,6 +97,16 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     return seedRunner.failures().isEmpty()
         && seedRunner.caps().stream().noneMatch(SeedRunner.Cap::isExceeded);
+  }
+
+  private LongPredicate wanted() {
+    if (with == null || disputes) {
+      return _ -> true;
+    } else if (with.equals("long_paste")) {
+      return each -> Simulation.shapeOf(each).hasLongPaste();
+    }
+    FaultKind fault = FaultKind.valueOf(with.toUpperCase(Locale.ROOT));
+    return each -> Simulation.shapeOf(each).allows(fault);
   }
 
   private void onOutcome(Simulation.Outcome outcome) {

@@ -25,7 +25,7 @@ class SimulationTest {
 
   @Test
   void everyPromiseIsKeptWhateverGoesWrong() throws InterruptedException {
-    var seedRunner = new SeedRunner(1, _ -> {});
+    var seedRunner = new SeedRunner(seed -> Simulation.run(seed, null), 1, _ -> {});
 
     seedRunner.run(0, SEEDS, CORES);
 
@@ -40,9 +40,13 @@ class SimulationTest {
             "checked: a sign-off is confirmed",
             "checked: nodes fall idle",
             "checked: two lost disks",
+            "checked: two lost disks give no old answer",
+            "checked: two racks answer without the third",
             "disk: a node stops for its disk",
             "disk: a shard is deleted",
+            "disk: doubted after a reboot",
             "disk: gone with its node",
+            "disk: one of two is a snapshot",
             "disk: rolled back",
             "disk: rolled back to a snapshot",
             "disk: the original is put back",
@@ -55,6 +59,8 @@ class SimulationTest {
             "meter: slow_readers_total",
             "meter: passive_home_wakes_total",
             "meter: stories_repaired_total",
+            "operator: a reboot and a lost disk",
+            "operator: two lost disks",
             "sent: a page",
             "sent: busy",
             "sent: company",
@@ -70,9 +76,20 @@ class SimulationTest {
   }
 
   @Test
+  void everyPromiseIsKeptInDenseDisputes() throws InterruptedException {
+    var seedRunner = new SeedRunner(seed -> Simulation.runDisputes(seed, null), 1, _ -> {});
+
+    seedRunner.run(0, SEEDS / 5, CORES);
+
+    assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
+    assertThat(seedRunner.seedsWith())
+        .containsKeys("disputes: a move", "meter: disputes_total", "sent: forked");
+  }
+
+  @Test
   void aSeedGivesTheSameRunInAnotherProcess() throws IOException, InterruptedException {
     int seeds = 60;
-    var seedRunner = new SeedRunner(1, _ -> {});
+    var seedRunner = new SeedRunner(seed -> Simulation.run(seed, null), 1, _ -> {});
     seedRunner.run(0, seeds, CORES);
 
     var command = new ArrayList<String>();

@@ -122,6 +122,13 @@ public final class ClonedLaptop {
     return Objects.requireNonNull(open, "the story is not open");
   }
 
+  /// Types a few characters, unless it has used up its own.
+  public void typeSomething() {
+    if (open != null && typed + 3 <= CHARACTERS_EACH) {
+      type(open);
+    }
+  }
+
   public void online() {
     Objects.requireNonNull(machine).online();
   }

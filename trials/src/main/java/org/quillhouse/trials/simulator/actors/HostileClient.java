@@ -66,7 +66,9 @@ public final class HostileClient {
   /// Gives `author`'s first steps this content at one server.
   public void equivocate(String story, SimServer server, Author author, String text) {
     var edit = new Edit.Insert(author, 0, new CausalStamp(0, List.of()), null, Side.RIGHT, text);
-    offer(open(newProcess(), server, author.user(), story), List.of(edit));
+    SimProcess process = newProcess();
+    equivocators.add(process);
+    offer(open(process, server, author.user(), story), List.of(edit));
   }
 
   /// Sends each of `servers` a transaction in two offers. They begin alike, and then one differs

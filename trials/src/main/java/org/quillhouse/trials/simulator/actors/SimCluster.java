@@ -30,6 +30,10 @@ import org.quillhouse.sync.quota.Limit;
 public final class SimCluster {
   public static final List<String> RACKS = List.of("a", "b", "c");
 
+  public record Unsettled(int shard, String why) {}
+
+  static final long HEAP_BYTES = 512L << 20;
+
   public final Shards shards;
   public final SimPlacementStore placementStore;
 
@@ -56,6 +60,7 @@ public final class SimCluster {
   private Triples triples;
   private List<List<Member>> assignments;
   private int revision;
+  private Machines machines = Machines.PLAIN;
 
   SimCluster(World world) {
     this.world = world;
@@ -73,13 +78,26 @@ public final class SimCluster {
 
   /// @param marked whether `init` has put the first marks on the disks
   public void found(boolean marked) {
+    found(marked, Machines.PLAIN);
+  }
+
+  public void found(boolean marked, Machines machines) {
+    this.machines = machines;
     for (Member founder : founders) {
       SimServer server = build(founder);
       if (marked) {
         server.durableState().apply(DiskLayout.firstMarks(founder.name(), shards, founders));
+      } else {
+        firstPlacements.stream()
+            .filter(first -> first.hasHome(founder.name()))
+            .forEach(first -> server.lacksFirstMark.add(first.shard()));
       }
     }
     servers().forEach(SimServer::start);
+  }
+
+  public Machines machines() {
+    return machines;
   }
 
   public SimServer server(String name) {
@@ -160,6 +178,13 @@ public final class SimCluster {
     return everyPlacement(shard).anyMatch(placement -> placement.hasHome(server.name()));
   }
 
+  /// Whether the newest home was a home under an earlier placement, too.
+  public boolean hasRejoined(Placement placement) {
+    Placement.Home newest = placement.newest();
+    return everyPlacement(placement.shard())
+        .anyMatch(earlier -> earlier.number() < newest.since() && earlier.hasHome(newest.name()));
+  }
+
   public boolean hasDeadHome(String story) {
     return placementOf(story).names().stream().map(this::server).anyMatch(SimServer::isGone);
   }
@@ -196,20 +221,20 @@ public final class SimCluster {
 
   /// Why the cluster has not settled, if it has not. It has settled when each shard is stored only
   /// where it is assigned, on three homes that are in sync and agree on the placement.
-  public Optional<String> unsettledReason() {
+  public Optional<Unsettled> unsettledReason() {
     var views = new LinkedHashMap<String, List<ShardStatus>>();
     servers()
         .forEach(
             server -> server.node().ifPresent(node -> views.put(server.name(), node.shards())));
     if (views.size() < servers().size()) {
-      return Optional.of("a node is not running");
+      return Optional.of(new Unsettled(0, "a node is not running"));
     }
     List<ShardStatus> first = views.values().iterator().next();
     for (int shard = 0; shard < shards.count(); shard++) {
       Placement placement = first.get(shard).placement();
       if (revision > 0
           && !assignment(shard).stream().allMatch(member -> placement.hasHome(member.name()))) {
-        return Optional.of(placement + " should be on " + assignment(shard));
+        return Optional.of(new Unsettled(shard, placement + " should be on " + assignment(shard)));
       }
       for (var view : views.entrySet()) {
         ShardStatus status = view.getValue().get(shard);
@@ -217,7 +242,9 @@ public final class SimCluster {
         if (!status.placement().equals(placement)
             || status.vouches() != home
             || status.stored() != home) {
-          return Optional.of(view.getKey() + " has " + status + ", and another " + placement);
+          return Optional.of(
+              new Unsettled(
+                  shard, view.getKey() + " has " + status + ", and another " + placement));
         }
       }
     }
@@ -251,7 +278,7 @@ public final class SimCluster {
                 founders,
                 members,
                 checksumKey,
-                512L << 20,
+                HEAP_BYTES,
                 Map.of(Limit.AUTHORS_PER_STORY, (long) world.shape.authorsPerStory()),
                 // Most runs have too few laptops for any batching, so a quarter of them batch
                 // sooner.

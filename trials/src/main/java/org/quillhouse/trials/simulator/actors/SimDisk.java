@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -44,6 +45,11 @@ final class SimDisk implements Disk {
     whenServed(() -> {
       if (server.diskIsFull) {
         fail("no space is left");
+        return;
+      }
+      if (server.failsNextWrite) {
+        server.failsNextWrite = false;
+        fail("an fsync failed");
         return;
       }
       land();
@@ -94,7 +100,9 @@ final class SimDisk implements Disk {
     if (underWay != null) {
       boolean destructive = durableState.apply(underWay);
       underWay = null;
-      server.neverComplete.removeIf(shard -> durableState.has(DiskLayout.completeMark(shard)));
+      Predicate<Integer> isComplete = shard -> durableState.has(DiskLayout.completeMark(shard));
+      server.neverComplete.removeIf(isComplete);
+      server.lacksFirstMark.removeIf(isComplete);
       world.time.note(() -> server + " has on disk " + world.oracle.describe(durableState));
       world.oracle.checkWhole(durableState, server + "'s disk");
       if (destructive) {

@@ -49,8 +49,17 @@ public final class SimServer {
   /// The shards that it has joined, and has never had a complete copy of since.
   public final Set<Integer> neverComplete = new HashSet<>();
 
+  /// The shards that it founded without a mark, and has never had a complete copy of.
+  public final Set<Integer> lacksFirstMark = new HashSet<>();
+
   /// The shards in which it was replaced while the newcomer could not reach it.
   public final Set<Integer> givenUp = new HashSet<>();
+
+  /// The shards that it has not finished copying since it last started in a folder that may be old.
+  public final Set<Integer> rebootedWhileCopying = new HashSet<>();
+
+  /// Whether the next fsync fails, though the disk is sound after that.
+  public boolean failsNextWrite;
 
   public boolean diskIsStuck;
   public boolean readsHang;
@@ -68,6 +77,8 @@ public final class SimServer {
   private @Nullable Running running;
   private @Nullable Runnable afterNextWrite;
   private boolean gone;
+  private boolean hasStopped;
+  private boolean hasLostPower;
 
   SimServer(World world, NodeSettings settings) {
     this.world = world;
@@ -75,6 +86,10 @@ public final class SimServer {
     random = world.random.fork();
     member = settings.self();
     host = new SimHost(member.name(), false, random.scaled(25, world.shape.nodeMicros()), 100_000);
+    int errorMillis = world.cluster.machines().clockErrorMillis();
+    if (errorMillis > 0) {
+      host.clockErrorMillis = random.nextInt(-errorMillis, errorMillis);
+    }
     world.network.add(member.url(), host);
     world.oracle.addDisk(durableState);
   }
@@ -107,6 +122,12 @@ public final class SimServer {
       return;
     }
     world.time.note(() -> this + " starts");
+    if (doubtsItsFolder()) {
+      world.coverage.count("disk: doubted after a reboot");
+      durableState.markedAsRebooted();
+      rebootedWhileCopying.addAll(neverComplete);
+    }
+    hasLostPower = false;
     var process = new SimProcess(host, world.time, random);
     var nodeProcess = new NodeProcess(process);
     var disk =
@@ -129,11 +150,35 @@ public final class SimServer {
     running = new Running(process, node, disk);
     host.powered = true;
     host.listener = nodeProcess;
+    if (world.cluster.machines().isMemoryShort()) {
+      var _ = new OtherStories(node.heapBudget(), SimCluster.HEAP_BYTES / 6);
+    }
     node.start();
     new SimMembership(world, member, process, node).start();
   }
 
+  /// Has other stories take all but `freeBytes` of what stories may fill, and returns what undoes
+  /// that.
+  public Runnable fillMemory(long freeBytes) {
+    if (running == null) {
+      return () -> {};
+    }
+    long totalBytes = SimCluster.HEAP_BYTES / 2 - freeBytes;
+    return new OtherStories(running.node().heapBudget(), totalBytes)::leave;
+  }
+
+  private boolean doubtsItsFolder() {
+    return switch (world.cluster.machines().doubt()) {
+      case NEVER -> false;
+      case AFTER_A_REBOOT -> hasLostPower;
+      case AT_EVERY_START -> hasStopped;
+    };
+  }
+
+  /// After a power cut, the next start follows a reboot.
   public void crash(boolean powerCut) {
+    hasStopped = true;
+    hasLostPower |= powerCut;
     Running was = running;
     if (was != null) {
       world.time.note(() -> this + (powerCut ? " loses power" : " is killed"));
@@ -268,6 +313,7 @@ public final class SimServer {
   private void onJoined(Placement placement) {
     neverComplete.add(placement.shard());
     givenUp.remove(placement.shard());
+    rebootedWhileCopying.remove(placement.shard());
     world.cluster.onGranted(placement);
   }
 

@@ -100,7 +100,12 @@ public final class SimUser {
   }
 
   public boolean awaitsSaving() {
-    return laptopOracles.values().stream().anyMatch(LaptopOracle::awaitsSaving);
+    return laptopOracles.keySet().stream().anyMatch(this::awaitsSaving);
+  }
+
+  public boolean awaitsSaving(String story) {
+    LaptopOracle laptopOracle = laptopOracles.get(story);
+    return laptopOracle != null && laptopOracle.awaitsSaving();
   }
 
   public void start() {

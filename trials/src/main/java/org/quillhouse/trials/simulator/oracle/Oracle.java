@@ -2,10 +2,12 @@ package org.quillhouse.trials.simulator.oracle;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -32,6 +34,9 @@ public final class Oracle {
   /// For each story, the last contents of the disks that were lost. One of them may count as one of
   /// the two copies, until the shard has recovered.
   private final Map<String, List<DurableState>> lost = new HashMap<>();
+
+  /// The stories that have lost disks in two racks, so that both copies may be on lost ones.
+  private final Set<String> lostTwice = new HashSet<>();
 
   private boolean twoDisksAreLost;
 
@@ -67,15 +72,41 @@ public final class Oracle {
     twoDisksAreLost = true;
   }
 
+  /// Until it has recovered, this shard may have saved edits on no disk. It may not answer without
+  /// them.
+  public void onTwoDisksLost(int shard) {
+    references.keySet().stream().filter(it -> shards.of(it) == shard).forEach(lostTwice::add);
+  }
+
+  /// Whether these disks have between them all that was published of `story`.
+  public boolean isAllOn(String story, List<DurableState> some) {
+    ReferenceText reference = reference(story);
+    return reference.published.entrySet().stream()
+        .allMatch(each ->
+            some.stream().anyMatch(disk -> holds(disk, reference, each.getKey(), each.getValue())));
+  }
+
+  /// Compares every published step that is on `disk`, where [#checkDisks] mostly counts them.
+  public void checkContents(String story, DurableState disk, String whose) {
+    ReferenceText reference = reference(story);
+    DiskContents contents = disk.contentsOf(reference.prefix);
+    reference.published.forEach((author, count) ->
+        Violation.unless(
+            contents.editsOf(author).stream().allMatch(edit -> reference.agrees(edit, count)),
+            () -> whose + " has other steps of " + author + " than were saved in " + story));
+  }
+
   /// From here on, two disks that still exist must have everything.
   public void onAllRecovered() {
     lost.clear();
+    lostTwice.clear();
     twoDisksAreLost = false;
     checkDisks();
   }
 
   /// As [#onAllRecovered], for the stories of one shard.
   public void onShardRecovered(int shard) {
+    lostTwice.removeIf(story -> shards.of(story) == shard);
     if (lost.keySet().removeIf(story -> shards.of(story) == shard)) {
       checkDisks();
     }
@@ -145,10 +176,11 @@ public final class Oracle {
 
   private void checkSaved(ReferenceText reference, Author author, int count, String when) {
     int copies = copies(reference, author, count);
-    int lostCopies =
-        lostDisks(reference).stream().anyMatch(disk -> holds(disk, reference, author, count))
-            ? 1
-            : 0;
+    long lostCopies =
+        lostDisks(reference).stream()
+            .filter(disk -> holds(disk, reference, author, count))
+            .limit(lostTwice.contains(reference.story) ? 2 : 1)
+            .count();
     boolean kept = copies + lostCopies >= 2 || (twoDisksAreLost && copies > 0);
     Violation.unless(
         kept,

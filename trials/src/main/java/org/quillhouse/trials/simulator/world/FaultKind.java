@@ -19,10 +19,14 @@ public enum FaultKind {
   NODE_PAUSE,
   /// A node finds a queue in front of it, and sheds load.
   BUSY_NODE,
+  /// Other stories leave a node little or no memory.
+  FULL_MEMORY,
   CLOCK_JUMP,
   SLOW_DISK,
   STUCK_DISK,
   FULL_DISK,
+  /// One fsync fails, and its write may or may not be there after the restart.
+  FAILED_FSYNC,
   CORRUPT_DISK,
   WIPED_DISK,
   /// A disk is rolled back to an earlier copy.
@@ -35,6 +39,8 @@ public enum FaultKind {
   LOSS_DURING_MOVE,
   /// Only two homes have some saved edits. One loses its disk while the other is cut off.
   LONE_WITNESS,
+  /// Two homes lose their disks together, each wiped or put back from a copy or a snapshot.
+  TWO_DISKS_LOST,
   DEAD_NODE,
   NEW_NODE,
   RETIRED_NODE,

@@ -31,6 +31,8 @@ public record RunShape(
   /// A story that no laptop opens, and that only `LOSS_DURING_MOVE` writes to.
   public static final String UNOPENED_STORY = "unopened";
 
+  private static final int LONG_PASTE_ABOVE = 200_000;
+
   private static final List<List<FaultKind>> THEMES =
       List.of(
           List.of(FaultKind.WIPED_DISK),
@@ -69,6 +71,8 @@ public record RunShape(
           FaultKind.CRASH_AFTER_WRITE,
           FaultKind.BLACKOUT,
           FaultKind.NODE_PAUSE,
+          FaultKind.FULL_MEMORY,
+          FaultKind.FAILED_FSYNC,
           FaultKind.SLOW_DISK,
           FaultKind.STUCK_DISK);
 
@@ -86,18 +90,25 @@ public record RunShape(
     var shards =
         new Shards(random.oneIn(50) ? Shards.DEFAULT.count() : random.pick(List.of(16, 64, 256)));
 
+    List<String> stories =
+        stories(random, shards, large ? random.scaled(1, 40) : random.scaled(1, 4));
+    int pasteCharacters =
+        !large && random.oneIn(16) ? random.scaled(20_000, 300_000) : random.scaled(5, 600);
+    // Only a guest on a fast line can download a long paste faster than its home seals it.
+    boolean hasLongPaste = pasteCharacters > LONG_PASTE_ABOVE;
+
     return new RunShape(
-        nodes,
+        hasLongPaste ? 9 : nodes,
         shards,
         laptops,
-        stories(random, shards, large ? random.scaled(1, 40) : random.scaled(1, 4)),
+        stories,
         workloadMillis,
         Math.max(1, workloadMillis * laptops / acts),
-        !large && random.oneIn(16) ? random.scaled(20_000, 300_000) : random.scaled(5, 600),
+        pasteCharacters,
         drawFaults(random),
         workloadMillis / random.scaled(4, 60),
         lasting ? workloadMillis : random.scaled(300, 6_000),
-        random.scaled(50, 5_000),
+        random.scaled(50, hasLongPaste ? 1_000 : 5_000),
         random.scaled(200, 30_000),
         random.scaled(100, 15_000));
   }
@@ -114,7 +125,7 @@ public record RunShape(
 
   /// Whether one laptop also makes a paste of five to ten pages, as in one run in 100.
   public boolean hasLongPaste() {
-    return pasteCharacters > 200_000;
+    return pasteCharacters > LONG_PASTE_ABOVE;
   }
 
   public boolean hasEquivocators() {

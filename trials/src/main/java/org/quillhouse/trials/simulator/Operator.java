@@ -1,0 +1,285 @@
+package org.quillhouse.trials.simulator;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.trials.simulator.actors.SimCluster;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.actors.World;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.world.EventQueue;
+import org.quillhouse.trials.simulator.world.FaultKind;
+
+/// Does what the runbook says for a shard that has stopped, once every fault is healed. It comes
+/// only for a [Cause], so a shard that has stopped for any other reason fails the run.
+final class Operator {
+  /// A shard that is merely moving or refilling has changed by then.
+  private static final long WATCH_MICROS = 3 * EventQueue.SECOND;
+
+  private static final long REINSTALL_MICROS = EventQueue.SECOND;
+
+  /// Ends a run that has kept every promise, and of which nothing more is promised.
+  static final class BeyondRepair extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /// The cases under "Outside the promises" in design.md, and then the open bugs. Remove a bug's
+  /// cause together with the `@KnownBug` mark of its test.
+  private enum Cause {
+    TWO_LOST_DISKS("operator: two lost disks"),
+    REBOOT_AND_LOST_DISK("operator: a reboot and a lost disk"),
+    GIVEN_UP_NEWCOMER("operator: a lost disk after a newcomer was given up"),
+    RIVALS("operator: a lost disk and rival placements"),
+    /// `OldDisksTest.aBlackoutDuringAMoveNeedsNoOperator`.
+    REBOOT_DURING_MOVE("open bug: a reboot during a move"),
+    /// `OldDisksTest.aRebootedNewcomerAndOneLostDiskNeedNoOperator`.
+    REBOOTED_NEWCOMER("open bug: a rebooted newcomer and a lost disk"),
+    /// `StalledShardTest.aSlotThatWentToADeadNewcomerIsTakenBackWithoutAnOperator`.
+    SLOT_TO_LOST_DISK("open bug: a slot went to a lost disk"),
+    /// `StalledShardTest.aNodeThatRejoinsWithAQuarantineNeedsNoOperator`.
+    REJOINED_WITH_QUARANTINE("open bug: a node rejoined with a quarantine");
+
+    final String coverageKey;
+
+    Cause(String coverageKey) {
+      this.coverageKey = coverageKey;
+    }
+  }
+
+  private final World world;
+  private final SimCluster cluster;
+  private final DiskLosses losses;
+
+  /// What each running node says of every shard, as of the last look.
+  private final Map<SimServer, List<ShardStatus>> views = new HashMap<>();
+
+  Operator(World world, DiskLosses losses) {
+    this.world = world;
+    this.cluster = world.cluster;
+    this.losses = losses;
+  }
+
+  /// Watches the shards that are stopped now, and returns those for which it then had to act.
+  BitSet attend() {
+    look();
+    List<Placement> stopped =
+        IntStream.range(0, cluster.shards.count())
+            .mapToObj(this::placementOf)
+            .filter(this::isStopped)
+            .toList();
+    var helped = new BitSet();
+    if (stopped.isEmpty()) {
+      return helped;
+    }
+    world.time.runFor(WATCH_MICROS);
+    look();
+    var toTrust = new LinkedHashSet<SimServer>();
+    var toRecover = new ArrayList<Placement>();
+    for (Placement placement : stopped) {
+      if (placement.equals(placementOf(placement.shard())) && isStopped(placement)) {
+        List<SimServer> current =
+            withFormerHome(placement).filter(it -> isCurrent(it, placement)).toList();
+        Optional<Cause> cause =
+            current.isEmpty() ? causeToRecover(placement) : causeToTrust(placement);
+        world.time.note(() -> "THE OPERATOR SEES " + describe(placement.shard()) + ": " + cause);
+        if (cause.isPresent()) {
+          world.coverage.count(cause.get().coverageKey);
+          helped.set(placement.shard());
+          toTrust.addAll(current);
+          if (current.isEmpty()) {
+            toRecover.add(placement);
+          }
+        }
+      }
+    }
+    // `cluster recover` is the last resort, and a trusted folder may yet make it needless.
+    if (toTrust.isEmpty()) {
+      recover(toRecover);
+    }
+    toTrust.forEach(server -> server.node().ifPresent(Node::trustCopy));
+    return helped;
+  }
+
+  /// The states of the shard's homes and of its former home, for a report.
+  String describe(int shard) {
+    look();
+    Placement placement = placementOf(shard);
+    return "shard "
+        + shard
+        + ", placement "
+        + placement.number()
+        + ": "
+        + withFormerHome(placement).map(server -> describe(server, placement)).toList();
+  }
+
+  private String describe(SimServer server, Placement placement) {
+    int shard = placement.shard();
+    return server
+        + (placement.hasHome(server.name())
+            ? " since " + placement.since(server.name())
+            : " replaced")
+        + statusOf(server, shard)
+            .map(it ->
+                (it.placement().equals(placement) ? "" : " elsewhere")
+                    + (it.vouches()
+                        ? " in sync"
+                        : it.copied() ? " doubted" : it.fit() ? " complete" : ""))
+            .orElse(" down")
+        + (server.neverComplete.contains(shard) ? " never complete" : "")
+        + (losses.lostBy(shard).contains(server) ? " lost" : "");
+  }
+
+  /// For `cluster recover --trust-copy`.
+  private Optional<Cause> causeToTrust(Placement placement) {
+    if (!lostBy(placement).isEmpty()) {
+      return Optional.of(Cause.REBOOT_AND_LOST_DISK);
+    }
+    return isMoving(placement) ? Optional.of(Cause.REBOOT_DURING_MOVE) : Optional.empty();
+  }
+
+  /// For `cluster recover`.
+  private Optional<Cause> causeToRecover(Placement placement) {
+    int shard = placement.shard();
+    List<SimServer> lost = lostBy(placement);
+    SimServer newcomer = cluster.server(placement.newest().name());
+    if (lost.stream().map(it -> it.member.rack()).distinct().count() > 1) {
+      return Optional.of(Cause.TWO_LOST_DISKS);
+    } else if (!lost.isEmpty() && hasRival(placement)) {
+      return Optional.of(Cause.RIVALS);
+    } else if (!isMoving(placement)
+        || homesOf(placement).noneMatch(home -> home != newcomer && lost.contains(home))) {
+      return Optional.empty();
+    } else if (formerHome(placement)
+        .anyMatch(it -> it.givenUp.contains(shard) && it.neverComplete.contains(shard))) {
+      return Optional.of(Cause.GIVEN_UP_NEWCOMER);
+    } else if (cluster.wasGrantedToALostDisk(placement)) {
+      return Optional.of(Cause.SLOT_TO_LOST_DISK);
+    } else if (newcomer.rebootedWhileCopying.contains(shard)) {
+      return Optional.of(Cause.REBOOTED_NEWCOMER);
+    } else if (cluster.hasRejoined(placement) && hasQuarantine(newcomer, shard)) {
+      return Optional.of(Cause.REJOINED_WITH_QUARANTINE);
+    }
+    return Optional.empty();
+  }
+
+  /// A founder that lacks the marks of `init` has lost its first disk, until it has earned others.
+  private List<SimServer> lostBy(Placement placement) {
+    int shard = placement.shard();
+    Stream<SimServer> unmarked =
+        withFormerHome(placement).filter(it -> it.lacksFirstMark.contains(shard));
+    return Stream.concat(losses.lostBy(shard).stream(), unmarked).toList();
+  }
+
+  /// Starts any dead home on an empty disk first. The `Oracle` allows nothing to be lost by this.
+  private void recover(List<Placement> placements) {
+    if (placements.isEmpty()) {
+      return;
+    }
+    if (placements.stream().anyMatch(this::mayHaveLostEdits)) {
+      world.coverage.count("checked: two lost disks give no old answer");
+      for (String story : world.oracle.stories()) {
+        cluster.servers().forEach(server -> server.read(story, _ -> {}));
+      }
+      world.time.runFor(WATCH_MICROS);
+      throw new BeyondRepair();
+    }
+    placements.stream().flatMap(this::homesOf).forEach(SimServer::reinstallIfGone);
+    world.time.runFor(REINSTALL_MICROS);
+    for (Placement placement : placements) {
+      homesOf(placement)
+          .forEach(home -> home.node().ifPresent(node -> node.recover(placement.shard())));
+    }
+  }
+
+  /// With two disks go the edits and sign-offs that only they had, and the proof of which of an
+  /// equivocator's contents was saved.
+  private boolean mayHaveLostEdits(Placement placement) {
+    List<DurableState> disks =
+        homesOf(placement).filter(it -> !it.isGone()).map(SimServer::durableState).toList();
+    return causeToRecover(placement).equals(Optional.of(Cause.TWO_LOST_DISKS))
+        && (world.shape.hasEquivocators()
+            || world.shape.allows(FaultKind.SIGN_OFF)
+            || !storiesOf(placement.shard()).allMatch(story -> world.oracle.isAllOn(story, disks)));
+  }
+
+  /// Whether the server waits for the operator's word on this shard, and that would be true of all
+  /// the shards that it waits for.
+  private boolean isCurrent(SimServer server, Placement placement) {
+    List<ShardStatus> view = views.getOrDefault(server, List.of());
+    return !view.isEmpty()
+        && view.get(placement.shard()).copied()
+        && view.stream()
+            .filter(ShardStatus::copied)
+            .noneMatch(it -> losses.lostBy(it.placement().shard()).contains(server));
+  }
+
+  private boolean isStopped(Placement placement) {
+    return homesOf(placement)
+            .flatMap(home -> statusOf(home, placement.shard()).stream())
+            .filter(it -> it.placement().equals(placement) && it.fit() && !it.copied())
+            .count()
+        < 2;
+  }
+
+  private boolean isMoving(Placement placement) {
+    return placement.replaced() != null
+        && statusOf(cluster.server(placement.newest().name()), placement.shard())
+            .filter(ShardStatus::fit)
+            .isEmpty();
+  }
+
+  private boolean hasRival(Placement placement) {
+    return views.values().stream()
+        .map(view -> view.get(placement.shard()).placement())
+        .anyMatch(it -> it.number() == placement.number() && !it.equals(placement));
+  }
+
+  private boolean hasQuarantine(SimServer server, int shard) {
+    return storiesOf(shard)
+        .map(story -> server.durableState().read(DiskLayout.storyPrefix(story)))
+        .anyMatch(entries -> !DiskLayout.quarantined(entries).isEmpty());
+  }
+
+  private void look() {
+    views.clear();
+    cluster.servers().forEach(it -> it.node().ifPresent(node -> views.put(it, node.shards())));
+  }
+
+  private Optional<ShardStatus> statusOf(SimServer server, int shard) {
+    return Optional.ofNullable(views.get(server)).map(view -> view.get(shard));
+  }
+
+  private Placement placementOf(int shard) {
+    return cluster.servers().stream()
+        .flatMap(server -> statusOf(server, shard).stream())
+        .map(ShardStatus::placement)
+        .reduce((one, other) -> other.number() > one.number() ? other : one)
+        .orElseThrow();
+  }
+
+  private Stream<String> storiesOf(int shard) {
+    return world.oracle.stories().stream().filter(story -> cluster.shards.of(story) == shard);
+  }
+
+  private Stream<SimServer> homesOf(Placement placement) {
+    return placement.names().stream().map(cluster::server);
+  }
+
+  private Stream<SimServer> formerHome(Placement placement) {
+    return Stream.ofNullable(placement.replaced()).map(cluster::server);
+  }
+
+  private Stream<SimServer> withFormerHome(Placement placement) {
+    return Stream.concat(homesOf(placement), formerHome(placement));
+  }
+}
