@@ -1,11 +1,12 @@
 // A round in which people sign in at a provider while nodes fail, and their tokens expire as they type (promises 16 and 23).
 const { keys } = require('./atoms');
 const { Browser } = require('./browser');
+const { annotation, author, subscribe } = require('./handmade');
 const { Laptop, startLaptops } = require('./laptops');
 const { fact, record } = require('./record');
 const { Provider, ROLES, expiryOf } = require('./provider');
 const { Typist } = require('./typists');
-const { Random, now, sleep, within } = require('./util');
+const { Random, now, range, sleep, within } = require('./util');
 
 const VALID_FOR_S = 12;
 /** Each needs the next higher role, and changes nothing. */
@@ -81,11 +82,16 @@ function signIns(desk) {
       for (const typist of typists) typist.start();
       desk.harmed = [frozen, killed];
       let count = 0;
+      // Laptops soon leave a silent node. These callers stay, and offer a comment a second after their token has expired.
+      const { name: user, options: { token } } = leaving[0].laptop;
+      const links = await Promise.all(range(8).map(i => subscribe(frozen.url, cluster.ca, token, `${name}late${i}`)));
+      const comment = JSON.stringify({ comment: 'start', at: Date.now(), text: 'Too late.' });
       await Promise.all([
         browser.work(goesOn, 250),
         within(last + 5000 - now(), () => void trySomebody(provider, `${name}user${count++}`), 200),
         within(last + 5000 - now(), async () => void (await Promise.all(leaving.map(({ laptop }) => laptop.view(story)))), 400),
         sleep(random.int(0, 2000)).then(() => killed.kill()).then(() => killed.start()),
+        sleep(expiryOf(token) + 1000 - now()).then(() => links.forEach((link, i) => link.offer(annotation(author(user, i + 1), comment, false)))),
         // One home sleeps through the expiry, and wakes with later keys waiting on its connections.
         sleep(first - 300 - now()).then(async () => { frozen.pause(); await sleep(last + 2000 - now()); frozen.resume(); }),
       ]);
@@ -100,7 +106,13 @@ function signIns(desk) {
       await Promise.all([killed.start(), logIn(popup, browser.name), ...leaving.map(async ({ laptop }) => laptop.do('renew', { token: await tokenFor(provider, laptop.name) }))]);
       fact(23, `${browser.name} is signed in again within 20 s`, await browser.says(/^(?!Signed out)/, 20_000), true);
       for (const typist of typists) typist.stop();
-      return { tagged: [story], afterwards: () => Promise.all([desk.dismiss(browser), ...typists.map(({ laptop }) => laptop.stop())]) };
+      return { tagged: [story], async afterwards() {
+        for (const [i, link] of links.entries()) {
+          link.close();
+          fact(16, `${name}late${i}, whose only edit went to the paused ${frozen.name} after its token had expired`, (await killed.insist(`/api/stories/${name}late${i}/text`)).status, 404);
+        }
+        await Promise.all([desk.dismiss(browser), ...typists.map(({ laptop }) => laptop.stop())]);
+      } };
     } },
   };
 }
