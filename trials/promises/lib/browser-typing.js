@@ -29,9 +29,11 @@ function withBrowsers(desk, fault) {
     const workUntil = end => browser.work(() => now() < end);
     await workUntil(now() + random.int(500, 6000));
     desk.network.unplug(browser.place);
-    await workUntil(now() + random.int(500, 2500));
+    const from = now();
+    await workUntil(now() + random.int(500, 2500) + (i < 2 ? 0 : 3000));
     if (i < 2) await browser.restart({ crash: i === 0 });
     await workUntil(now() + random.int(0, 1500));
+    record.silences.push({ laptops: [browser.identity], from, to: now() });
     desk.network.plugIn(browser.place);
     await browser.work(() => !isOver());
   }
@@ -40,7 +42,7 @@ function withBrowsers(desk, fault) {
     await fault.prepare?.();
     const name = `page${record.rounds.length}-`;
     ({ story, browsers } = await openInBrowsers(desk, name, 3, async id => {
-      typists = (await startLaptops(`${name}laptop`, 2, desk.desks)).map(laptop => new Typist(laptop, { tally: true }));
+      typists = (await startLaptops(`${name}laptop`, 2, desk.desks)).map(laptop => Object.assign(new Typist(laptop, { tally: true }), { haste: 2 }));
       await Promise.all(typists.map(typist => typist.turnTo(id)));
       await typists[0].laptop.type(id, keys(60));
       await typists[0].laptop.saved(id);

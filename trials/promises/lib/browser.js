@@ -29,7 +29,7 @@ function observe() {
   let action = {};
   for (const type of ['keydown', 'beforeinput', 'input', 'mousedown', 'mouseup']) {
     addEventListener(type, () => { if (view()) action.before ??= screen(); }, true);
-    addEventListener(type, () => { if (view()) action.after = screen(); });
+    addEventListener(type, event => { if (view()) action.after = { ...screen(), by: event.key ?? type }; });
   }
   window.check = {
     takeAction() { const taken = action; action = {}; return taken; },
@@ -198,14 +198,22 @@ class Browser {
     const { random } = this;
     while (goesOn()) {
       const draw = random.next();
-      if (draw < 0.07) await this.moveCaret('Control+End');
-      else if (draw < 0.13) await this.click(random.chance(0.7) ? 1 - random.next() / 10 : random.next());
-      else if (draw < 0.18) await this.#replaceSome();
-      else await this.edit(draw < 0.27 ? 'Backspace' : draw < 0.3 ? 'Delete' : 'type');
+      if (draw < 0.2) await this.#joinTheOthers();
+      else if (draw < 0.26) await this.click(random.chance(0.7) ? 1 - random.next() / 10 : random.next());
+      else if (draw < 0.3) await this.#replaceSome();
+      else await this.edit(draw < 0.38 ? 'Backspace' : draw < 0.41 ? 'Delete' : 'type');
       if (random.chance(0.3)) await this.view();
       // After some pauses the page has time to say "Saved".
       await sleep(random.exponential(random.chance(0.1) ? 5 * pauseMs : pauseMs));
     }
+  }
+
+  /** Goes to the end, and acts a moment later, when a colleague may have changed what is there. */
+  async #joinTheOthers() {
+    await this.moveCaret('Control+End');
+    if (this.random.chance(0.25)) return this.#replaceSome();
+    await sleep(this.random.int(0, 400));
+    return this.edit(this.random.pick(['type', 'Backspace', 'Delete']));
   }
 
   async #replaceSome() {
