@@ -97,6 +97,12 @@ class Browser {
     await this.#putCaretAtEnd();
   }
 
+  /** Chromium writes local storage some seconds late. A crash before that signs her out, and she needs a network to get back in. */
+  isSignInOnDisk() {
+    const folder = scratch(`${this.name}.profile`, 'Default', 'Local Storage', 'leveldb');
+    return fs.existsSync(folder) && fs.readdirSync(folder).some(file => file.endsWith('.log') && fs.readFileSync(path.join(folder, file)).includes('eyJ'));
+  }
+
   /** Reloads the page, or with `crash` kills the browser and starts it again. Her edits are just old enough to have to survive. */
   async restart({ crash }) {
     await sleep(ON_DISK_AFTER_MS);
@@ -105,7 +111,9 @@ class Browser {
     if (crash) await this.#launch();
     this.life++;
     await this.page.goto(`${this.url}/stories/${this.story}`);
-    await this.editor.waitFor();
+    await this.editor.waitFor().catch(async () => {
+      throw new Error(`${this.name} shows no story after a ${crash ? 'crash' : 'reload'}, but: ${await this.page.locator('body').innerText()}`);
+    });
     // Until it has read its storage, the page shows no text and takes none.
     await within(30_000, async () => (await this.look())?.text && await this.editor.getAttribute('contenteditable') === 'true', 50);
     await this.#putCaretAtEnd();
@@ -185,7 +193,8 @@ class Browser {
       const chars = [...after.text];
       const at = chars.indexOf(tag);
       fact(11, `${where} shows at once`, at >= 0 || trace(), true);
-      if (at >= 0 && !chosen && aim.left && chars.includes(aim.left)) fact(9, `${where} goes where her caret was`, chars[at - 1] === aim.left || trace(), true);
+      // After a delete her caret may rest on a deleted character, and colleagues' words can then come in before it.
+      if (at >= 0 && !chosen && /input|End/.test(aim.by) && aim.left && chars.includes(aim.left)) fact(9, `${where} goes where her caret was`, chars[at - 1] === aim.left || trace(), true);
       note({ kind: 'insert', text: tag, ...(at >= 0 && { left: chars[at - 1] ?? '', right: chars[at + 1] ?? '' }) });
     }
     // A delete that does nothing may leave her selection standing.
