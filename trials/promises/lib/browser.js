@@ -52,6 +52,7 @@ class Browser {
   static async start(desk, name, url) {
     const browser = Object.assign(new Browser(), { name, identity: name, url, node: url, place: await desk.network.place(), random: new Random(`browser/${name}`) });
     browser.laptops = new Map([[name, browser]]);
+    await sleep(1200); // The kernel announces a new link up to a second late, and Chromium would take that for a change of network.
     await browser.#launch();
     desk.hosts.push(browser);
     return browser;
