@@ -12,8 +12,8 @@ a new cluster of that story's desk. Other stories stay as they are, also at a si
 if their own desk returns.
 
 The id is the issuer of the desk's first cluster, so older cluster folders and browsers have one
-already. An older backup has none. Its restore is a new desk and says so, and words come back as each
-story is opened. So they do for a story in an older Java laptop's folder.
+already. An older backup has none. Its restore is a new desk and says so. A story in an older Java
+laptop's folder has none either, and its words come back when it is opened.
 
 **Test.** `RecoveryTest.anotherDeskGetsNoStoryAndHerOwnStillGetsHerWordsBack`,
 `RecoveryTest.aCheckThatWasInterruptedDoesNotGoOnAtAnotherDesk`,
@@ -21,8 +21,7 @@ story is opened. So they do for a story in an older Java laptop's folder.
 restore, `BackupFileTest` and `restored-cluster.test.ts`.
 
 **Cost.** 16 bytes in `Welcome`, 8 in a backup, and an empty file for each story that a Java laptop's
-user has written in. A browser keeps another desk's stories until its site data is cleared. If a desk
-is lost with no backup, laptops refill a new one only as stories are opened. Speed was not measured.
+user has written in. A browser keeps another desk's stories until its site data is cleared. Speed was not measured.
 
 | Also considered | Why not |
 | --- | --- |
@@ -30,16 +29,4 @@ is lost with no backup, laptops refill a new one only as stories are opened. Spe
 | One id for a laptop's whole folder | A later restore of the second desk would be sent the first desk's stories. |
 | Taking a backup with no id for every laptop's desk | The bug would stay, for that cluster. |
 
-**Still open.** A story that is open, is opened, or has unsaved edits goes to whichever cluster takes
-the token, with all of the user's words in it. R8 did that before there was a recovery, and
-`restored-cluster.test.ts` shows it as a known bug. Refusing was not tried. It needs a way for the user
-to put that copy aside or to send it after all, or she could never use that story's id at the new desk.
-
-A reviewer staged what follows from that, with a Java laptop. Once such a story is saved at the other
-desk, it counts as that desk's. A restore of its own desk then gets the words only when the story is
-opened, and they can be out of place, since they were made again without the text around them:
-"Verdict: guilty." came back as "guiltyVerdict: .". No test in the suite shows this.
-
-Two more, from reading alone. A restored node whose folder lacks `desk.id` names a new desk and gives
-no warning, so through it words come back only as stories are opened. And a client from before this
-change cannot read the longer `Welcome`, so it keeps its edits until it is upgraded.
+Stories that were open or had unsaved edits were [still sent](bug-another-desk-was-sent-open-stories.md).

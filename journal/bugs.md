@@ -135,6 +135,8 @@ The README's known issues say which are still open.
 - [A second restore doubled the words of a user who has two laptops](bug-second-restore-doubled-words.md)
 - [A Java laptop brought lost words back only in stories that were opened again](bug-java-laptop-recovered-only-open-stories.md)
 - [An unrelated desk at the same address was sent every story](bug-another-desk-was-sent-every-story.md)
+- [An unrelated desk was sent a story that was open, or had unsaved edits](bug-another-desk-was-sent-open-stories.md)
+- [A restored node without `desk.id` named a new desk](bug-a-restored-node-named-a-new-desk.md)
 - [Archiving a story after a restore erased the last copy of lost words](bug-archiving-erased-lost-words.md)
 - [One exception in a Java watcher hung its laptop](bug-watcher-exception-hung-the-laptop.md)
 - [Opening a story again removed its watcher](bug-second-open-removed-the-watcher.md)

@@ -244,3 +244,4 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | The simulator has more faults, reboots and an `Operator` with named causes, so every seed is a different run ([the list](simulator-allowances.md)). Runs with a long paste have nine nodes on fast lines. Calls of the operator are counted by cause, and no longer fall under the cap of one seed in 500, since a reboot with a lost disk is now an ordinary draw. | Awaits a second reader |
+| In `restored-cluster.test.ts`, "a new desk at the old address" looks at the other desk's story with a token of that desk, since a token now chooses the copy. The known bug there is a test with more checks. | Awaits a second reader. |

@@ -1,4 +1,4 @@
-import type { Member } from "../laptop/protocol/reply";
+import type { ClusterIdentity, Member } from "../laptop/protocol/reply";
 import type { LogHeader, Revision, Storage } from "../laptop/store/storage";
 
 /** Storage that lasts as long as the process. Edits outlive an outage, but not a crash. */
@@ -41,6 +41,12 @@ export class MemoryStorage implements Storage {
   }
 
   async rememberMembers(): Promise<void> {}
+
+  async clusters(): Promise<ClusterIdentity[]> {
+    return [];
+  }
+
+  async rememberCluster(): Promise<void> {}
 
   close(): void {}
 }

@@ -1,5 +1,6 @@
 import type { BackgroundClock } from "./background-clock";
 import type { Network } from "./connection/network";
+import type { Desks } from "./store/desks";
 import type { Storage } from "./store/storage";
 
 /** The user and the I/O that all parts of one laptop share. */
@@ -9,8 +10,7 @@ export interface LaptopContext {
   readonly isEditor: () => boolean;
   /** The cluster that made the token that is in use. */
   readonly issuer: () => string;
-  /** The desk of that cluster, once one of its nodes has said. A token may be older than a restore. */
-  readonly deskId: () => string | undefined;
+  readonly desks: Desks;
   readonly clock: BackgroundClock;
   readonly network: Network;
   readonly storage: Storage;

@@ -10,9 +10,15 @@ import { Listeners } from "./listeners";
 import { LocalStory, type LocalStoryOwner } from "./local-story";
 import { EDITOR_TOO_OLD, Protocol } from "./protocol/protocol";
 import type { ClusterIdentity, Member, Role } from "./protocol/reply";
+import { Desks, storyOf } from "./store/desks";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
 import { describeFailure } from "./store/persistent-replica";
-import { isFromAnotherCluster, isOfDesk, type Storage, type StorySummary } from "./store/storage";
+import {
+  isFromAnotherCluster,
+  type LogHeader,
+  type Storage,
+  type StorySummary,
+} from "./store/storage";
 import { Story } from "./story";
 import { claimsOf, issuerOf } from "./token";
 
@@ -70,14 +76,15 @@ export class Laptop {
     this.user = user;
     this.#role = role;
     this.#issuer = issuerOf(token);
+    storage ??= new IndexedDbStorage(user);
     this.#context = {
       user,
       isEditor: () => this.isEditor,
       issuer: () => this.#issuer,
-      deskId: () => (this.#cluster?.issuer === this.#issuer ? this.#cluster.deskId : undefined),
+      desks: new Desks(storage),
       clock: new BackgroundClock(clock),
       network: network ?? probingFirst(webSockets(WebSocket)),
-      storage: storage ?? new IndexedDbStorage(user),
+      storage,
       random: Math.random,
     };
     this.#sweeping = new CoalescingTimer(this.#context.clock, () => this.#sweep(SWEEP_MILLIS));
@@ -183,12 +190,13 @@ export class Laptop {
     this.#failover.dialAfresh();
   }
 
-  /** The stories that are on this laptop; none if storage fails. */
-  stories(): Promise<StorySummary[]> {
-    return this.#context.storage.headers("all").catch((cause) => {
+  /** This desk's stories that are on this laptop; none if storage fails. */
+  async stories(): Promise<StorySummary[]> {
+    const headers = await this.#headers("all").catch((cause) => {
       this.#onStorageFailure(WHOLE_STORAGE, describeFailure(cause));
       return [];
     });
+    return headers.map((header) => ({ ...header, id: storyOf(header.id) }));
   }
 
   /** Resolves once the stored replica, if any, is loaded. Opening it again gives the same story. */
@@ -233,9 +241,19 @@ export class Laptop {
     onStorageFailure: (localStory, reason) => this.#onStorageFailure(localStory.story, reason),
   };
 
-  #load(id: string): LocalStory {
+  /** Those of the copies that are not another desk's. */
+  async #headers(which: "all" | "unsaved"): Promise<LogHeader[]> {
+    const { storage, desks } = this.#context;
+    const headers = await storage.headers(which);
+    await desks.recalled;
+    return headers.filter((header) => !desks.differ(header, this.#issuer));
+  }
+
+  /** @param copy a story's id, or the name of one of its copies */
+  #load(copy: string): LocalStory {
+    const id = storyOf(copy);
     // Always a new author: storage may have lost steps of the last, whose ids would be used again.
-    const localStory = new LocalStory(this.#context, this.#localStoryOwner, id, () =>
+    const localStory = new LocalStory(this.#context, this.#localStoryOwner, copy, () =>
       Author.of(this.user, drawNonce()),
     );
     this.#localStories.set(id, localStory);
@@ -267,6 +285,7 @@ export class Laptop {
 
   #onCluster(cluster: ClusterIdentity | undefined): void {
     this.#cluster = cluster;
+    if (cluster) this.#context.desks.onReached(cluster);
     // Those that were kept for an earlier cluster must leave before this one can ask for them.
     for (const localStory of [...this.#localStories.values()]) localStory.review();
     if (cluster) this.#sweeping.runWithin(0);
@@ -294,28 +313,28 @@ export class Laptop {
   }
 
   #onWrittenElsewhere(story: string | undefined): void {
-    for (const id of story === undefined ? this.#localStories.keys() : [story])
+    for (const id of story === undefined ? this.#localStories.keys() : [storyOf(story)])
       void this.#localStories.get(id)?.stored.read();
     this.#listeners.tell();
   }
 
   /** Loads and sends stories whose unsaved edits are so old that their tab has probably closed. */
   async #sweep(minAgeMillis: number): Promise<void> {
-    const { storage, clock } = this.#context;
+    const { clock } = this.#context;
     // A failure here is reported by whoever next has something to write.
-    const headers = await storage.headers("unsaved").catch(() => []);
-    const deskId = this.#context.deskId();
-    if (deskId !== undefined) this.#unchecked ??= this.#findUnchecked(deskId);
+    const headers = await this.#headers("unsaved").catch(() => []);
+    const issuer = this.#issuer;
+    if (this.#cluster?.issuer === issuer) this.#unchecked ??= this.#findUnchecked();
     const found = (await this.#unchecked) ?? [];
-    const unchecked = deskId === this.#context.deskId() ? found : [];
+    const unchecked = issuer === this.#issuer ? found : [];
     if (this.#isStopped || !this.#failover.current) return;
     while (unchecked.length > 0 && this.#hasRoomInBackground) {
-      const id = unchecked.pop() as string;
-      if (!this.#localStories.has(id)) this.#load(id);
+      const copy = unchecked.pop() as string;
+      if (!this.#localStories.has(storyOf(copy))) this.#load(copy);
     }
     let hasMore = unchecked.length > 0;
     for (const { id, changedAtMillis } of headers) {
-      const localStory = this.#localStories.get(id);
+      const localStory = this.#localStories.get(storyOf(id));
       if (Math.abs(clock.epochMillis() - changedAtMillis) < minAgeMillis) continue;
       if (localStory) void localStory.stored.read();
       else if (this.#hasRoomInBackground) this.#load(id);
@@ -329,11 +348,9 @@ export class Laptop {
   }
 
   /** After a restore, any story that the user has written in may have words that were lost. */
-  async #findUnchecked(deskId: string): Promise<string[]> {
-    const headers = await this.#context.storage.headers("all").catch(() => []);
-    return headers
-      .filter((each) => isFromAnotherCluster(each, this.#issuer) && isOfDesk(each, deskId))
-      .map(({ id }) => id);
+  async #findUnchecked(): Promise<string[]> {
+    const headers = await this.#headers("all").catch(() => []);
+    return headers.filter((each) => isFromAnotherCluster(each, this.#issuer)).map(({ id }) => id);
   }
 
   #onStorageFailure(subject: string, reason: string | undefined): void {

@@ -1,4 +1,4 @@
-import type { Member } from "../protocol/reply";
+import type { ClusterIdentity, Member } from "../protocol/reply";
 import { isFromAnotherCluster, type LogHeader, type Revision, type Storage } from "./storage";
 
 /** IndexedDB upgrades a database in an older format, and refuses to open one in a newer. */
@@ -96,6 +96,16 @@ export class IndexedDbStorage implements Storage {
 
   async rememberMembers(members: readonly Member[]): Promise<void> {
     await this.#transact("readwrite", (store) => store("notes").put(members, "members"));
+  }
+
+  async clusters(): Promise<ClusterIdentity[]> {
+    const keys = IDBKeyRange.bound("cluster ", "cluster!");
+    return (await this.#transact("readonly", (store) => store("notes").getAll(keys))).result;
+  }
+
+  async rememberCluster(cluster: ClusterIdentity): Promise<void> {
+    const key = `cluster ${cluster.issuer}`;
+    await this.#transact("readwrite", (store) => store("notes").put(cluster, key));
   }
 
   close(): void {

@@ -1,4 +1,4 @@
-import type { Member } from "../protocol/reply";
+import type { ClusterIdentity, Member } from "../protocol/reply";
 import type { StoryState } from "../story-state";
 import type { OwedRanges } from "./owed-steps";
 import type { StepCounts } from "./unsaved-edits";
@@ -20,6 +20,7 @@ export interface StorySummary {
 
 /**
  * The header of a story's log. It is stored as it is, so its fields' names are part of the format.
+ * Its `id` names a copy of the story: see `Desks`.
  */
 export interface LogHeader extends StorySummary {
   /** Drawn when the log is begun, so that a tab notices if storage was emptied under it. */
@@ -45,11 +46,6 @@ export interface LogHeader extends StorySummary {
 /** Whether the story has steps of the user's that only another cluster is known to have saved. */
 export function isFromAnotherCluster(header: LogHeader, issuer: string): boolean {
   return (header.issuer ?? issuer) !== issuer && Object.keys(header.userSteps ?? {}).length > 0;
-}
-
-/** Whether the story may be sent to the desk `deskId` though nobody has opened it. */
-export function isOfDesk(header: LogHeader, deskId: string): boolean {
-  return (header.deskId ?? header.issuer) === deskId;
 }
 
 /** Others' words that a recovery took out. This may be their last copy. */
@@ -92,5 +88,8 @@ export interface Storage {
   /** The nodes last heard of, for a start when the page's own node is down. */
   members(): Promise<Member[]>;
   rememberMembers(members: readonly Member[]): Promise<void>;
+  /** Those that have been reached. */
+  clusters(): Promise<ClusterIdentity[]>;
+  rememberCluster(cluster: ClusterIdentity): Promise<void>;
   close(): void;
 }

@@ -171,8 +171,19 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
     // After a recovery, the review's marks must be worked out again from the new history.
     if ((story.isSetAside || story.isRecovered) && story.unstored === 0) location.reload();
     notices.set(
+      "another-desk",
+      story.isOfAnotherDesk
+        ? {
+            alarm: true,
+            title: "This copy belongs to another desk.",
+            detail: "Nothing of it is sent here. It stays on this laptop for its own desk.",
+            actions: { ...rescue, "Open this desk’s story": () => location.reload() },
+          }
+        : undefined,
+    );
+    notices.set(
       "refusal",
-      refusal?.retryable === false && story.unsaved > 0
+      refusal?.retryable === false && story.unsaved > 0 && !story.isOfAnotherDesk
         ? {
             alarm: true,
             title: "The desk refused your edits.",

@@ -5,7 +5,6 @@ import { Remakes, spellNotes } from "../../../src/laptop/recovery/remakes";
 import type { LogHeader } from "../../../src/laptop/store/storage";
 import { issuerOf } from "../../../src/laptop/token";
 import { Cluster } from "../../browser/support/cluster";
-import { knownBug } from "../../known-bug";
 import { type Editor, Line, Machine, type Tab } from "../support/machine";
 
 const { dir, tokens } = inject("cluster");
@@ -200,6 +199,8 @@ test("a story that nobody opens again survives a sign-out, and its words come ba
   await laptop.stop();
 });
 
+const tokenOfAnotherDesk = `.${btoa(JSON.stringify({ sub: "ana", iss: "another" }))}.`;
+
 /** Ana's browser has two stories. `id` was saved at `origin`, and the cluster has no such story. */
 async function arriveFrom(origin: Pick<LogHeader, "issuer" | "deskId">) {
   const ana = await arrive("ana");
@@ -234,9 +235,11 @@ test.each([
 ])("a new desk at the old address gets no story that %s, and it is kept", async (_, origin) => {
   const { tab, issuer, connect, machine } = await arriveFrom(origin);
   // She looks at it while the browser is offline.
+  tab.laptop.renew(tokenOfAnotherDesk);
   const looked = await tab.open(id);
   expect(looked.story.live).toBe(false);
   looked.story.close();
+  tab.laptop.renew(machine.token);
 
   await connect();
   await tab.storage.eraseSaved(issuer);
@@ -245,17 +248,49 @@ test.each([
   expect(await savedText()).not.toContain("rehearsal");
   const offline = await machine.offlineTab();
   expect((await offline.storage.read(id, 0)).header).toMatchObject({ issuer: "another" });
+  offline.laptop.renew(tokenOfAnotherDesk);
   expect((await offline.open(id)).shown).toBe("This is a rehearsal. Verdict: .");
 });
 
-knownBug("a story of another desk is not sent when it is opened", /a rehearsal/, async () => {
-  const { tab, connect } = await arriveFrom({ issuer: "another", deskId: "another desk" });
+test("a story of another desk is not sent when it is opened, and its id can be used", async () => {
+  const { tab, connect, machine } = await arriveFrom({ issuer: "another", deskId: "another desk" });
   await connect();
 
-  await saved(await tab.open(id));
+  const opened = await tab.open(id);
+  await saved(opened);
+  await typeAfter(opened, "", "Real news.");
   await tab.laptop.stop();
 
-  expect(await savedText()).not.toContain("rehearsal");
+  expect(await savedText()).toBe("Real news.");
+  const offline = await machine.offlineTab();
+  expect((await offline.open(id)).shown).toBe("Real news.");
+  const listed = (await offline.laptop.stories()).filter((each) => each.id === id);
+  expect(listed).toMatchObject([{ opening: "Real news." }]);
+});
+
+test.each([
+  ["open", false],
+  ["closed", true],
+])("unsaved edits to another desk's story that is %s are kept and not sent", async (_, closes) => {
+  const { tab, connect, machine } = await arriveFrom({ issuer: "another", deskId: "another desk" });
+  tab.laptop.renew(tokenOfAnotherDesk);
+  const editor = await tab.open(id);
+  editor.type("Offline. ", 0);
+  await until(() => expect(editor.story.unstored).toBe(0));
+  if (closes) editor.story.close();
+
+  tab.laptop.renew(machine.token);
+  await connect();
+  if (!closes) expect(editor.story.refusal?.reason).toContain("another desk");
+  editor.story.close();
+  await typeAfter(await tab.open(id), "", "Real news.");
+  await tab.laptop.stop();
+
+  expect(await savedText()).toBe("Real news.");
+  const offline = await machine.offlineTab();
+  offline.laptop.renew(tokenOfAnotherDesk);
+  const { story } = await offline.open(id);
+  expect([story.text(), story.unsaved]).toEqual(["Offline. This is a rehearsal. Verdict: .", 9]);
 });
 
 test("a colleague's notes are not all read again whenever he adds one", async () => {

@@ -66,7 +66,7 @@ public final class RestoreCommand implements Runnable {
       folder.continueDesk(backup.deskId().orElse(folder.secret().issuer()));
       if (backup.deskId().isEmpty()) {
         System.err.println(
-            "This backup names no desk, so a laptop brings back its newer edits to a story only when that story is opened.");
+            "This backup names no desk, so laptops will keep their newer edits from this cluster. To get them, copy the old desk.id into each folder that has one.");
       }
       for (ClusterFile.Entry node : nodes) {
         GossipMap.write(configOf(node).data(), orders);

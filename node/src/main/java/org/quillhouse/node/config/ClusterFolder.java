@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -81,9 +82,12 @@ public final class ClusterFolder {
 
   /// Makes this cluster, whose nodes must not have run, carry on the desk `deskId`.
   public void continueDesk(long deskId) throws IOException {
-    DeskIdFile.write(dir, deskId);
-    for (ClusterFile.Entry node : clusterFile().nodes()) {
-      DeskIdFile.write(Path.of(node.config()).resolveSibling(""), deskId);
+    String secretText = secret().asRestored().fileText();
+    var folders = new ArrayList<>(List.of(dir));
+    clusterFile().nodes().forEach(node -> folders.add(Path.of(node.config()).resolveSibling("")));
+    for (Path folder : folders) {
+      DeskIdFile.write(folder, deskId);
+      DurableFiles.writeSecret(folder.resolve(SECRET), secretText);
     }
   }
 

@@ -17,16 +17,20 @@ import javax.crypto.spec.SecretKeySpec;
 public final class ClusterSecret {
   private static final int BYTES = 32;
 
-  private final byte[] secret;
+  private static final String RESTORED = "\nrestored";
 
-  private ClusterSecret(byte[] secret) {
+  private final byte[] secret;
+  private final boolean restored;
+
+  private ClusterSecret(byte[] secret, boolean restored) {
     this.secret = secret;
+    this.restored = restored;
   }
 
   public static ClusterSecret generate() {
     var secret = new byte[BYTES];
     new SecureRandom().nextBytes(secret);
-    return new ClusterSecret(secret);
+    return new ClusterSecret(secret, false);
   }
 
   public static ClusterSecret read(Path file) {
@@ -36,15 +40,27 @@ public final class ClusterSecret {
     } catch (IOException e) {
       throw new SetupException("cannot read the cluster's secret", e);
     }
+    boolean restored = hex.endsWith(RESTORED);
+    hex = hex.substring(0, hex.length() - (restored ? RESTORED.length() : 0)).strip();
     if (hex.length() != 2 * BYTES || !hex.chars().allMatch(HexFormat::isHexDigit)) {
       throw new SetupException(file + " should hold " + 2 * BYTES + " hex digits");
     }
-    return new ClusterSecret(HexFormat.of().parseHex(hex));
+    return new ClusterSecret(HexFormat.of().parseHex(hex), restored);
+  }
+
+  /// Whether the cluster carries on an older one's desk. This file says so because it is the one
+  /// that no node and no command can do without.
+  boolean isRestored() {
+    return restored;
+  }
+
+  ClusterSecret asRestored() {
+    return new ClusterSecret(secret, true);
   }
 
   /// What [#read] reads.
   String fileText() {
-    return HexFormat.of().formatHex(secret) + "\n";
+    return HexFormat.of().formatHex(secret) + (restored ? RESTORED : "") + "\n";
   }
 
   /// 32 bytes that are the same on every node, and differ for each `purpose`.

@@ -7,7 +7,8 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 
 /// The file `desk.id`, in a cluster's folder and in each node's. A desk is named after its first
-/// cluster, so a folder without the file has the id that `init` would have written.
+/// cluster, so a folder without the file has the id that `init` would have written, unless its
+/// cluster was restored.
 final class DeskIdFile {
   private static final String NAME = "desk.id";
 
@@ -19,6 +20,12 @@ final class DeskIdFile {
     try {
       hex = Files.readString(file).strip();
     } catch (NoSuchFileException _) {
+      if (secret.isRestored()) {
+        throw new SetupException(
+            file
+                + " is missing. Laptops would take this restored cluster for another desk, and"
+                + " send it none of their edits. Copy it from the cluster's folder or another node's");
+      }
       return secret.issuer();
     } catch (IOException e) {
       throw new SetupException("cannot read " + file, e);

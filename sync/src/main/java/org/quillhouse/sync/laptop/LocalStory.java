@@ -49,11 +49,16 @@ final class LocalStory {
     CurrentAuthor authorOf(String story);
   }
 
+  static final String OF_ANOTHER_DESK =
+      "this copy of the story belongs to another desk, and is kept for that one;"
+          + " close the story and open it again to get this desk's";
+
   private static final int PREFETCHED_EDITS = 64;
 
   private final LaptopContext context;
   private final Owner owner;
   private final String story;
+  private final String copy;
   private final PersistentReplica stored;
 
   private final UnsavedEdits unsavedEdits;
@@ -75,9 +80,10 @@ final class LocalStory {
     this.context = context;
     this.owner = owner;
     this.story = story;
+    copy = context.folderIndex().copyOf(story);
     stored =
         new PersistentReplica(
-            story,
+            copy,
             context.clock(),
             context.random(),
             context.storage(),
@@ -94,6 +100,26 @@ final class LocalStory {
 
   String story() {
     return story;
+  }
+
+  /// The name under which the folder has it.
+  String copy() {
+    return copy;
+  }
+
+  /// Whether it belongs to a desk other than the token's. It then has no subscription.
+  boolean isOfAnotherDesk() {
+    return context.folderIndex().isOfAnotherDesk(copy, context.folderIndex().expected());
+  }
+
+  /// Says whether it may be subscribed at `cluster`, and tells the listener if not.
+  boolean mayMeet(ClusterIdentity cluster) {
+    if (context.folderIndex().isOfAnotherDesk(copy, cluster)) {
+      context.listener().onRefused(story, false, OF_ANOTHER_DESK);
+      return false;
+    }
+    assignTo(cluster);
+    return true;
   }
 
   PersistentReplica stored() {
@@ -120,7 +146,7 @@ final class LocalStory {
   }
 
   @Nullable String whyNotSaving() {
-    String reason = owner.whyNotSaving();
+    String reason = isOfAnotherDesk() ? OF_ANOTHER_DESK : owner.whyNotSaving();
     return reason != null || subscription == null ? reason : subscription.permanentRefusal();
   }
 
@@ -150,7 +176,7 @@ final class LocalStory {
     loaded = true;
     noteChange();
     if (unsavedEdits.unsavedCount() > 0) {
-      context.folderIndex().markUnsaved(story);
+      context.folderIndex().markUnsaved(copy);
     }
   }
 
@@ -197,7 +223,7 @@ final class LocalStory {
     } else {
       owner.onSubscriptionWanted(this);
     }
-    context.folderIndex().markUnsaved(story);
+    context.folderIndex().markUnsaved(copy);
     return stored.recordTyped(parts);
   }
 
@@ -293,7 +319,7 @@ final class LocalStory {
             .toList();
     stored.recordLost(own);
     if (unsavedEdits.unsavedCount() > 0) {
-      context.folderIndex().markUnsaved(story);
+      context.folderIndex().markUnsaved(copy);
     }
     // Such an author's steps build on nothing, so they can always be sent as they are.
     own.stream()
@@ -333,7 +359,7 @@ final class LocalStory {
     List<TextSplice> changes = stored.recover(lost, author, this::offerNow);
     carets.forEach(caret -> caret.follow(before, stored.replica(), changes));
     if (unsavedEdits.unsavedCount() > 0) {
-      context.folderIndex().markUnsaved(story);
+      context.folderIndex().markUnsaved(copy);
     }
     noteChange();
     resubscribe();
@@ -391,6 +417,7 @@ final class LocalStory {
     }
     long steps = stored.replica().history().steps();
     stored.applyPage(batch);
+    assignTo(cluster());
     if (stored.replica().history().steps() != steps) {
       noteChange();
     }
@@ -403,6 +430,7 @@ final class LocalStory {
       prefetch(edits, i);
       changed |= applyWhole(stored.assembler().add(edits.get(i)));
     }
+    assignTo(cluster());
     if (changed) {
       noteChange();
     }
@@ -447,5 +475,13 @@ final class LocalStory {
 
   private void noteChange() {
     unchangedSinceMillis = context.clock().epochMillis();
+    assignTo(subscription == null ? context.folderIndex().expected() : cluster());
+  }
+
+  /// A story that nobody has written leaves no trace.
+  private void assignTo(ClusterIdentity cluster) {
+    if (stored.replica().history().steps() > 0 || !stored.assembler().isEmpty()) {
+      context.folderIndex().assign(copy, cluster);
+    }
   }
 }

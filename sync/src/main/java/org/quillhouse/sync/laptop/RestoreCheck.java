@@ -42,12 +42,12 @@ final class RestoreCheck {
     boolean isHere = !cluster.equals(ClusterIdentity.NONE) && localStory.cluster().equals(cluster);
     boolean isLive = isHere && localStory.isLive();
     boolean isSaved = isLive && !localStory.hasEditsToSend();
-    List<ClusterIdentity> recorded = context.folderIndex().clustersOf(story);
+    List<ClusterIdentity> recorded = context.folderIndex().savedAt(localStory.copy());
     boolean isNews = recorded.isEmpty() ? isHere : isSaved && !recorded.equals(List.of(cluster));
     if (isNews && hasWritten(localStory)) {
-      context.folderIndex().recordCluster(story, cluster);
+      context.folderIndex().recordCluster(localStory.copy(), cluster);
     }
-    if (!unchecked.contains(story)) {
+    if (!awaits(story) || localStory.isOfAnotherDesk()) {
       return false;
     }
     boolean isSettled = isSaved || (isLive && localStory.whyNotSaving() != null);
@@ -56,6 +56,10 @@ final class RestoreCheck {
     }
     finish(story);
     return false;
+  }
+
+  boolean awaits(String story) {
+    return unchecked.contains(story);
   }
 
   /// Nothing more can be done for `story`.

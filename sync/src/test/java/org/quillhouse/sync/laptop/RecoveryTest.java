@@ -2,6 +2,7 @@ package org.quillhouse.sync.laptop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
@@ -229,6 +230,56 @@ class RecoveryTest {
     ana.laptop.online();
     desk.pass(15_000);
     assertThat(desk.saved().text()).isEqualTo("Verdict: guilty.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"open", "closed", "restarted"})
+  void aStoryWithUnsavedEditsIsKeptFromAnotherDeskWhichHasItsOwnCopy(String state) {
+    ben.story.close();
+    ana.typeAfter("Verdict: ", "guilty");
+    desk.replaceCluster(2);
+    ana.typeAfter("guilty", " as charged");
+    switch (state) {
+      case "closed" -> ana.story.close();
+      case "restarted" -> ana.cutPowerAndOpenNothing();
+      default -> {}
+    }
+
+    ana.laptop.online();
+    desk.pass(15_000);
+    assertThat(desk.saved().history().steps()).isZero();
+    if (state.equals("open")) {
+      assertThat(ana.fixture.events).anyMatch(event -> event.contains("another desk"));
+      ana.story.close();
+    }
+    ana.reopen();
+    ana.typeAfter("", "Rain.");
+    assertThat(desk.agreedText(ana)).isEqualTo("Rain.");
+    ana.story.close();
+
+    desk.restore();
+    ana.laptop.online();
+    desk.pass(15_000);
+    assertThat(desk.saved().text()).isEqualTo("Verdict: guilty as charged.");
+  }
+
+  @Test
+  void aLaptopThatStartsOfflineShowsTheCopyOfItsTokensDesk() {
+    ben.typeAfter("Verdict: ", "guilty");
+    ben.story.close();
+    desk.replaceCluster(2);
+    desk.script(0, "Rain.");
+    ben.laptop.online();
+    desk.pass(50);
+    ben.reopen();
+    ben.typeAfter("Rain", " again");
+
+    for (int issuer = 1; issuer <= 2; issuer++) {
+      byte[] claims = "{\"iss\":\"%016x\"}".formatted(issuer).getBytes(StandardCharsets.UTF_8);
+      ben.token = "." + Base64.getUrlEncoder().encodeToString(claims) + ".";
+      ben.cutPower();
+      assertThat(ben.screen).hasToString(issuer == 1 ? "Verdict: guilty." : "Rain again.");
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.laptop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,6 +49,7 @@ final class RestoredDesk {
     final StringBuilder screen = new StringBuilder();
     private final String user;
     private final Map<Call, Session> sessions = new HashMap<>();
+    String token = "token";
     LaptopMachine laptop;
     OpenStory story;
 
@@ -92,11 +94,20 @@ final class RestoredDesk {
     private LaptopMachine start() {
       return fixture.start(
           new LaptopSettings(
-              user, "token", List.of(address), true, true, 500, Protocol.OFFER_WEIGHT));
+              user, token, List.of(address), true, true, 500, Protocol.OFFER_WEIGHT));
+    }
+
+    /// Opens the story while online.
+    void reopen() {
+      laptop.open(STORY, opened -> story = show(opened), failure -> fail(failure));
+      pass(100);
     }
 
     private OpenStory open() {
-      OpenStory opened = fixture.open(laptop, STORY);
+      return show(fixture.open(laptop, STORY));
+    }
+
+    private OpenStory show(OpenStory opened) {
       screen.replace(0, screen.length(), opened.replica().text());
       opened.watch((at, deleted, inserted) -> screen.replace(at, at + deleted, inserted));
       return opened;

@@ -18,6 +18,7 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.LaptopOptions;
 import org.quillhouse.laptop.LaptopPool;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -91,6 +92,10 @@ class JavaLibraryTest {
       var options = LaptopOptions.of(fresh.token("ana", "reporter"), fresh.urls());
       Launcher.run("restore", backup, "--dir", fresh.dir().toString()).orThrow();
       assertThat(fresh.dir().resolve("desk.id")).hasContent(deskId);
+      Path config = fresh.nodes().getFirst().config();
+      Files.delete(config.resolveSibling("desk.id"));
+      assertThatThrownBy(() -> NodeConfig.read(config)).hasMessageContaining("desk.id is missing");
+      Files.writeString(config.resolveSibling("desk.id"), deskId);
       fresh.nodes().forEach(fresh::start);
       fresh.awaitReady();
       pool.start(scratch.resolve("ana"), options).join();

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Shards;
@@ -20,9 +21,14 @@ import org.quillhouse.sync.Shards;
 /// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
 /// | `STORY-HASH.lost-N.txt` | Its text before a [Recovery] at time N, for people to read. |
 /// | `HASH.user` | Empty. Whose folder this is (R8). |
-/// | `STORY-HASH.ISSUER-DESK.cluster` | Empty. Where the user's words in that story were saved. |
+/// | `STORY-HASH.ISSUER-DESK.cluster` | Empty. Its desk, and where the user's words were saved. |
+/// | `ISSUER-DESK.desk` | Empty. A cluster that the laptop has reached. |
 /// | `N.format` | Empty. The highest N is the folder's format. |
 /// | `members` | The [AddressBook]. |
+///
+/// `STORY` here names a *copy*. A copy belongs to one desk, and never meets another (R8). It is
+/// named after its story, with `~DESK` added if another desk's copy has that name already. Until
+/// the user has written in it, its `ISSUER` is 0.
 ///
 /// A name becomes durable with the next fsync of any story, so before any edit that depends on it.
 public final class FolderIndex {
@@ -30,6 +36,7 @@ public final class FolderIndex {
   private static final String STORY = ".story";
   private static final Pattern CLUSTER =
       Pattern.compile("(.+)-[0-9a-f]{16}\\.([0-9a-f]{16})-([0-9a-f]{16})\\.cluster");
+  private static final Pattern DESK = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.desk");
   private static final String USER = ".user";
   private static final String FORMAT = ".format";
   private static final int HASH_CHARACTERS = 16;
@@ -41,6 +48,10 @@ public final class FolderIndex {
   /// A story has one, unless a power cut left both names of a renamed file.
   private final TreeMap<String, List<ClusterIdentity>> clusters = new TreeMap<>();
 
+  /// By issuer.
+  private final TreeMap<Long, ClusterIdentity> reached = new TreeMap<>();
+
+  private ClusterIdentity expected = ClusterIdentity.NONE;
   private boolean claimed;
 
   public FolderIndex(Storage storage, String user) {
@@ -48,12 +59,12 @@ public final class FolderIndex {
     this.user = user;
   }
 
-  public static String fileOf(String story) {
-    return stem(story) + STORY;
+  public static String fileOf(String copy) {
+    return stem(copy) + STORY;
   }
 
-  static String lostTextOf(String story, long epochMillis) {
-    return stem(story) + ".lost-" + epochMillis + ".txt";
+  static String lostTextOf(String copy, long epochMillis) {
+    return stem(copy) + ".lost-" + epochMillis + ".txt";
   }
 
   /// Takes up a folder with these files, or else leaves it alone and says why.
@@ -63,15 +74,16 @@ public final class FolderIndex {
     for (String file : files) {
       int storyLength = file.length() - UNSAVED.length() - HASH_CHARACTERS - 1;
       Matcher cluster = CLUSTER.matcher(file);
+      Matcher desk = DESK.matcher(file);
       if (file.endsWith(UNSAVED) && storyLength > 0) {
         unsaved.add(file.substring(0, storyLength));
       } else if (cluster.matches()) {
         clusters
             .computeIfAbsent(cluster.group(1), _ -> new ArrayList<>())
-            .add(
-                new ClusterIdentity(
-                    HexFormat.fromHexDigitsToLong(cluster.group(2)),
-                    HexFormat.fromHexDigitsToLong(cluster.group(3))));
+            .add(identityOf(cluster.group(2), cluster.group(3)));
+      } else if (desk.matches()) {
+        ClusterIdentity known = identityOf(desk.group(1), desk.group(2));
+        reached.put(known.issuer(), known);
       } else if (file.endsWith(USER)) {
         claimed = true;
         anothers |= !file.equals(hash(user) + USER);
@@ -92,32 +104,103 @@ public final class FolderIndex {
     return Optional.empty();
   }
 
+  /// The laptop's token is from the cluster `issuer`, which it may or may not have reached before.
+  public void expect(long issuer) {
+    expected = reached.getOrDefault(issuer, ClusterIdentity.NONE);
+  }
+
+  public void onReached(ClusterIdentity cluster) {
+    expected = cluster;
+    if (!cluster.equals(ClusterIdentity.NONE) && reached.put(cluster.issuer(), cluster) == null) {
+      storage.write(
+          "%016x-%016x.desk".formatted(cluster.issuer(), cluster.deskId()), 0, new byte[0]);
+    }
+  }
+
+  /// The cluster of the laptop's token, if it is known.
+  public ClusterIdentity expected() {
+    return expected;
+  }
+
+  /// The name of the story's copy for the expected cluster.
+  public String copyOf(String story) {
+    return isOfAnotherDesk(story, expected) ? story + suffixOf(expected) : story;
+  }
+
+  public boolean isOfAnotherDesk(String copy, ClusterIdentity cluster) {
+    if (cluster.equals(ClusterIdentity.NONE)) {
+      return false;
+    }
+    return copy.contains("~")
+        ? !copy.endsWith(suffixOf(cluster))
+        : clustersOf(copy).stream().anyMatch(own -> own.deskId() != cluster.deskId());
+  }
+
+  /// Gives the copy to the desk of `cluster`, unless it has a desk.
+  public void assign(String copy, ClusterIdentity cluster) {
+    if (clustersOf(copy).isEmpty()
+        && !cluster.equals(ClusterIdentity.NONE)
+        && !isOfAnotherDesk(copy, cluster)) {
+      recordCluster(copy, new ClusterIdentity(0, cluster.deskId()));
+    }
+  }
+
+  /// Another desk's edits are left out.
   public List<String> storiesWithUnsavedEdits() {
-    return List.copyOf(unsaved);
+    return storiesOf(unsaved.stream());
+  }
+
+  public boolean hasUnsavedEdits(String story) {
+    return unsaved.contains(copyOf(story));
   }
 
   /// The stories whose words were saved at an earlier cluster of the same desk.
   public List<String> storiesFromBefore(ClusterIdentity cluster) {
-    return clusters.keySet().stream()
-        .filter(story -> clustersOf(story).stream().anyMatch(cluster::isRestoreOf))
+    return storiesOf(
+        clusters.keySet().stream()
+            .filter(copy -> savedAt(copy).stream().anyMatch(cluster::isRestoreOf)));
+  }
+
+  /// Where the user's words in the copy were saved.
+  public List<ClusterIdentity> savedAt(String copy) {
+    return clustersOf(copy).stream().filter(cluster -> cluster.issuer() != 0).toList();
+  }
+
+  private List<ClusterIdentity> clustersOf(String copy) {
+    return clusters.getOrDefault(copy, List.of());
+  }
+
+  private List<String> storiesOf(Stream<String> copies) {
+    return copies
+        .filter(copy -> copy.equals(copyOf(storyOf(copy))))
+        .map(FolderIndex::storyOf)
         .toList();
   }
 
-  public List<ClusterIdentity> clustersOf(String story) {
-    return clusters.getOrDefault(story, List.of());
+  private static String storyOf(String copy) {
+    return copy.split("~", -1)[0];
   }
 
-  public void recordCluster(String story, ClusterIdentity cluster) {
-    String file = clusterFileOf(story, cluster);
-    if (clustersOf(story).isEmpty()) {
+  private static String suffixOf(ClusterIdentity cluster) {
+    return "~" + HexFormat.of().toHexDigits(cluster.deskId());
+  }
+
+  private static ClusterIdentity identityOf(String issuer, String deskId) {
+    return new ClusterIdentity(
+        HexFormat.fromHexDigitsToLong(issuer), HexFormat.fromHexDigitsToLong(deskId));
+  }
+
+  public void recordCluster(String copy, ClusterIdentity cluster) {
+    String file = clusterFileOf(copy, cluster);
+    if (clustersOf(copy).isEmpty()) {
       storage.write(file, 0, new byte[0]);
     }
-    for (ClusterIdentity earlier : clustersOf(story)) {
+    for (ClusterIdentity earlier : clustersOf(copy)) {
       if (!earlier.equals(cluster)) {
-        storage.rename(clusterFileOf(story, earlier), file);
+        storage.rename(clusterFileOf(copy, earlier), file);
       }
     }
-    clusters.put(story, List.of(cluster));
+    clusters.put(copy, List.of(cluster));
   }
 
   void claim() {
@@ -127,24 +210,24 @@ public final class FolderIndex {
     }
   }
 
-  public void markUnsaved(String story) {
-    if (unsaved.add(story)) {
-      storage.write(stem(story) + UNSAVED, 0, new byte[0]);
+  public void markUnsaved(String copy) {
+    if (unsaved.add(copy)) {
+      storage.write(stem(copy) + UNSAVED, 0, new byte[0]);
     }
   }
 
-  public void markSaved(String story) {
-    if (unsaved.remove(story)) {
-      storage.delete(stem(story) + UNSAVED);
+  public void markSaved(String copy) {
+    if (unsaved.remove(copy)) {
+      storage.delete(stem(copy) + UNSAVED);
     }
   }
 
-  private static String clusterFileOf(String story, ClusterIdentity cluster) {
-    return "%s.%016x-%016x.cluster".formatted(stem(story), cluster.issuer(), cluster.deskId());
+  private static String clusterFileOf(String copy, ClusterIdentity cluster) {
+    return "%s.%016x-%016x.cluster".formatted(stem(copy), cluster.issuer(), cluster.deskId());
   }
 
-  private static String stem(String story) {
-    return story + "-" + hash(story);
+  private static String stem(String copy) {
+    return copy + "-" + hash(copy);
   }
 
   private static String hash(String name) {

@@ -1,0 +1,56 @@
+import type { ClusterIdentity } from "../protocol/reply";
+import type { LogHeader, Storage } from "./storage";
+
+/** Where a copy of a story comes from. */
+export type Origin = Pick<LogHeader, "issuer" | "deskId">;
+
+/**
+ * The desk of each cluster that this browser has reached, so that it is known offline too.
+ *
+ * A stored *copy* of a story belongs to one desk, and never meets another (R8). It is named after its
+ * story, with `~DESK` added if another desk's copy has that name already.
+ */
+export class Desks {
+  /** Resolves once storage has said what it knows, or has failed. */
+  readonly recalled: Promise<void>;
+  readonly #storage: Storage;
+  readonly #byIssuer = new Map<string, string>();
+
+  constructor(storage: Storage) {
+    this.#storage = storage;
+    this.recalled = storage.clusters().then(
+      (clusters) => {
+        for (const { issuer, deskId } of clusters)
+          if (!this.#byIssuer.has(issuer)) this.#byIssuer.set(issuer, deskId);
+      },
+      // Whoever next reads or writes a story reports that.
+      () => {},
+    );
+  }
+
+  of(issuer: string): string | undefined {
+    return this.#byIssuer.get(issuer);
+  }
+
+  onReached(cluster: ClusterIdentity): void {
+    if (this.of(cluster.issuer) === cluster.deskId) return;
+    this.#byIssuer.set(cluster.issuer, cluster.deskId);
+    this.#storage.rememberCluster(cluster).catch(() => {});
+  }
+
+  /** Whether a copy from `origin` is known to belong to another desk than the cluster `issuer`'s. */
+  differ(origin: Origin | undefined, issuer: string | undefined): boolean {
+    const deskId = issuer && this.of(issuer);
+    if (!deskId || !origin?.issuer || origin.issuer === issuer) return false;
+    // A desk is named after its first cluster.
+    return (origin.deskId ?? this.of(origin.issuer) ?? origin.issuer) !== deskId;
+  }
+}
+
+export function copyFor(story: string, deskId: string): string {
+  return `${story}~${deskId}`;
+}
+
+export function storyOf(copy: string): string {
+  return copy.split("~")[0] as string;
+}
