@@ -9,3 +9,5 @@ it asserts has changed.
   button of 32 pixels by 22. That was seen in five runs of five, and it no longer moves after the wait.
   Puppeteer clicks at coordinates. That this click missed is inferred: the failure was not seen again.
 - **Cost.** None.
+
+The buttons [no longer move](bug-top-bar-buttons-moved.md), and the wait is gone again.

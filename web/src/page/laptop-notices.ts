@@ -4,7 +4,10 @@ import { sentence } from "./format";
 import type { Notice, Notices } from "./notices";
 import { askToSignInAgain } from "./sign-in";
 
-const KEEP_WRITING = " You can keep writing: your edits wait on this laptop.";
+/** Where unsent edits are kept. A user who reads "on this laptop" may close the tab. */
+export function whereEditsWait({ storageFailure }: Laptop): string {
+  return storageFailure === undefined ? "on this laptop" : "in this tab only";
+}
 
 /** Switches to a new token of the same user. A new role has other controls, so the page reloads. */
 export function renew(laptop: Laptop, token: string): void {
@@ -36,6 +39,7 @@ export function reportLaptopTrouble(
 ): void {
   const report = () => {
     const { storageFailure, rejection, deferral, isOutdated } = laptop;
+    const keepWriting = ` You can keep writing: your edits wait ${whereEditsWait(laptop)}.`;
     notices.set(
       "storage",
       storageFailure === undefined
@@ -53,7 +57,10 @@ export function reportLaptopTrouble(
         ? {
             alarm: true,
             title: "The desk has been upgraded, and this tab is too old for it.",
-            detail: "Your edits wait on this laptop, and are sent once you load the new editor.",
+            detail:
+              storageFailure === undefined
+                ? "Your edits wait on this laptop, and are sent once you load the new editor."
+                : "Your edits are in this tab only. Download a copy before you load the new editor.",
             actions: { "Load the new editor": loadNewEditor, ...rescue },
           }
         : undefined,
@@ -76,7 +83,7 @@ export function reportLaptopTrouble(
         : {
             alarm: true,
             title: "You are signed out.",
-            detail: sentence(rejection) + (laptop.role === "reader" ? "" : KEEP_WRITING),
+            detail: sentence(rejection) + (laptop.role === "reader" ? "" : keepWriting),
             actions: { "Sign in again": askToSignInAgain, ...rescue },
           },
     );

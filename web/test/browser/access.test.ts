@@ -39,11 +39,13 @@ test.each([
 
 test("the keyboard alone reaches every control, and the text is no trap", async () => {
   const ana = await arrive("ana");
-  const reached = await ana.page.evaluateHandle(() => new Set<Element | null>());
-  for (let presses = 0; presses < 40; presses++) {
-    await ana.press("Shift+Tab");
-    await reached.evaluate((elements) => void elements.add(document.activeElement));
-  }
+  const reached = await ana.page.evaluateHandle(() => {
+    const elements = new Set<Element | null>();
+    // Noted as it happens: after the page's first control, the focus returns at a time of its own.
+    addEventListener("focusin", () => elements.add(document.activeElement));
+    return elements;
+  });
+  await ana.press("Shift+Tab", 40);
 
   const missed = await reached.evaluate((elements) =>
     [...document.querySelectorAll("a, button, input, select, textarea")]

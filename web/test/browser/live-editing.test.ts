@@ -54,6 +54,31 @@ test("two browsers and a Java laptop, typing at once, end with the same text", a
   for (const tab of [ana, ben]) await expect.poll(() => tab.download()).toBe(agreed);
 });
 
+test("no button in the top bar moves when a colleague comes, or a sentence is marked", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("He said he would resign.");
+  await ana.says("Saved");
+  const places = () =>
+    ana.page.locator(".tools .tool:not(.faces)").evaluateAll(async (buttons) => {
+      await document.fonts.ready;
+      return buttons.map((each) => each.getBoundingClientRect().x);
+    });
+  const before = await places();
+
+  const ben = await arrive("ben", 1);
+  await ana.button("Who is here: 2").waitFor();
+  expect(await places()).toEqual(before);
+
+  ben.proxy.cut();
+  await ben.caretAfter("would ");
+  await ben.paste("not ");
+  await ana.select("said");
+  await ana.paste("denied");
+  ben.proxy.mend();
+  await ana.marks(["He denied he would not resign."]);
+  expect(await places()).toEqual(before);
+});
+
 test("undo and redo touch only my own edits", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.paste("The vote passed");

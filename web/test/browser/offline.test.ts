@@ -3,6 +3,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
+/** A `Rejected` reply that may not be retried. */
+const EXPIRED = Buffer.from([2, 0, 7, ...Buffer.from("expired")]);
+
 test("edits made offline outlive a reload, and merge when the network returns", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.type("The jury is out.");
@@ -162,6 +165,33 @@ test("with no storage at all the page says so, and edits still reach the desk", 
 
   await expect.poll(() => savedText()).toBe("Polls close");
   await ana.says("At the desk, but not on this laptop");
+});
+
+test("with no storage, a user whose token expires is not told that this laptop has her edits", async () => {
+  const machine = await Machine.start();
+  await machine.context.addInitScript(() => {
+    IDBFactory.prototype.open = () => {
+      throw new DOMException("the disk has failed", "UnknownError");
+    };
+  });
+  let isExpired = true;
+  await machine.context.routeWebSocket(/\/sync$/, (socket) => {
+    if (isExpired) socket.onMessage(() => socket.send(EXPIRED));
+    else socket.connectToServer();
+  });
+  const ana = await machine.open(tokenOf("ana"));
+
+  await ana.type("Polls close");
+
+  await ana.says("Signed out, 11 edits in this tab only");
+  const notices = await ana.page.getByRole("alert").allTextContents();
+  expect(notices.join()).toContain("You are signed out.");
+  expect(notices.join()).not.toContain("on this laptop");
+  isExpired = false;
+  await ana.button("Sign in again").click();
+  await ana.page.getByLabel("Sign-in link or token").fill(cluster.tokens(["ana"]).join());
+  await ana.press("Enter");
+  await expect.poll(() => savedText()).toBe("Polls close");
 });
 
 test("a story that cannot be fetched is not passed off as an empty one", async () => {

@@ -9,7 +9,7 @@ import { button, element, fill, say } from "../element";
 import { sentence } from "../format";
 import { showHistory } from "../history/history-dialog";
 import { iconButton } from "../icons";
-import { reportLaptopTrouble } from "../laptop-notices";
+import { reportLaptopTrouble, whereEditsWait } from "../laptop-notices";
 import { Notices } from "../notices";
 import { reportLargeDeletes } from "../review/large-deletes";
 import { Review } from "../review/review";
@@ -103,12 +103,13 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   const history = iconButton("history", "History", openHistory);
   fill(
     tools,
+    // First, since the bar is set from the right: so a new face moves no other button.
+    people.opener,
     ...toolbar(story, views),
     history,
     comments.opener,
     review.opener,
     signOffPane.opener,
-    people.opener,
   );
   history.before(copyLinkButton(story, view, notices));
   bar.prepend(skip);
@@ -167,9 +168,11 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
   reportLaptopTrouble(laptop, notices, rescue);
   reportLeftOutWords(story, notices);
   story.onStatus(() => {
-    const { refusal } = story;
     // After a recovery, the review's marks must be worked out again from the new history.
     if ((story.isSetAside || story.isRecovered) && story.unstored === 0) location.reload();
+  });
+  const report = () => {
+    const { refusal } = story;
     notices.set(
       "another-desk",
       story.isOfAnotherDesk
@@ -187,12 +190,14 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
         ? {
             alarm: true,
             title: "The desk refused your edits.",
-            detail: `${sentence(refusal.reason)} They stay on this laptop.`,
+            detail: `${sentence(refusal.reason)} They stay ${whereEditsWait(laptop)}.`,
             actions: { ...rescue, "Set them aside…": () => askToSetAside(story, refusal.reason) },
           }
         : undefined,
     );
-  });
+  };
+  story.onStatus(report);
+  laptop.onStatus(report);
   addEventListener("beforeunload", (event) => {
     if (story.unstored > 0) event.preventDefault();
   });
