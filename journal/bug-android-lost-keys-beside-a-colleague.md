@@ -13,9 +13,4 @@ document. The build patches the line that threw, and fails if that line changes.
 **Test.** `exact-deletes.test.ts`, "on Android, Backspace is not lost if a colleague's key comes in its
 frame". For the error, "can be ended just before the editor redraws, with no frame between".
 
-**Still open.** Enter at the end of a line gives two line breaks if the editor redraws over 100 ms after
-the key, and before the key's frame. It needs no colleague. Chromium puts two breaks in the page, and
-CodeMirror drops one only within 100 ms of the key. The test "on Android, Enter gives one line break if
-the page stalls" is expected to fail.
-
 **Cost.** On a phone, a colleague's edit can show 50 ms later. No format changed.

@@ -14,6 +14,4 @@ install fails, and the browser tries again at the next load.
 **Cost.** While builds differ, a browser may need more loads to get the new editor. No format
 changed.
 
-**Still open.** A first visit has no worker yet, and can still get one release's page and a node of the
-other. The script is then not found, and the page stays blank. The test "a first visit that is given
-another release's page…" is expected to fail. It alters the script's name, and runs only one release.
+A [first visit](bug-first-visit-in-an-upgrade-was-blank.md) has no worker yet, and was fixed later.

@@ -13,7 +13,12 @@ function listShell(): Plugin {
       const html = bundle["index.html"];
       if (worker?.type !== "chunk" || html?.type !== "asset") throw new Error("no page was built");
       const assets = Object.keys(bundle).filter((file) => file.startsWith("assets/"));
-      const files = ["/", "/icon.svg", ...assets.sort().map((file) => `/${file}`)];
+      const files = [
+        "/",
+        "/icon.svg",
+        "/retry-load.js",
+        ...assets.sort().map((file) => `/${file}`),
+      ];
       const name = createHash("sha256").update(html.source).update(files.join()).digest("hex");
       worker.code = worker.code.replace("SHELL", JSON.stringify({ name, files }));
     },
@@ -47,8 +52,17 @@ const LONG_PARAGRAPH_PATCHES = {
     "this.regexp.exec(fromLine.text.slice(0, end - fromLine.from))",
 };
 
-/** On Android it reads this when no key is pending, and throws. */
-const PATCHES = { ...LONG_PARAGRAPH_PATCHES, "pendingKey.force": "pendingKey?.force" };
+/** What it gets wrong on Android, if it redraws between a key and that key's frame. */
+const ANDROID_PATCHES = {
+  // It reads this when no key is pending, and throws.
+  "pendingKey.force": "pendingKey?.force",
+  // It forgets a key after 100 ms, and then takes the two breaks that Chromium makes of an Enter.
+  "if (!applyDOMChange(this, domChange)": `if (pendingKey)
+    Object.assign(this.inputState, { lastKeyCode: pendingKey.keyCode, lastKeyTime: Date.now() });
+    if (!applyDOMChange(this, domChange)`,
+};
+
+const PATCHES = { ...LONG_PARAGRAPH_PATCHES, ...ANDROID_PATCHES };
 
 function patchCodeMirror(): Plugin {
   return {

@@ -1,5 +1,4 @@
 import { expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { cluster, forgive, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 const ONLY_PROTOCOLS_8_TO_9 = Buffer.of(31, 8, 9);
@@ -53,25 +52,29 @@ test("a browser that is given another release's page during an upgrade does not 
   await ana.editor.waitFor();
 });
 
-knownBug(
-  "a first visit that is given another release's page shows something",
-  /blank/,
-  async () => {
+test.each(["js", "css"])(
+  "a first visit whose page names another release's %s file loads itself again",
+  async (kind) => {
     const machine = await Machine.start();
     const url = `${cluster.node(0).url}/stories/${story}`;
-    const page = await (await fetch(url)).text();
-    const body = page.replace(/assets\/page-[^"]+\.js/, "assets/page-older.js");
+    const answer = await fetch(url);
+    const file = new RegExp(`assets/page-[^"]+\\.${kind}`);
+    const body = (await answer.text()).replace(file, `assets/page-older.${kind}`);
+    const headers = {
+      "Content-Security-Policy": `${answer.headers.get("Content-Security-Policy")}`,
+    };
     let loads = 0;
-    // An old node gives the first page, and a new one is asked for its script.
+    // An old node gives the first page, and a new one is asked for its files.
     await machine.context.route(url, (route) =>
-      loads++ === 0 ? route.fulfill({ contentType: "text/html", body }) : route.continue(),
+      loads++ === 0 ? route.fulfill({ contentType: "text/html", headers, body }) : route.continue(),
     );
 
-    const ana = await machine.visit(url);
+    const ana = await machine.visit(`${url}#token=${tokenOf("ana")}`);
 
-    // Time for the page to explain, or to load itself again.
-    await ana.page.waitForTimeout(1_000);
-    forgive(/status of 404/);
-    expect(await ana.page.locator("body").innerText(), "the page is blank").not.toBe("");
+    await ana.page
+      .locator("link[rel=stylesheet]:not([href*=older])")
+      .waitFor({ state: "attached" });
+    await ana.editor.waitFor();
+    forgive(/status of 404|Refused to apply style/);
   },
 );

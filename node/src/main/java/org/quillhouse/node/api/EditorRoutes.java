@@ -45,6 +45,7 @@ public final class EditorRoutes {
         Route.open("/cluster", _ -> file(INDEX)),
         Route.open("/sign-in", _ -> file(INDEX)),
         Route.open("/service-worker.js", _ -> file("service-worker.js")),
+        Route.open("/retry-load.js", _ -> file("retry-load.js")),
         Route.open("/icon.svg", _ -> file("icon.svg")),
         Route.open("/assets/{file}", request -> file("assets/" + request.name("file"))));
   }
