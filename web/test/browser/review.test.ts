@@ -229,3 +229,37 @@ test("a double click on a marked field does not settle the next one", async () =
 
   expect(await ana.markCount()).toBe(1);
 });
+
+test("after a step that was slow, the review leaves the page four times as long to itself", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.paste("The jury is out");
+  await ben.shows("The jury is out");
+  const steps = await ana.page.evaluateHandle(() => {
+    const { toSorted } = Array.prototype;
+    const now = performance.now.bind(performance);
+    const millis: number[] = [];
+    let isInStep = false;
+    // A step sorts the changes to a sentence that two people wrote. The first seems to take 0.6 s.
+    Array.prototype.toSorted = function (this: { burst?: number }[], compare) {
+      if (this[0]?.burst !== undefined && !isInStep) {
+        performance.now = () => now() + 600;
+        millis.push(now());
+        isInStep = true;
+        queueMicrotask(() => {
+          isInStep = false;
+        });
+      }
+      return toSorted.call(this, compare);
+    };
+    return millis;
+  });
+  const stepMillis = () => steps.jsonValue();
+
+  for (const [index, letter] of ["A", "B"].entries()) {
+    await ben.type(letter);
+    await expect.poll(async () => (await stepMillis()).length).toBeGreaterThan(index);
+  }
+
+  const [slow = 0, next = 0] = await stepMillis();
+  expect(next - slow).toBeGreaterThan(2_390);
+});

@@ -235,6 +235,7 @@ export class MovedText {
       0,
     );
     if (size < MIN_LENGTH) return [];
+    let mayRepeat = false;
     const effectsOf = (stretch: AttributedText): Effect[] => {
       const others = stretch.deleted.filter((deed) => !isCut(deed));
       const isText = stretch.length > 0 || others.length < stretch.deleted.length;
@@ -243,6 +244,7 @@ export class MovedText {
       const carried = (others.length < stretch.deleted.length ? this.behind(typing(stretch)) : [])
         .filter((move) => move.cut.burst !== cut.burst && had(this.#story, cut, move.cut))
         .flatMap((move) => move.effects);
+      mayRepeat ||= carried.length > 0;
       return [...own, ...carried, ...others.map((deed) => deleting(stretch, deed))];
     };
     const isContested = (effects: Effect[]) =>
@@ -285,7 +287,7 @@ export class MovedText {
       const skipped = [...text.slice(opening.from, from)].length;
       return {
         cut,
-        effects: unique([...effects, copying]),
+        effects: mayRepeat ? unique([...effects, copying]) : [...effects, copying],
         text: text.slice(from, to),
         uncut: uncut.join(""),
         place: this.#story.caretAt(at),
