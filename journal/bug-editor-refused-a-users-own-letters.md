@@ -8,7 +8,7 @@ left "´" for "é". The fix for [a cut that took a neighbour](bug-cut-took-a-who
 on whichever side it lay.
 
 **Fix.** For a change that starts or ends at the caret, only deleted text that the key would have met
-counts. The editor remembers the character after which the user put the caret, or last typed.
+counts. The editor remembers [on which side of the caret](bug-backspace-took-a-neighbour.md) it lay.
 
 **Test.** `exact-deletes.test.ts`, "a colleague's delete beside the caret does not stop", five cases.
 

@@ -26,5 +26,5 @@ Speed was not measured. No format changed.
 was deleted with no mark. What has arrived in the last 3 s now stays unchosen. The test is "a word that
 arrives in a selection while that is being made is not chosen".
 
-**Still open.** Words that arrive just before a selection is begun count as chosen. The test "a word
-that arrives just before a selection is not chosen" is expected to fail.
+Words that arrived [just before a selection was begun](bug-words-just-before-a-selection-were-deleted.md)
+were fixed later.

@@ -116,6 +116,12 @@ The README's known issues say which are still open.
 - [The editor refused changes to a user's own letters](bug-editor-refused-a-users-own-letters.md)
 - [On Android, Backspace or Enter was lost when a colleague typed at that moment](bug-android-lost-keys-beside-a-colleague.md)
 - [A rolling upgrade left a browser with a blank page](bug-upgrade-left-a-blank-page.md)
+- [A first visit during a rolling upgrade gave a blank page](bug-first-visit-in-an-upgrade-was-blank.md)
+- [Backspace took the neighbour of a letter that a colleague had just deleted](bug-backspace-took-a-neighbour.md)
+- [Words that arrived just before a selection was begun were deleted with it](bug-words-just-before-a-selection-were-deleted.md)
+- [On Android, Enter gave two line breaks after a stall](bug-android-enter-gave-two-lines.md)
+- [The top bar's buttons moved under the pointer](bug-top-bar-buttons-moved.md)
+- [Notices said that edits were on the laptop when its storage had failed](bug-notices-said-edits-were-on-the-laptop.md)
 - [A colleague's selection was drawn twice](bug-selection-drawn-twice.md)
 - [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md)
 

@@ -245,3 +245,11 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | --- | --- |
 | The simulator has more faults, reboots and an `Operator` with named causes, so every seed is a different run ([the list](simulator-allowances.md)). Runs with a long paste have nine nodes on fast lines. Calls of the operator are counted by cause, and no longer fall under the cap of one seed in 500, since a reboot with a lost disk is now an ordinary draw. | Awaits a second reader |
 | In `restored-cluster.test.ts`, "a new desk at the old address" looks at the other desk's story with a token of that desk, since a token now chooses the copy. The known bug there is a test with more checks. | Awaits a second reader. |
+
+## A second to read
+
+| Change | Verdict |
+| --- | --- |
+| `exact-deletes.test.ts` (its setup), `headline.test.ts` (four places), `history.test.ts` and `clash-marks.test.ts` let 1.1 s pass before a user selects a colleague's words to delete them. Deleting them sooner [was a bug](bug-words-just-before-a-selection-were-deleted.md). No assertion changed. | Awaits a second reader. |
+| `firefox.test.ts` no longer waits for a colleague's face, since [the buttons stay still](bug-top-bar-buttons-moved.md). | Awaits a second reader. |
+| `access.test.ts` notes each control as it gets the focus, where it asked after each key. It missed the page's last control once on a busy machine. We infer that the focus came back from the browser between the question and the next key. | Awaits a second reader. |

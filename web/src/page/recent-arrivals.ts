@@ -28,6 +28,16 @@ export class RecentArrivals {
     return this.#arrivals.get(author)?.find((each) => each.millis > since)?.step ?? Infinity;
   }
 
+  /** The same for every author who has such a step. */
+  firstOfEachAfter(millis: number): Map<Author, number> {
+    const firsts = new Map<Author, number>();
+    for (const author of this.#arrivals.keys()) {
+      const first = this.firstAfter(author, millis);
+      if (first < Infinity) firsts.set(author, first);
+    }
+    return firsts;
+  }
+
   #note(edits: readonly Edit[]): void {
     const millis = performance.now();
     for (const { author, number } of edits) {

@@ -25,6 +25,7 @@ async function replace(tab: Tab, old: string, wanted: string): Promise<void> {
 }
 
 async function moveLeadAfter(tab: Tab, words: string): Promise<void> {
+  await tab.read();
   await tab.editor.focus();
   await tab.press("ControlOrMeta+Home");
   await tab.press("Shift+ArrowDown");

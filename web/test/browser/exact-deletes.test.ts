@@ -1,6 +1,5 @@
 import type { BrowserContextOptions, Locator } from "playwright-core";
 import { describe, expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { arrive, forgive, savedText } from "./support/fixtures";
 import type { Key, Tab } from "./support/tab";
 
@@ -20,6 +19,8 @@ async function twoWith(text: string, anas?: BrowserContextOptions) {
   const [ana, ben] = await Promise.all([arrive("ana", 0, anas), arrive("ben", 1)]);
   await ben.paste(text);
   await ana.shows(text);
+  // She takes a second to read it.
+  await letTimePass(ana, 1_100);
   return [ana, ben] as const;
 }
 
@@ -263,7 +264,7 @@ test("a word that arrives in a selection while that is being made is not chosen"
   await ben.marks(["The jury found not of murder."]);
 });
 
-knownBug("a word that arrives just before a selection is not chosen", /was deleted/, async () => {
+test("a word that arrives just before a selection is not chosen", async () => {
   const [ana, ben] = await twoWith(DRAFT);
   await ana.caretAfter("The jury");
   await ana.onShowing("not ", { key: "End", ctrlKey: true, shiftKey: true });
@@ -272,31 +273,52 @@ knownBug("a word that arrives just before a selection is not chosen", /was delet
   await addNot(ben);
 
   await expect.poll(() => ana.text()).not.toContain("guilty");
-  expect(await ana.text(), "the unread word was deleted").toContain("not ");
+  await agreeOn("The jurynot ", ana, ben);
+  await ben.marks(["The jurynot"]);
 });
 
-knownBug(
-  "on Android, Enter gives one line break if the page stalls",
-  /doubled: expected 'Markets fell.\\n\\n'/,
-  async () => {
-    const ana = await arrive("ana", 0, ANDROID);
-    await ana.paste("Markets fell.");
-    await ana.editor.evaluate((editor) => {
-      const stallAndRedraw = () => {
-        const end = Date.now() + 150;
-        while (Date.now() < end);
-        // The review and colleagues' carets ask for such a redraw, at any moment.
-        (editor as unknown as { cmTile: { view: { dispatch(): void } } }).cmTile.view.dispatch();
-      };
-      editor.addEventListener("input", stallAndRedraw, { once: true });
-    });
+test("nor does Backspace take a letter that arrives just before the caret is placed", async () => {
+  const [ana, ben] = await twoWith("Dead: 12");
+  await ana.press("ControlOrMeta+Home");
+  await ana.onShowing("125", { key: "End", ctrlKey: true });
+  await ana.onShowing("125", { key: "Backspace" });
 
-    await ana.press("Enter");
+  await ben.type("5");
 
-    await expect.poll(() => savedText()).toContain("\n");
-    expect(await savedText(), "the line break was doubled").toBe("Markets fell.\n");
-  },
-);
+  await ana.page.getByText(REFUSED).waitFor();
+  await agreeOn("Dead: 125", ana, ben);
+});
+
+test("Backspace does not take the neighbour of a letter that went before the last key", async () => {
+  const [ana, ben] = await twoWith(DRAFT);
+  for (const tab of [ana, ben]) await tab.caretAfter("125");
+  await ana.onShowing("12 days", { key: "Enter" });
+  for (let key = 0; key < 2; key++) await ana.onShowing("12 days", { key: "Backspace" });
+
+  await ben.press("Backspace");
+
+  await ana.page.getByText(REFUSED).waitFor();
+  await agreeOn(DRAFT.replace("125", "12"), ana, ben);
+});
+
+test("on Android, Enter gives one line break if the page stalls", async () => {
+  const ana = await arrive("ana", 0, ANDROID);
+  await ana.paste("Markets fell.");
+  await ana.editor.evaluate((editor) => {
+    const stallAndRedraw = () => {
+      const end = Date.now() + 150;
+      while (Date.now() < end);
+      // The review and colleagues' carets ask for such a redraw, at any moment.
+      (editor as unknown as { cmTile: { view: { dispatch(): void } } }).cmTile.view.dispatch();
+    };
+    editor.addEventListener("input", stallAndRedraw, { once: true });
+  });
+
+  await ana.press("Enter");
+
+  await expect.poll(() => savedText()).toContain("\n");
+  expect(await savedText(), "the line break was doubled").toBe("Markets fell.\n");
+});
 
 test("on Android, Backspace is not lost if a colleague's key comes in its frame", async () => {
   const [ana, ben] = await twoWith("Top\nMarkets fell.", ANDROID);

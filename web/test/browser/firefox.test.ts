@@ -58,6 +58,32 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await ben.shows("URGENT: Train derails, 12 dead", ben.headline);
   });
 
+  test("a delete leaves a colleague's word, and does not take the neighbour of a digit", async () => {
+    const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
+    await ana.type("He is guilty");
+    await ana.press("Control+a");
+    await ben.shows("He is guilty");
+    await ben.caretAfter("is ");
+    await ben.paste("not ");
+    await ana.shows("He is not guilty");
+    await ana.type("125");
+    await ben.shows("125not ");
+
+    await ana.page.$eval('pierce/[aria-label="Story text"]', (editor) => {
+      const observer = new MutationObserver(() => {
+        if (!editor.textContent.includes("12not")) return;
+        observer.disconnect();
+        editor.dispatchEvent(new KeyboardEvent("keydown", { key: "Backspace", cancelable: true }));
+      });
+      observer.observe(editor, { subtree: true, childList: true, characterData: true });
+    });
+    await ben.select("5");
+    await ben.press("Delete");
+
+    await ana.has("A colleague has just changed those words.");
+    await ana.shows("12not ");
+  });
+
   test("what is typed offline outlives a reload, and merges when the network returns", async () => {
     const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
     await ana.type("The jury is out.");
@@ -97,8 +123,6 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await ben.type("No. ");
     await ana.shows("No. Aye. Aye. ");
 
-    // Ben's face shifts the buttons as it appears, and a click at that moment would miss.
-    await ana.page.waitForSelector('[title="Who is here: 2"]');
     await ana.click("History");
     await ana.click("Earlier");
     await ana.click("Restore this version");

@@ -7,8 +7,11 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import type { AttributedText, Author, Caret, Deed, Story } from "../../laptop";
+import type { AttributedText, Author, Deed, Story } from "../../laptop";
 import { RecentArrivals } from "../recent-arrivals";
+import { READING_MILLIS } from "../review/reading-delay";
+import { CaretSurroundings } from "./caret-surroundings";
+import { beforeEdit } from "./story-binding";
 
 interface Range {
   readonly from: number;
@@ -35,11 +38,14 @@ const CHANGED = "A colleague has just changed those words. Look at them, and try
  * deletes by position, and colleagues' edits change what is at a position, so every edit passes
  * through here, whichever key, menu or keyboard made it.
  *
- * - A selection is the characters that it held when it was made, however long ago. What has been
- *   typed into it since stays, just as if it had arrived after the delete. Moving its end chooses
- *   what it holds, but for what has arrived in the last 3 s.
+ * - Placing the caret, or selecting, shows that the user has read what has been on the screen for a
+ *   second. Nobody can have read what came later.
+ * - A selection is the characters that it held, and the user had read, when it was made, however
+ *   long ago. The rest stays, just as if it had arrived after the delete. Moving its end chooses
+ *   what it holds, but for what has arrived in the last 3 s. A match that was searched for is
+ *   chosen whole, since the user has named its letters.
  * - Any other change is left out if its characters changed in the last 3 s, unless the user has
- *   placed the caret since. That covers Backspace, word deletes, corrections and Replace all.
+ *   read them since. That covers Backspace, word deletes, corrections and Replace all.
  *   A colleague's delete on the caret's other side is no such change.
  * - A dragged passage moves only if it still reads as it did when it was picked up.
  *
@@ -47,13 +53,18 @@ const CHANGED = "A colleague has just changed those words. Look at them, and try
  */
 export function exactDeletes(story: Story, onRefused: (reason: string) => void): Extension {
   const recent = new RecentArrivals(story);
-  let lookedMillis = -Infinity;
-  const firstTooRecent: FirstUnseen = (author) => recent.firstAfter(author, lookedMillis);
+  /** The user has read what had arrived by then. */
+  let readMillis = -Infinity;
+  const firstTooRecent: FirstUnseen = (author) => recent.firstAfter(author, readMillis);
   const onLook = () => {
-    lookedMillis = performance.now();
+    readMillis = performance.now() - READING_MILLIS;
   };
+  const surroundings = new CaretSurroundings(
+    story,
+    ({ author, step }) => step >= firstTooRecent(author),
+  );
 
-  /** While a selection stands, each author's first step since the user made it. */
+  /** While a selection stands, each author's first step that the user had not read on making it. */
   let sinceSelected: Map<Author, number> | undefined;
   story.onShown((edits) => {
     for (const { author, number } of edits)
@@ -64,18 +75,21 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
   const hasSelectionChanged = ({ selection }: EditorState) =>
     Boolean(sinceSelected?.size) && hasChanged(story, selection.main, firstSinceSelected);
 
-  const onSelected = ({ startState, newSelection: { main }, docChanged }: Transaction) => {
-    const isExtended = !docChanged && main.anchor === startState.selection.main.anchor;
-    const unread = new Map<Author, number>();
+  const onSelected = (transaction: Transaction) => {
+    const { startState, newSelection, docChanged } = transaction;
+    const { anchor, empty } = newSelection.main;
+    if (empty || transaction.isUserEvent("select.search")) {
+      sinceSelected = empty ? undefined : new Map();
+      return;
+    }
+    const isExtended = !docChanged && anchor === startState.selection.main.anchor;
+    const unread = recent.firstOfEachAfter(readMillis);
     for (const [author, step] of (isExtended && sinceSelected) || []) {
       const first = Math.max(step, recent.firstAfter(author, -Infinity));
-      if (first < Infinity) unread.set(author, first);
+      if (first < (unread.get(author) ?? Infinity)) unread.set(author, first);
     }
-    sinceSelected = main.empty ? undefined : unread;
+    sinceSelected = unread;
   };
-
-  /** Where the user put the caret, or last typed. The delete keys work outwards from there. */
-  let aim: Caret = { left: undefined };
 
   const refuse = (reason: string) => {
     onRefused(reason);
@@ -97,21 +111,26 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
     const [only] = changes.length === 1 && !transaction.isUserEvent("input.replace") ? changes : [];
     if (only && selected.from <= only.from && only.to <= selected.to)
       return isSelectionChanged
-        ? sparing(story, transaction, only, firstSinceSelected)
+        ? sparing(story, transaction, only, firstSinceSelected, onRefused)
         : transaction;
-    if (isSelectionChanged && selected.empty && only && only.from < only.to) {
-      // The user can now see that there is only a caret.
-      sinceSelected = undefined;
-      return refuse("A colleague has already deleted the words that you had selected.");
+    if (sinceSelected && selected.empty && only && only.from < only.to) {
+      onRefused("A colleague has already deleted the words that you had selected.");
+      // The user can now see that there is only a caret. Words that come later must not reopen it.
+      return { selection: selected, userEvent: "delete.selection" };
     }
 
     const isSafe = (change: Range) => {
       const overlaps = isSelectionChanged && change.from < selected.to && change.to > selected.from;
       if (overlaps && hasChanged(story, change, firstSinceSelected)) return false;
       if (change.from === change.to) return true;
-      const all = story.stretches(change.from, change.to);
-      const met = only && selected.empty ? inTheWay(all, change, selected.head, aim) : all;
-      return !hasChanged(story, change, firstTooRecent, met);
+      const { head } = selected;
+      if (!only || !selected.empty || (head !== change.from && head !== change.to))
+        return !hasChanged(story, change, firstTooRecent);
+      const visible = story.stretches(change.from, change.to).filter(({ length }) => length > 0);
+      return (
+        !hasChanged(story, change, firstTooRecent, visible) &&
+        !surroundings.isInTheWay(head, head === change.to ? change.from : change.to)
+      );
     };
     const safe = changes.filter(isSafe);
     if (safe.length === changes.length) return transaction;
@@ -122,16 +141,23 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
 
   return [
     EditorState.transactionFilter.of(filter),
+    beforeEdit.of(({ startState, changes }) => {
+      const { from: start, to: caret } = startState.selection.main;
+      let from = start;
+      changes.iterChangedRanges((changeFrom, changeTo) => {
+        if (changeTo >= start) from = Math.min(from, changeFrom);
+      });
+      surroundings.beforeEdit(from, caret);
+    }),
     EditorView.updateListener.of(({ transactions, state, view }) => {
       for (const each of transactions) {
         if (each.annotation(Transaction.remote) || !(each.selection || each.docChanged)) continue;
-        if (!each.docChanged) onLook();
+        if (!each.docChanged && !each.isUserEvent("delete")) onLook();
         // An edit elsewhere, such as Replace all, leaves the selection as it was chosen.
         if (each.selection) onSelected(each);
         else if (state.selection.main.empty) sinceSelected = undefined;
-        const isDeleteKey =
-          each.isUserEvent("delete.backward") || each.isUserEvent("delete.forward");
-        if (each.selection && !isDeleteKey) aim = story.caretAt(state.selection.main.head);
+        if (each.docChanged) surroundings.onEdited(state.selection.main.to);
+        else surroundings.onPlaced(state.selection.main.to);
         if (reselectsMore(each))
           view.dispatch({ selection: { anchor: state.selection.main.head } });
       }
@@ -153,12 +179,13 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
   ];
 }
 
-/** A change to the selection, without its deletes of characters that came since it was made. */
+/** A change to the selection, without its deletes of characters that the user never chose. */
 function sparing(
   story: Story,
   transaction: Transaction,
   { from, to, insert }: Replacement,
   firstUnseen: FirstUnseen,
+  onRefused: (reason: string) => void,
 ): TransactionSpec {
   const deletes = story
     .stretches(from, to)
@@ -167,6 +194,7 @@ function sparing(
       to: Math.min(to, endOfSeen(each, firstUnseen)),
     }))
     .filter((each) => each.from < each.to);
+  if (deletes.length === 0 && insert.length === 0) onRefused(CHANGED);
   return {
     changes: [{ from, insert }, ...deletes],
     selection: { anchor: from + insert.length },
@@ -188,29 +216,6 @@ function hasChanged(
     each.length === 0
       ? !isUnseen(each.typed) && each.deleted.every(isUnseen)
       : Math.max(from, endOfSeen(each, firstUnseen)) < Math.min(to, each.at + each.length),
-  );
-}
-
-/**
- * Of the stretches that touch a delete from the caret, those that it would have met. Deleted text
- * beyond its far end is not among them, nor is that on the other side of `aim`.
- */
-function inTheWay(
-  stretches: readonly AttributedText[],
-  { from, to }: Range,
-  caret: number,
-  { left }: Caret,
-): readonly AttributedText[] {
-  const aimed = stretches.findIndex(
-    ({ typed, typedLast }) =>
-      typed.author === left?.author && typed.step <= left.number && left.number <= typedLast.step,
-  );
-  if ((left && aimed < 0) || (caret !== from && caret !== to)) return stretches;
-  // One stretch may lie on both sides.
-  const ahead = stretches[aimed]?.typedLast.step === left?.number ? aimed + 1 : aimed;
-  return stretches.filter(
-    ({ at, length }, index) =>
-      length > 0 || (caret === to ? at > from && index <= aimed : at < to && index >= ahead),
   );
 }
 

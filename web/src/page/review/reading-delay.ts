@@ -1,4 +1,4 @@
-/** Nobody has read a card that has been on the screen for less than this. */
+/** Nobody has read a card, or words, that have been on the screen for less than this. */
 export const READING_MILLIS = 1_000;
 
 /**

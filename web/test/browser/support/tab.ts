@@ -37,6 +37,11 @@ export class Tab {
     await expect.poll(() => this.text(of)).toBe(text);
   }
 
+  /** Takes a second over the screen. What has only just arrived cannot be chosen for deleting. */
+  async read(): Promise<void> {
+    await this.page.waitForTimeout(1_100);
+  }
+
   async says(state: string | RegExp): Promise<void> {
     const words = expect.poll(() => this.page.locator(".save-state").textContent());
     await (typeof state === "string" ? words.toBe(state) : words.toMatch(state));
