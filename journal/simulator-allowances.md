@@ -27,7 +27,7 @@ snapshot with a reboot is restored at any moment.
 | It allows | Why that hides nothing that is promised |
 | --- | --- |
 | An old disk comes back *without* a reboot only if every node in the other racks remembers more. | Any of those can become its fellow home and be the only node that it reaches. If that one remembers nothing, this is [the reverted machine](bug-a-machine-reverted-with-its-memory.md), which has its own test. |
-| A snapshot stands beside a second old disk only if they can be found out. | Otherwise this is [two snapshots](bug-two-snapshots-give-old-text.md), which has its own test and a proof. |
+| A snapshot stands beside a second old disk only if the third rack remembers more of one of them. | Otherwise this is [two snapshots](bug-two-snapshots-give-old-text.md), which has its own test and a proof. |
 | A run ends before `cluster recover` if two lost disks may have taken saved edits, sign-offs or pledges. | Promises 2 and 4 except that case. Up to then every answer is checked. |
 | No further disk is lost until a node with an undetected old disk has met every node. | Until then it may be in sync with a disk that is lost, so the next loss would be the second. |
 | A clone in dispute goes offline until its story's dead home is replaced. | It is [an open bug](bug-clone-waits-for-the-third-home.md). It is counted, and must be saved 5 s later. |

@@ -206,10 +206,13 @@ class CopyingHomeTest {
 
           scene.world.cluster.servers().forEach(server -> server.crash(true));
           scene.partition();
-          scene.cut(a, b);
           List.of(a, b).forEach(home -> home.durableState().markedAsRebooted());
+          List.of(a, b).forEach(SimServer::start);
+          // Neither is a source until it has met the other.
+          scene.pass(500);
+          scene.cut(a, b);
           c.replaceDisk(isCopy ? earlier.markedAsCopied() : earlier.markedAsRebooted());
-          List.of(a, b, c).forEach(SimServer::start);
+          c.start();
           scene.passUntil(
               () -> c.node().filter(it -> it.meter(Meter.UNSAVED_BYTES) > 0).isPresent());
           c.diskIsStuck = true;
