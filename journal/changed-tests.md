@@ -253,4 +253,5 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `exact-deletes.test.ts` (its setup), `headline.test.ts` (four places), `history.test.ts` and `clash-marks.test.ts` let 1.1 s pass before a user selects a colleague's words to delete them. Deleting them sooner [was a bug](bug-words-just-before-a-selection-were-deleted.md). No assertion changed. | Awaits a second reader. |
 | `firefox.test.ts` no longer waits for a colleague's face, since [the buttons stay still](bug-top-bar-buttons-moved.md). | Awaits a second reader. |
 | `access.test.ts` notes each control as it gets the focus, where it asked after each key. It missed the page's last control once on a busy machine. We infer that the focus came back from the browser between the question and the next key. | Awaits a second reader. |
+| `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Awaits a second reader |
 | In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](bug-a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | Awaits a second reader |

@@ -79,6 +79,10 @@ class ShardTest {
     node.pass(60_000);
 
     assertThat(node.shard().state()).isEqualTo(ReplicaState.RESTORED);
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.PARTIAL);
+
+    node.c.connect();
+    node.pass(200);
     assertThat(node.shard().completeness()).isEqualTo(Completeness.RESTORED);
   }
 
