@@ -75,6 +75,7 @@ The README's known issues say which are still open.
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)
 - [An item that went out was called "withdrawn before it went out"](bug-item-that-went-out-called-withdrawn.md)
 - [An item that was killed as its embargo ended reached only some customers](bug-late-kill-reaches-only-some.md)
+- [Many heavy sign-offs of one story stopped the whole feed](bug-many-sign-offs-stopped-the-feed.md)
 - [A hold that was sent twice let withdrawn words out](bug-late-attempt-undid-a-withdrawal.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bug-wrong-state-after-crossed-sign-offs.md)
 - [A kill was refused because it followed withdrawn words](bug-kill-of-withdrawn-words-refused.md)
@@ -95,7 +96,7 @@ The README's known issues say which are still open.
 - [A backup during a fault could take unsaved edits for saved](bug-backup-took-unsaved-edits.md)
 - [One story that was too large to load failed every backup](bug-large-story-failed-every-backup.md)
 - [`cat` waited for ever if its node stopped in the middle of the answer](bug-cat-hung-in-an-answer.md)
-- [Junk in a story's history stopped every PUT to it](bug-junk-stopped-every-put.md)
+- [Junk in a story's history stops every PUT to it (partly open)](bug-junk-stopped-every-put.md)
 - [Three things that the operations guide said were not so](bug-operations-guide-was-untrue.md)
 
 ## The editor

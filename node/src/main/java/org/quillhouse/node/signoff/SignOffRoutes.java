@@ -50,6 +50,7 @@ public final class SignOffRoutes {
   private final InstantSource clock;
   private final TextRenderer renderer;
   private final HeapBudget heapBudget;
+  private final SignOffLimit limit = SignOffLimit.forHeap(Runtime.getRuntime().maxMemory());
   private final ConcurrencyLimit signingWords = new ConcurrencyLimit(4);
   private final ConcurrencyLimit holdsAndKills = new ConcurrencyLimit(16);
   private final ConcurrencyLimit polls = new ConcurrencyLimit(32);
@@ -131,6 +132,7 @@ public final class SignOffRoutes {
       store.announce(archived.latestOf(story));
       return ApiResponse.json(signOffs.summaryOf(earlierAttempt.get()));
     }
+    limit.check(signOffRequest, signOffs, clock.instant());
     SignedText words = signOffRequest.wordsToProve();
     if (words != null) {
       archived.refuseIfArchived(draft);

@@ -192,9 +192,9 @@ class PutAttemptTest {
     assertThat(attemptWithin(16 << 20).next(saved)).isInstanceOf(PutAttempt.LookAgain.class);
   }
 
-  /// One user may add a million pieces, and a node with the default heap lends 192 MB.
+  /// A node with the default heap lends 192 MB.
   @Test
-  void allTheLettersThatAUserCanHideLeaveRoomForAPut() {
+  void aMillionHiddenLettersLeaveRoomForAPut() {
     var mallory = new Author("mallory", 1);
     for (int pieces = 0; pieces < 1_000_000; pieces++) {
       saved.insert(mallory, 0, "x", 0);

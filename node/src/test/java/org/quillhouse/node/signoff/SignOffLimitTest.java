@@ -1,0 +1,81 @@
+package org.quillhouse.node.signoff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.signoff.feed.SignOffKind;
+import org.quillhouse.node.signoff.feed.SignOffRecord;
+import org.quillhouse.node.signoff.feed.SignOffs;
+import org.quillhouse.node.signoff.feed.SignedText;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+
+/// An editor who signs off as much as one story will take. `SignOffFloodTest` has real nodes.
+class SignOffLimitTest {
+  private static final Instant NOON = Instant.parse("2031-05-01T12:00:00Z");
+  private static final long HEAP_BYTES = 2 << 20;
+
+  private final SignOffLimit limit = SignOffLimit.forHeap(HEAP_BYTES);
+  private final List<Edit.SignOff> edits = new ArrayList<>();
+
+  @Test
+  void aStoryThatTakesNoMoreWordsLetsEachItemBeHeldAndKilledOnce() {
+    for (String item : fillWithReleases("x".repeat(4_000))) {
+      assertThat(sign(SignOffKind.UPDATE, item, "", "")).isNull();
+      assertThat(sign(SignOffKind.HOLD, item, "", "Wait")).isNotNull();
+      assertThat(sign(SignOffKind.HOLD, item, "", "Wait")).isNull();
+      assertThat(sign(SignOffKind.KILL, item, "", "Wrong")).isNotNull();
+      assertThat(sign(SignOffKind.KILL, item, "", "Wrong")).isNull();
+    }
+  }
+
+  @Test
+  void theLongestReasonsLeaveItSmallEnoughToLoad() {
+    for (String item : fillWithReleases("")) {
+      sign(SignOffKind.KILL, item, "", "\1".repeat(2_000));
+    }
+
+    var history = new History();
+    edits.forEach(history::apply);
+    assertThat(history.sizeBytes()).isLessThan(HEAP_BYTES / 8 * 3);
+  }
+
+  private List<String> fillWithReleases(String slug) {
+    var items = new ArrayList<String>();
+    for (String id = sign(SignOffKind.RELEASE, null, slug, "");
+        id != null;
+        id = sign(SignOffKind.RELEASE, null, slug, "")) {
+      items.add(id);
+      assertThat(items).hasSizeLessThan(1_000);
+    }
+    assertThat(items).hasSizeGreaterThan(10);
+    return items;
+  }
+
+  /// Returns its id, or null if the limit refuses it.
+  private @Nullable String sign(
+      SignOffKind kind, @Nullable String follows, String slug, String reason) {
+    Instant now = NOON.plusMillis(edits.size());
+    var words = kind.hasWords() ? new SignedText("AA", 0, 1, "00") : null;
+    var request = new SignOffRequest(kind, now, follows, words, reason);
+    var signOffs = new SignOffs(edits);
+    try {
+      limit.check(request, signOffs, now);
+    } catch (HttpProblem _) {
+      return null;
+    }
+    var proof = new VersionedText.Range(new TreeMap<>(Map.of("slug", slug)), "x", null);
+    SignOffRecord signOff =
+        request.check("live", "eve", signOffs, words == null ? null : proof, now);
+    edits.add(new Edit.SignOff(new Author("(sign-off)", 1), edits.size(), null, signOff.encode()));
+    return signOff.id();
+  }
+}
