@@ -31,10 +31,10 @@ function signIns(desk) {
       const { status, node, answered } = await anyNode().http(target, { ...options, token, timeout: 3000 });
       if (![0, 503].includes(status) && answered < expiryOf(token)) fact(23, `${node} lets ${user}, in "${groups}", do what needs ${Object.values(ROLES)[needed]}`, ![401, 403].includes(status), needed <= rank);
     }));
-    setTimeout(async () => {
-      const { status, node } = await anyNode().http(LADDER[0][0], { token });
-      if (status !== 0) fact(16, `the token of ${user} on ${node}, just after it expired`, status, 401);
-    }, expiryOf(token) + 50 - now());
+    if (expiryOf(token) > now() + VALID_FOR_S * 1000) return; // It was issued after the round had gone on to long tokens.
+    await sleep(expiryOf(token) + 50 - now());
+    const { status, node } = await anyNode().http(LADDER[0][0], { token });
+    if (status !== 0) fact(16, `the token of ${user} on ${node}, just after it expired`, status, 401);
   }
 
   async function tokenFor(provider, user) {
@@ -81,14 +81,14 @@ function signIns(desk) {
       const goesOn = () => now() < last + 5000;
       for (const typist of typists) typist.start();
       desk.harmed = [frozen, killed];
-      let count = 0;
+      const tries = [];
       // Laptops soon leave a silent node. These callers stay, and offer a comment a second after their token has expired.
       const { name: user, options: { token } } = leaving[0].laptop;
       const links = await Promise.all(range(8).map(i => subscribe(frozen.url, cluster.ca, token, `${name}late${i}`)));
       const comment = JSON.stringify({ comment: 'start', at: Date.now(), text: 'Too late.' });
       await Promise.all([
         browser.work(goesOn, 250),
-        within(last + 5000 - now(), () => void trySomebody(provider, `${name}user${count++}`), 200),
+        within(last + 5000 - now(), () => void tries.push(trySomebody(provider, `${name}user${tries.length}`)), 200),
         within(last + 5000 - now(), async () => void (await Promise.all(leaving.map(({ laptop }) => laptop.view(story)))), 400),
         sleep(random.int(0, 2000)).then(() => killed.kill()).then(() => killed.start()),
         sleep(expiryOf(token) + 1000 - now()).then(() => links.forEach((link, i) => link.offer(annotation(author(user, i + 1), comment, false)))),
@@ -111,7 +111,8 @@ function signIns(desk) {
           link.close();
           fact(16, `${name}late${i}, whose only edit went to the paused ${frozen.name} after its token had expired`, (await killed.insist(`/api/stories/${name}late${i}/text`)).status, 404);
         }
-        await Promise.all([desk.dismiss(browser), ...typists.map(({ laptop }) => laptop.stop())]);
+        // The last tokens must have been tried before another round sets a clock back.
+        await Promise.all([...tries, desk.dismiss(browser), ...typists.map(({ laptop }) => laptop.stop())]);
       } };
     } },
   };
