@@ -7,9 +7,14 @@ users, the status, and `?copy=local`. None has words from after the revocation.
 **Cause.** Only an admin's POST waited for news from another rack.
 
 **Fix.** In part. Every route for admins now waits, but for the status of the node and the cluster.
-`?copy=local` is defined to ask no other node, and a node that asks nobody cannot know of a
-revocation that it missed. So that has no fix unless the definition changes. The status has no
-story in it, and whoever mends a node that is alone needs it.
+
+**Why the rest has no fix.** Take two runs in which a node is cut off, and an admin asks it with the
+same token. In one, the others have since revoked her. The node has heard the same in both, so it must
+give the same answer. For the honest admin that answer is laid down: `?copy=local` gives the node's
+copy "asking no other node", and the fault run requires `/cluster` to work while all racks are apart.
+So one of those would have to be given up. A newer token is no proof either, since it can be revoked
+just as well. Such a node no longer [takes edits](bug-revoked-users-edits-saved.md), so its copies
+have only what it held when it was cut off.
 
 **Test.** `RevocationTest.aNodeThatIsAloneShowsARevokedAdminNothing` checks what is mended, and is
 then expected to fail.

@@ -1,4 +1,4 @@
-# A revoked user's edits are saved through a node that has not heard (open)
+# A revoked user's edits are saved through a node that has not heard
 
 **How it showed.** A node is down during `revoke`, and returns while it can reach no other. The
 user's laptop sends it an edit. When the node reaches the others it ends that connection, but the
@@ -7,11 +7,19 @@ edit is saved.
 **Cause.** A home writes and votes for an edit while it is alone. An edit does not say which token
 sent it, and a vote cannot be taken back.
 
-**Fix.** None yet. We had `LaptopSession.mayOffer` refuse, retryably, unless the node had reached
-another rack in the last 2 s. That was undone: `InheritedQuarantineTest` failed, and it and
-`EquivocationAndLostDiskTest` both stage their disputes through a node that is alone. With those
-staged another way, it is the fix to try.
+**Fix.** A node takes a laptop's edits only if a node in another rack has answered a ping of the last
+2 s. Revocations travel ahead of such answers. The time counts from the ping and not from the answer,
+which may have lain in a socket during a pause. If a node does not confirm, `revoke` lasts 3 s, so
+that this time has run out. The refusal is retryable, and the edits stay on the laptop.
 
-**Test.** `RevocationTest.aNodeThatWasAwayTakesNoEditsFromARevokedUser` is expected to fail.
+The simulator's nodes know of a revocation at once, so its random runs leave this rule off, and still
+give lone nodes edits. `UnawareNodeTest` turns it on.
 
-**Cost.** None.
+**Failed attempt.** The first used the test of `/ready`, which does not count a pause, and was undone
+because two tests staged their disputes through a lone node.
+
+**Tests.** `RevocationTest.aNodeThatWasAwayTakesNoEditsFromARevokedUser` and `UnawareNodeTest`.
+
+**Cost.** A laptop that may use only a cut-off node is refused, where it waited, and offers again up to
+a second after the heal. So is any laptop while all pings to other racks take about 2 s. `revoke`
+takes a second longer while a node is down. Speed was not measured.

@@ -90,7 +90,7 @@ The README's known issues say which are still open.
 - [A PUT of the headline, or one that got 412, changed the text](bug-refused-put-changed-the-text.md)
 - [A revoked admin read and archived stories through a node that was down](bug-revoked-admin-gave-orders.md)
 - [A node that is alone shows a revoked admin its own copies (open)](bug-revoked-admin-reads-local-copies.md)
-- [A revoked user's edits are saved through a node that has not heard (open)](bug-revoked-users-edits-saved.md)
+- [A revoked user's edits are saved through a node that has not heard](bug-revoked-users-edits-saved.md)
 - [A backup exited with 0 and lacked every archiving](bug-backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bug-backup-left-a-gap-in-the-feed.md)
 - [A backup during a fault could take unsaved edits for saved](bug-backup-took-unsaved-edits.md)

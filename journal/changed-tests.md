@@ -255,3 +255,4 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `access.test.ts` notes each control as it gets the focus, where it asked after each key. It missed the page's last control once on a busy machine. We infer that the focus came back from the browser between the question and the next key. | Awaits a second reader. |
 | `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Awaits a second reader |
 | In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](bug-a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | Awaits a second reader |
+| `EquivocationAndLostDiskTest` gave a lone node the first content, which [it now refuses](bug-revoked-users-edits-saved.md). A fourth node, which is no home of the story, runs beside it for that step, and the offer is repeated. The assertions are the same. | Awaits a second reader. |

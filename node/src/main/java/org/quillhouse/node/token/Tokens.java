@@ -132,6 +132,11 @@ public final class Tokens implements Authenticator {
   }
 
   @Override
+  public boolean learnsFromPeers() {
+    return true;
+  }
+
+  @Override
   public Verdict check(String token) {
     return check(token, Protocol.SOCKET_PATH);
   }

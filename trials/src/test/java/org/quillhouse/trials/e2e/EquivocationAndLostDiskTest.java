@@ -6,6 +6,7 @@ import static org.quillhouse.trials.e2e.RawSocket.SUBSCRIPTION_ID;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quillhouse.sync.protocol.Request;
@@ -22,63 +23,83 @@ import org.quillhouse.trials.cluster.LocalCluster;
 /// apart.
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class EquivocationAndLostDiskTest {
-  private static final String STORY = "verdict";
+
   private static final Author EQUIVOCATOR = new Author("forger", 1);
 
   @Test
   void whatAnaWasShownStaysAndWhatSheTypedSinceIsSavedWithNoOperator() throws Exception {
-    try (var cluster = LocalCluster.brief(3).init();
+    try (var cluster = LocalCluster.brief(4).init();
         var users = new LaptopUsers(cluster, cluster.dir().resolve("laptops"))) {
       Node witness = cluster.node("n1");
       Node wiped = cluster.node("n2");
       Node dissenter = cluster.node("n3");
 
-      cluster.start(dissenter);
-      forge(cluster, dissenter, "exempt");
-      cluster.stop(dissenter);
+      // A node takes edits only while it reaches another rack, but that need not be a home.
+      Node bystander = cluster.node("n4");
+
+      List.of(dissenter, bystander).forEach(cluster::start);
+      cluster.awaitReady(dissenter);
+      String story =
+          IntStream.iterate(0, number -> number + 1)
+              .mapToObj(number -> "verdict" + number)
+              .filter(id -> !cluster.homes(id, List.of(dissenter)).contains(bystander))
+              .findFirst()
+              .orElseThrow();
+      forge(cluster, dissenter, story, "exempt");
+      List.of(dissenter, bystander).forEach(cluster::stop);
 
       List.of(witness, wiped).forEach(cluster::start);
-      forge(cluster, witness, "guilty");
-      users.startLaptop("ana", witness, STORY);
-      eventually(() -> assertThat(users.text("ana", STORY)).isEqualTo("guilty"));
+      forge(cluster, witness, story, "guilty");
+      users.startLaptop("ana", witness, story);
+      eventually(() -> assertThat(users.text("ana", story)).isEqualTo("guilty"));
 
       cluster.kill(List.of(witness, wiped));
       cluster.wipe(wiped);
-      long edit = users.append("ana", STORY, "!");
+      long edit = users.append("ana", story, "!");
       List<Node> unaware = List.of(dissenter, wiped);
       unaware.forEach(cluster::start);
       unaware.forEach(cluster::awaitListening);
-      eventually(() -> assertThat(cluster.localText(dissenter, STORY).body()).isEqualTo("exempt"));
+      eventually(() -> assertThat(cluster.localText(dissenter, story).body()).isEqualTo("exempt"));
       // The equivocator tries the empty disk too, to have two homes agree on the wrong word.
-      try (var _ = offer(cluster, wiped, "exempt")) {
+      try (var _ = offer(cluster, wiped, story, "exempt")) {
         for (Node node : unaware) {
-          assertThat(cluster.text(node, STORY).status()).as(node.name()).isEqualTo(503);
+          assertThat(cluster.text(node, story).status()).as(node.name()).isEqualTo(503);
         }
       }
 
       cluster.start(witness);
-      for (Node node : cluster.nodes()) {
-        assertThat(LaptopUsers.firstAnswer(cluster, node, STORY).body()).isIn("guilty", "guilty!");
+      for (Node node : List.of(witness, wiped, dissenter)) {
+        assertThat(LaptopUsers.firstAnswer(cluster, node, story).body()).isIn("guilty", "guilty!");
       }
-      users.laptops.awaitSaved("ana", STORY, edit);
-      assertThat(users.agreedText(STORY, List.of("ana"))).isEqualTo("guilty!");
+      users.laptops.awaitSaved("ana", story, edit);
+      assertThat(users.agreedText(story, List.of("ana"))).isEqualTo("guilty!");
       assertThat(cluster.metric(dissenter, "quillhouse_disputes_total")).isPositive();
     }
   }
 
   /// A node takes edits even while it has no second home to let it answer.
-  private static void forge(LocalCluster cluster, Node node, String text) throws IOException {
-    try (var _ = offer(cluster, node, text)) {
-      eventually(() -> assertThat(cluster.localText(node, STORY).body()).isEqualTo(text));
+  private static void forge(LocalCluster cluster, Node node, String story, String text)
+      throws IOException {
+    try (var socket = offer(cluster, node, story, text)) {
+      eventually(() -> {
+        // As a laptop would after a refusal for now.
+        socket.send(offerOf(text));
+        assertThat(cluster.localText(node, story).body()).isEqualTo(text);
+      });
     }
   }
 
-  private static RawSocket offer(LocalCluster cluster, Node node, String text) throws IOException {
-    cluster.awaitStarted(node);
+  private static RawSocket offer(LocalCluster cluster, Node node, String story, String text)
+      throws IOException {
+    cluster.awaitReady(node);
     var raw = RawSocket.signedIn(node, cluster.token(EQUIVOCATOR.user(), "reporter"));
-    var edit = new Edit.Insert(EQUIVOCATOR, 0, null, null, Side.RIGHT, text);
-    raw.send(new Request.Open(SUBSCRIPTION_ID, STORY, Version.EMPTY));
-    raw.send(new Request.Offer(SUBSCRIPTION_ID, true, Batch.encode(List.of(edit))));
+    raw.send(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY));
+    raw.send(offerOf(text));
     return raw;
+  }
+
+  private static Request.Offer offerOf(String text) {
+    var edit = new Edit.Insert(EQUIVOCATOR, 0, null, null, Side.RIGHT, text);
+    return new Request.Offer(SUBSCRIPTION_ID, true, Batch.encode(List.of(edit)));
   }
 }

@@ -160,7 +160,6 @@ class RevocationTest {
   }
 
   @Test
-  @KnownBug("what was typed after the revocation")
   void aNodeThatWasAwayTakesNoEditsFromARevokedUser() throws InterruptedException {
     try (LocalCluster cluster = LocalCluster.brief(3).start();
         var users = new LaptopUsers(cluster, scratch.resolve("laptops"))) {

@@ -47,6 +47,9 @@ final class UncheckedCluster {
   /// How long each read or write of a node's disk takes.
   int diskMillis = 2;
 
+  /// Whether the nodes act as if only other nodes could tell them of a revocation, as real ones do.
+  boolean learnsFromPeers;
+
   private final EventQueue time = new EventQueue(null);
   private final SeededRandom random = new SeededRandom(1);
   private final SimNetwork network = new SimNetwork(time, random.fork());
@@ -98,6 +101,17 @@ final class UncheckedCluster {
     var fresh = new Server(server.member, disk);
     servers.set(servers.indexOf(server), fresh);
     return fresh;
+  }
+
+  /// Cuts the server off from the others, but not from laptops.
+  ///
+  /// @return what mends the cut
+  Runnable cutOff(Server server) {
+    List<SimHost> alone = List.of(server.host);
+    List<SimHost> others = servers.stream().filter(it -> it != server).map(it -> it.host).toList();
+    var cuts = List.of(new SimNetwork.Cut(alone, others), new SimNetwork.Cut(others, alone));
+    cuts.forEach(network::cut);
+    return () -> cuts.forEach(network::mend);
   }
 
   /// A laptop that knows `server` first.
@@ -167,7 +181,7 @@ final class UncheckedCluster {
                   random.fork(),
                   this,
                   network.networkOf(process),
-                  user -> new Authenticator.Pass(user, UserRole.EDITOR, Long.MAX_VALUE),
+                  new EverybodyIsAnEditor(),
                   (_, _, _) -> {},
                   this));
       host.listener = this;
@@ -206,6 +220,18 @@ final class UncheckedCluster {
     @Override
     public void onFailure(String reason) {
       throw new AssertionError(reason);
+    }
+  }
+
+  private final class EverybodyIsAnEditor implements Authenticator {
+    @Override
+    public Verdict check(String user) {
+      return new Pass(user, UserRole.EDITOR, Long.MAX_VALUE);
+    }
+
+    @Override
+    public boolean learnsFromPeers() {
+      return learnsFromPeers;
     }
   }
 

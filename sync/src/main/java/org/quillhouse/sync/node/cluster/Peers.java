@@ -97,6 +97,17 @@ public final class Peers {
         .anyMatch(peer -> peer.wasReachedLately() && !peer.rack().equals(self.rack()));
   }
 
+  /// Whether this node has all that some node of another rack had sent it `millis` ago.
+  public boolean hasNewsOfAnotherRackWithin(long millis) {
+    long sinceMillis = context.clock().nowMillis() - millis;
+    for (Peer peer : peers.values()) {
+      if (peer.answeredAsOfMillis() >= sinceMillis && !peer.rack().equals(self.rack())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean haveConnectedOrTimedOut() {
     return peers.values().stream().allMatch(Peer::hasConnectedOrTimedOut);
   }

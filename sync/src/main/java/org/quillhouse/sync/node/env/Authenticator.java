@@ -4,6 +4,9 @@ import org.quillhouse.sync.UserRole;
 
 /// Checks tokens. Called on the node's thread, once for each connection, so it must not block.
 public interface Authenticator {
+  /// See [#learnsFromPeers].
+  int MAX_NEWS_AGE_MILLIS = 2_000;
+
   sealed interface Verdict {}
 
   record Pass(String user, UserRole role, long expiresAtEpochMillis) implements Verdict {}
@@ -12,7 +15,13 @@ public interface Authenticator {
 
   Verdict check(String token);
 
-  /// The same for an HTTP request, which may also carry a token that is good for its `path` alone.
+  /// Whether it learns of revocations only by the node's connections to other nodes. A node then
+  /// takes edits from laptops only while its news from another rack is recent (R9).
+  default boolean learnsFromPeers() {
+    return false;
+  }
+
+  /// Checks the token of an HTTP request, which may also be good for its `path` alone.
   default Verdict check(String token, String path) {
     return check(token);
   }

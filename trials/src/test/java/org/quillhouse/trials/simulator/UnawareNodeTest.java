@@ -1,0 +1,90 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+
+/// A node that may have missed a revocation takes no edits (promise 22), and honest users lose only
+/// a moment by that.
+class UnawareNodeTest {
+  private final UncheckedCluster cluster = new UncheckedCluster(6, 64 << 20);
+  private final Server server = cluster.servers.getFirst();
+
+  @BeforeEach
+  void actAsRealNodes() {
+    cluster.learnsFromPeers = true;
+  }
+
+  @Test
+  void aNodeThatIsCutOffTakesNothingAndTheWordsAreSavedAfterTheHeal() {
+    OpenStory story = openAndSave(cluster.laptop("ana", server, true), "verdict");
+    Runnable heal = cluster.cutOff(server);
+    cluster.pass(Authenticator.MAX_NEWS_AGE_MILLIS);
+
+    story.insert(0, "Not ");
+    cluster.pass(30_000);
+
+    assertThat(server.node.meter(Meter.UNSAVED_BYTES)).isZero();
+    heal.run();
+    assertThat(cluster.millisUntil(() -> story.unsaved() == 0)).isLessThan(4_000);
+  }
+
+  /// Time in which a node was paused counts, and answers that lay in its sockets are old.
+  @Test
+  void aNodeThatWakesUpCutOffTakesNothing() {
+    OpenStory story = openAndSave(cluster.laptop("ana", server, true), "verdict");
+    server.process().pause();
+    cluster.pass(Authenticator.MAX_NEWS_AGE_MILLIS);
+    cluster.cutOff(server);
+
+    story.insert(0, "Not ");
+    cluster.pass(100);
+    server.process().resume();
+    cluster.pass(5_000);
+
+    assertThat(server.node.meter(Meter.UNSAVED_BYTES)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000, 2_500, 10_000})
+  void aLaptopLeavesSuchANode(int cutForMillis) {
+    OpenStory story = openAndSave(cluster.laptop("ana", server, false), "verdict");
+    cluster.cutOff(server);
+    cluster.pass(cutForMillis);
+
+    story.insert(0, "Not ");
+
+    assertThat(cluster.millisUntil(() -> story.unsaved() == 0)).isLessThan(1_500);
+  }
+
+  @Test
+  void nobodyIsRefusedWhileOneOtherRackIsInReach() {
+    cluster.servers.stream()
+        .filter(it -> it.member.rack().equals("rack1"))
+        .forEach(it -> it.process().pause());
+    Laptop ana = cluster.laptop("ana", server, true);
+
+    for (int i = 0; i < 20; i++) {
+      cluster.pass(1_700);
+      openAndSave(ana, "story" + i).close();
+    }
+
+    assertThat(ana.refusals).isEmpty();
+  }
+
+  private OpenStory openAndSave(Laptop laptop, String id) {
+    OpenStory story = laptop.open(id);
+    story.insert(0, "guilty");
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    cluster.pass(500);
+    return story;
+  }
+}
