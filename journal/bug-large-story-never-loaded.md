@@ -19,7 +19,7 @@ was in memory before a crash was refused for good afterwards, and its readers wa
 `aStoryThatNearlyFillsItsShareDoesNotAskForMoreThanThatAfterWaiting`. `BigStoriesTest` crashes
 simulated nodes with such a log.
 
-**The cost.** Until its log is saved, such a story may take 5/8 of the heap. Above half, the node
-tells other writers to try again. Not measured. A story that needs more than 5/8 still waits until
-the node has a larger heap. That is open, and
-`BigStoriesTest.aStoryWhoseLogTakesMostOfTheHeapLoadsAfterACrash` is expected to fail.
+**The cost.** Until its log is saved, such a story may take most of the heap. Above half, the node
+tells other writers to try again. Not measured.
+
+**Later.** [A larger log still did not load](bug-large-log-never-loaded.md).

@@ -17,6 +17,7 @@ The README's known issues say which are still open.
 - [A home dropped steps for a held edit, and left its subscriptions open](bug-dropped-steps-left-subscriptions-open.md)
 - [A large story might never load again](bug-large-story-never-loaded.md)
 - [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md)
+- [A story whose log needed over 5/8 of the heap did not load](bug-large-log-never-loaded.md)
 - [Open: two complete copies need an operator when a newcomer and a home are lost](bug-two-copies-need-an-operator.md)
 - [Open: a node that rejoins with a quarantine needs an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bug-clone-waits-for-the-third-home.md)

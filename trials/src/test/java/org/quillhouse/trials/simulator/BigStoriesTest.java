@@ -12,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.text.TextSnapshot;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
@@ -143,20 +142,35 @@ class BigStoriesTest {
     assertThat(readAfterCrashingWithADeleteOf(10_000)).isInstanceOf(ReadResult.Found.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {15_000, 18_000})
+  void aStoryWhoseLogTakesMostOfTheHeapLoadsAfterACrash(int ranges) {
+    assertThat(readAfterCrashingWithADeleteOf(ranges)).isInstanceOf(ReadResult.Found.class);
+  }
+
   @Test
-  @KnownBug("the story has not loaded")
-  void aStoryWhoseLogTakesMostOfTheHeapLoadsAfterACrash() {
-    assertThat(readAfterCrashingWithADeleteOf(15_000))
-        .as("the story has not loaded")
-        .isNotInstanceOf(ReadResult.NotNow.class)
-        .as("the answer")
-        .isInstanceOf(ReadResult.Found.class);
+  void anEditWithWhichItsStoryWouldNotLoadStaysOnTheLaptop() {
+    var cluster = new UncheckedCluster(3, 8 << 20);
+    Laptop ana = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    OpenStory story = deleteRanges(cluster, ana, 25_000);
+    cluster.pass(5_000);
+
+    assertThat(story.unsaved()).isOne();
+    assertThat(ana.refusals).contains("this node is short of memory");
+    assertThat(readAfterCrashing(cluster, story)).isInstanceOf(ReadResult.Found.class);
+  }
+
+  private static ReadResult<List<byte[]>> readAfterCrashingWithADeleteOf(int ranges) {
+    var cluster = new UncheckedCluster(3, 8 << 20);
+    Laptop ana = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    OpenStory story = deleteRanges(cluster, ana, ranges);
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    return readAfterCrashing(cluster, story);
   }
 
   /// A log is read as unsaved edits, and each range of an unsaved delete counts as 400 bytes.
-  private static ReadResult<List<byte[]>> readAfterCrashingWithADeleteOf(int ranges) {
-    var cluster = new UncheckedCluster(3, 8 << 20);
-    OpenStory story = cluster.laptop("ana", cluster.servers.getFirst(), true).open("verdict");
+  private static OpenStory deleteRanges(UncheckedCluster cluster, Laptop laptop, int ranges) {
+    OpenStory story = laptop.open("verdict");
     story.insert(0, "ab".repeat(ranges));
     for (int i = 0; i < ranges; i++) {
       story.delete(i, i + 1);
@@ -166,7 +180,11 @@ class BigStoriesTest {
     }
     cluster.pass(30_000);
     story.delete(0, ranges);
-    cluster.millisUntil(() -> story.unsaved() == 0);
+    return story;
+  }
+
+  private static ReadResult<List<byte[]>> readAfterCrashing(
+      UncheckedCluster cluster, OpenStory story) {
     story.close();
     List.copyOf(cluster.servers).forEach(cluster::restart);
 

@@ -64,9 +64,15 @@ public final class HeapBudget {
     return storiesBytes() > heapBytes / 8 * 5;
   }
 
-  /// The most that a story with this much unsaved can be given.
+  /// The most that a story with this much unsaved can be given. Only half of what unsaved edits
+  /// count for is theirs now. The rest is room for saving them, which frees the first half.
   long mostBytesFor(long unsavedBytes) {
-    return Math.min(heapBytes / 8 * 3 + unsavedBytes, heapBytes / 8 * 5);
+    return Math.min(heapBytes / 8 * 3 + unsavedBytes, heapBytes / 4 * 3 + unsavedBytes / 2);
+  }
+
+  /// Whether a story of this size is well within [#mostBytesFor], so that it loads after a crash.
+  boolean couldLoad(long bytes, long unsavedBytes) {
+    return bytes - unsavedBytes / 2 <= heapBytes / 16 * 11;
   }
 
   /// Changes what one story takes, if there is room.
@@ -88,7 +94,7 @@ public final class HeapBudget {
     boolean fits =
         storiesBytes - fromBytes <= heapBytes / 8
             && toBytes <= mostBytesFor(unsavedBytes)
-            && leavesAQuarter(more);
+            && leavesAQuarter(more - unsavedBytes / 2);
     storiesBytes += fits ? more : 0;
     return fits;
   }

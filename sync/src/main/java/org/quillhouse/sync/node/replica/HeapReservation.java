@@ -53,6 +53,12 @@ public final class HeapReservation {
         || tryHold(usedBytes + BYTES_PER_WEIGHT * backlogWeight);
   }
 
+  /// Whether the story could be read from disk again, if `parts` were in its log.
+  public boolean couldLoadWith(MeasuredParts parts) {
+    long moreBytes = BYTES_PER_WEIGHT * StoryUsageByUser.unsavedBytesOf(parts);
+    return heapBudget.couldLoad(usedBytes + moreBytes, unsavedBytes + moreBytes);
+  }
+
   public boolean wasDeniedAsBig() {
     return deniedBytes > HeapBudget.SMALL_BYTES;
   }

@@ -110,9 +110,13 @@ public final class StoryUsageByUser {
 
   /// The same for edits that have all become unsaved.
   void countUnsaved(AuthorProgress progress, MeasuredParts parts, int graceMillis) {
-    long bytes = parts.weight() + UNSAVED_OBJECTS_BYTES * parts.edits().size();
+    long bytes = unsavedBytesOf(parts);
     progress.userUsage.addUnsaved(bytes, parts.mostBytes(), graceMillis);
     total.addUnsaved(bytes, parts.mostBytes(), graceMillis);
+  }
+
+  static long unsavedBytesOf(MeasuredParts parts) {
+    return parts.weight() + UNSAVED_OBJECTS_BYTES * parts.edits().size();
   }
 
   void countQuarantined(Author author) {

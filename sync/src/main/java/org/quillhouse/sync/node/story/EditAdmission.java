@@ -312,6 +312,10 @@ final class EditAdmission {
       subscriber.refuse(true, quotas.refuse(Limit.STORY_BYTES, author.user()));
       return Outcome.NOT_NOW;
     }
+    if (wouldNotLoadAgain(subscriber, whole)) {
+      subscriber.refuse(true, "this node is short of memory");
+      return Outcome.NOT_NOW;
+    }
     ApplyResult result =
         replica.addUnsaved(whole, context.clock().nowMillis(), subscriber.isLaptop());
     if (result instanceof ApplyResult.Applied(Edit fresh)) {
@@ -336,6 +340,14 @@ final class EditAdmission {
         yield Outcome.REFUSED;
       }
     };
+  }
+
+  /// Only with a heap far below the default can one transaction be too much.
+  private boolean wouldNotLoadAgain(Subscriber subscriber, MeasuredParts parts) {
+    Edit last = parts.edits().getLast();
+    return !subscriber.isFromStorer()
+        && last.end() > replica.count(last.author())
+        && !story.reservation.couldLoadWith(parts);
   }
 
   /// Only an idle story can be evicted, so a user who has filled the memory may not keep one busy.
