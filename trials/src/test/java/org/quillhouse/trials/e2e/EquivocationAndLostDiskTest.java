@@ -72,6 +72,7 @@ final class EquivocationAndLostDiskTest {
         assertThat(LaptopUsers.firstAnswer(cluster, node, story).body()).isIn("guilty", "guilty!");
       }
       users.laptops.awaitSaved("ana", story, edit);
+      cluster.start(bystander);
       assertThat(users.agreedText(story, List.of("ana"))).isEqualTo("guilty!");
       assertThat(cluster.metric(dissenter, "quillhouse_disputes_total")).isPositive();
     }
