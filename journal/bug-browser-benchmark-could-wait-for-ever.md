@@ -10,6 +10,9 @@ or for the script's exit.
 and the run fails. `browser.log`, which is kept with the nodes' logs after a failure, has each
 request and what the page logged.
 
+**Looked for again.** Four more runs at scale 0.05, on an overloaded machine, all ended in 54 to 75 s.
+Reading the script and its caller showed no cause. It was not run at full size.
+
 **Test.** `ChromiumTest`, with a script that hangs.
 
 **Cost.** None.
