@@ -8,7 +8,8 @@ bring words in and then refuse to replace them.
 
 **Fix.** A tagged PUT replaces only the tagged text. Three rules keep an abandoned plan out of its way:
 
-- A plan that was only proposed is cancelled, by a vote for an empty plan.
+- A plan that was only proposed is cancelled, by a vote for an empty plan, once its PUT cannot be
+  running. Cancelling at once let two live PUTs with one tag undo each other's proposals.
 - A node that has voted for its own plan sends it even if the caller hangs up. So a plan is left chosen
   and unsent only if its node dies or runs out of time.
 - Such a plan may be on a disk, and may be saved at any time. The tagged PUT waits until the other

@@ -81,7 +81,6 @@ public final class PutAttempt {
   private @Nullable Proposal proposal;
   private @Nullable Arrival arrival;
   private boolean sent;
-  private boolean hasCancelled;
   private boolean owesItsEdits;
 
   /// The quiet turn in which the text was found to be as wanted.
@@ -174,9 +173,8 @@ public final class PutAttempt {
       return waitInQuiet();
     }
     String text = textOf(story);
-    if (!text.equals(wanted) && !mayReplace.test(text)) {
-      // A put that gets 412 has changed nothing.
-      return sent ? new Overtaken() : new Conflict();
+    if (!isAcceptable(text)) {
+      return refusal();
     } else if (isPending) {
       return isInTheWay(chosen.get(), putLog, text) && mayBeRunning(edits)
           ? new Wait()
@@ -193,18 +191,30 @@ public final class PutAttempt {
     return write(putLog.proposalOfNoChange(proposal.name(), arrival != null, arrivedMillis()));
   }
 
-  /// It cancels only once, so that two puts cannot go on cancelling each other.
+  /// A plan that is in the way is left to its own put, and cancelled once that cannot be running.
   private Step vote(PutLog putLog, Replica story) {
     String favourite = putLog.favourite();
-    if (putLog.isInFirstRound()
-        && !hasCancelled
-        && (proposal == null || proposal.turn() != putLog.turn())
-        && isInTheWay(favourite, putLog, textOf(story))) {
-      hasCancelled = true;
-      return write(List.of(putLog.voteToCancel()));
+    if (putLog.isInFirstRound() && !isOwn(favourite)) {
+      String text = textOf(story);
+      if (!isAcceptable(text)) {
+        return refusal();
+      } else if (isInTheWay(favourite, putLog, text)) {
+        return mayBeRunning(putLog.editsOf(favourite, memory))
+            ? new Wait()
+            : write(List.of(putLog.voteToCancel()));
+      }
     }
     owesItsEdits = isOwn(favourite) && putLog.hasEdits(favourite);
     return write(List.of(putLog.nextVote()));
+  }
+
+  private boolean isAcceptable(String text) {
+    return text.equals(wanted) || mayReplace.test(text);
+  }
+
+  /// A put that gets 412 has changed nothing.
+  private Outcome refusal() {
+    return sent ? new Overtaken() : new Conflict();
   }
 
   /// Whether another put's plan would probably make a text that this one may not replace. If it is
@@ -216,7 +226,7 @@ public final class PutAttempt {
   }
 
   private boolean mayBeRunning(List<Edit> plan) {
-    CausalStamp stamp = plan.getFirst().stamp();
+    CausalStamp stamp = plan.isEmpty() ? null : plan.getFirst().stamp();
     long ageSeconds = clock.instant().getEpochSecond() - (stamp == null ? 0 : stamp.epochSeconds());
     return Math.abs(ageSeconds) <= TIMEOUT.toSeconds() + 1;
   }

@@ -53,10 +53,13 @@ class AbandonedPutTest {
   void aPutWithTheRightTagCancelsOneThatWasOnlyProposed() {
     PutAttempt guilty = abandonGuiltyAfter(2);
     assertThat(guilty.owesItsEdits()).isFalse();
+    PutAttempt next = put(Section.BODY, RIGHT + " today", RIGHT::equals);
 
-    assertThat(run(put(Section.BODY, RIGHT + " today", RIGHT::equals)))
-        .isEqualTo(new PutAttempt.Done(true));
+    assertThat(run(next)).isInstanceOf(PutAttempt.Wait.class);
+    assertThat(story.text()).isEqualTo(RIGHT);
 
+    now = now.plusSeconds(32);
+    assertThat(run(next)).isEqualTo(new PutAttempt.Done(true));
     assertThat(run(guilty)).isInstanceOf(PutAttempt.Conflict.class);
     assertThat(story.text()).isEqualTo(RIGHT + " today");
   }
