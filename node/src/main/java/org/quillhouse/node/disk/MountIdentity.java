@@ -35,7 +35,7 @@ final class MountIdentity {
     }
     long device = (Long) Files.getAttribute(folder, "unix:dev");
     return Optional.of(
-        "boot %s device %d mount %s\n".formatted(boot.get(), device, mountOf(device)));
+        "boot %s device %d mount %s\n".formatted(boot.get(), device, mountOf(folder)));
   }
 
   private static String typeOf(Path folder) {
@@ -60,12 +60,18 @@ final class MountIdentity {
     }
   }
 
-  /// Linux makes the folder `/sys/fs/TYPE/DEVICE` anew, with a new inode number, whenever it mounts
-  /// one of these file systems. Elsewhere only a reboot or another device shows.
-  private static String mountOf(long device) throws IOException {
+  /// The link to the folder's device under `sys`, which need not exist.
+  static Path blockDeviceOf(Path folder, Path sys) throws IOException {
+    long device = (Long) Files.getAttribute(folder, "unix:dev");
     long major = ((device >>> 8) & 0xfff) | ((device >>> 32) & 0xffff_f000L);
     long minor = (device & 0xff) | ((device >>> 12) & 0xffff_ff00L);
-    Path block = Path.of("/sys/dev/block", major + ":" + minor);
+    return sys.resolve("dev/block/" + major + ":" + minor);
+  }
+
+  /// Linux makes the folder `/sys/fs/TYPE/DEVICE` anew, with a new inode number, whenever it mounts
+  /// one of these file systems. Elsewhere only a reboot or another device shows.
+  private static String mountOf(Path folder) throws IOException {
+    Path block = blockDeviceOf(folder, Path.of("/sys"));
     if (Files.isSymbolicLink(block)) {
       String name = String.valueOf(Files.readSymbolicLink(block).getFileName());
       for (String driver : List.of("ext4", "xfs", "f2fs")) {

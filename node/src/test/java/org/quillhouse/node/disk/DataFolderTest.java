@@ -178,6 +178,36 @@ final class DataFolderTest {
     assertThat(start()).isEqualTo(Found.MAY_BE_OLD);
   }
 
+  /// Two homes that only may be old rely on each other, and two that are known to be copies do not.
+  @Test
+  void aSnapshotThatWasRestoredAsANewVolumeIsKnownToBeACopy() throws IOException {
+    assertThat(isTakenForACopyOn("vol-1", "vol-2")).isFalse();
+    assertThat(isTakenForACopyOn("vol-1", "vol-2")).as("a restart").isFalse();
+    assertThat(isTakenForACopyOn("vol-1", "vol-3")).as("half a mirror is changed").isFalse();
+
+    assertThat(isTakenForACopyOn("vol-4", "vol-5")).isTrue();
+  }
+
+  /// Starts on a logical volume that has a partition of each of these disks.
+  private boolean isTakenForACopyOn(String... serials) throws IOException {
+    Path sys = Files.createTempDirectory(dir, "sys");
+    Path members = Files.createDirectories(MountIdentity.blockDeviceOf(store, sys).resolve("slaves"));
+    for (String serial : serials) {
+      Path partition = Files.createDirectories(sys.resolve(serial).resolve("p1"));
+      Files.writeString(partition.resolve("partition"), "1\n");
+      Files.writeString(partition.resolveSibling("serial"), serial + "\n");
+      Files.createSymbolicLink(members.resolve(serial), partition);
+    }
+    if (!Files.readString(store.resolve("volume")).startsWith("vol-")) {
+      // `prepare` saw this machine's own disk.
+      Files.delete(store.resolve("volume"));
+    }
+    try (DataFolder folder = DataFolder.claim(config, () -> false, sys);
+        RocksStore open = folder.openStore()) {
+      return open.read(DiskLayout.factsPrefix(), NodeMetadata::read).copiedFolder();
+    }
+  }
+
   @Test
   void aFleetThatNeverRestoresSnapshotsDoesNotWaitAfterAReboot() throws IOException {
     restoreSnapshots("never");

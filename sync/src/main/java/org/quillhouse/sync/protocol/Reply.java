@@ -134,6 +134,11 @@ public sealed interface Reply {
   /// Answers a node's [Request.Ping], unless this node's disk is stuck.
   record Heartbeat(DiskProgress progress) implements ToNode {}
 
+  /// The sender's clocks. It follows [Greeted], and comes with a [Heartbeat] once a second.
+  ///
+  /// @param pingId that of the [Request.Ping] after which they were read, or 0
+  record Clocks(long pingId, ClockReading reading) implements ToNode {}
+
   /// How many eighths of a quarter of this node's heap its stories fill, from 0 to 8. It comes
   /// before a [Heartbeat] when it has changed, and is 0 on a new connection.
   record Fullness(int eighths) implements ToNode {}

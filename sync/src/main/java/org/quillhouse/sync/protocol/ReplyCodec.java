@@ -6,6 +6,7 @@ import static org.quillhouse.sync.protocol.ValueCodecs.readList;
 import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
 import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
+import org.quillhouse.sync.protocol.Reply.Clocks;
 import java.util.Arrays;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Shards;
@@ -194,6 +195,10 @@ public final class ReplyCodec {
         out.writeByte(33);
         ValueCodecs.writeProgress(out, progress);
       }
+      case Clocks(long pingId, var reading) -> {
+        begin(out, 43, pingId);
+        ValueCodecs.writeClocks(out, reading);
+      }
       case Fullness(int eighths) -> begin(out, 91, eighths);
       case Moved(var placements) -> {
         out.writeByte(34);
@@ -335,6 +340,7 @@ public final class ReplyCodec {
           case 40 -> new Holds(readShard(in), in.readLong());
           case 41 -> new Started(in.readString(), in.readVarint());
           case 42 -> new Quarantined(in.readInt(), in.readAuthor(), in.readInt());
+          case 43 -> new Clocks(in.readVarint(), ValueCodecs.readClocks(in));
           case 48 -> new SignedOff(in.readInt());
           case 50 -> new AudienceSize(in.readString(), in.readInt());
           case 54 -> new Progress(in.readInt(), in.readVarint(), false);

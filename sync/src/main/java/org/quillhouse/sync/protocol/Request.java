@@ -86,6 +86,9 @@ public sealed interface Request {
       DiskProgress remembered)
       implements FromNode {}
 
+  /// The sender's clocks. It is the first request after [Reply.Greeted].
+  record TellClocks(ClockReading reading) implements FromNode {}
+
   /// Asks for a [Reply.Report].
   ///
   /// @param urgent whether a person is waiting, so that a home that is not yet in sync for the

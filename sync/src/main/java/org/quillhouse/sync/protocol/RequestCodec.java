@@ -4,6 +4,7 @@ import static org.quillhouse.sync.protocol.ValueCodecs.readList;
 import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
 import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
+import org.quillhouse.sync.protocol.Request.TellClocks;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.protocol.Request.Announce;
 import org.quillhouse.sync.protocol.Request.AskForPledges;
@@ -100,6 +101,10 @@ public final class RequestCodec {
         out.writeVarint(incarnation);
         ValueCodecs.writeProgress(out, remembered);
       }
+      case TellClocks(var reading) -> {
+        out.writeByte(42);
+        ValueCodecs.writeClocks(out, reading);
+      }
       case Probe(int subscriptionId, long id, boolean urgent) -> {
         begin(out, 33, subscriptionId);
         out.writeVarint(id);
@@ -184,6 +189,7 @@ public final class RequestCodec {
                   in.readInt(), in.readLong(), readList(in, ReplyCodec::readVote), in.readBytes());
           case 40 -> new Quarantine(in.readInt(), in.readAuthor());
           case 41 -> new Forward(in.readInt(), in.readBytes(), readList(in, ByteReader::readLong));
+          case 42 -> new TellClocks(ValueCodecs.readClocks(in));
           case 47 -> new TellSignedOff(in.readString());
           case 49 -> new Editor(in.readInt(), in.readString());
           case 50 -> new CountAudience(in.readString());

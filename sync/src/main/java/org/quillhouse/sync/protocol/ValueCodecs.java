@@ -98,6 +98,15 @@ public final class ValueCodecs {
     return new DiskProgress(in.readVarint(), in.readVarint());
   }
 
+  public static void writeClocks(ByteWriter out, ClockReading reading) {
+    out.writeLong(reading.machineMillis());
+    out.writeLong(reading.epochMillis());
+  }
+
+  public static ClockReading readClocks(ByteReader in) {
+    return new ClockReading(in.readLong(), in.readLong());
+  }
+
   static void writePresence(ByteWriter out, Presence presence) {
     out.writeLong(presence.key());
     out.writeVarint(presence.revision());

@@ -78,7 +78,7 @@ final class InProcessCluster implements Clock, NodeListener {
                   heapBytes,
                   limits,
                   NodeSettings.LARGE_AUDIENCE,
-                  ClusterIdentity.NONE),
+                  ClusterIdentity.NONE, true),
               new NodePorts(
                   this,
                   new SplittableRandom(names.size()),

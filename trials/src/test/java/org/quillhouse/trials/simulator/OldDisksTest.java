@@ -5,6 +5,7 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
 import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
+import org.quillhouse.trials.simulator.world.EventQueue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.edit.Author;
@@ -25,6 +26,7 @@ class OldDisksTest {
   private final SimServer c = scene.c;
   private final DurableState earlierA = a.durableState().copy();
   private final DurableState earlierC = c.durableState().copy();
+  private final long snapshotMillis = scene.world.time.nowMicros() / EventQueue.MILLI;
 
   @Test
   void aSnapshotWaitsForTheHomeThatHasTheVerdict() {
@@ -108,8 +110,57 @@ class OldDisksTest {
 
   /// Such a machine is in the same boot, with the same mount, so its disk gets no mark.
   @Test
-  @KnownBug("lacks what was saved before")
   void aMachineRevertedWithItsMemoryGivesNoOldAnswerThoughNobodyRemembersMore() {
+    saveOnTwoHomesAndStopThem();
+    revertC();
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+
+    a.start();
+    scene.pass(5_000);
+    assertThat(scene.read(b)).isEqualTo("guilty");
+  }
+
+  @Test
+  void aRevertIsNoticedThoughEveryOtherNodeHasRestartedSince() {
+    saveOnTwoHomesAndStopThem();
+    for (SimServer other : scene.world.cluster.servers()) {
+      if (other != a && other != c) {
+        other.crash(false);
+        other.start();
+      }
+    }
+    revertC();
+
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+  }
+
+  /// This is all that a node which was running at the snapshot can see of a revert.
+  @Test
+  void aRunningMachineThatHasMissedTimeWaitsForBothOtherHomes() {
+    pauseCAndKillA();
+    c.host.stoodStillMillis += 10_000;
+    c.process().orElseThrow().resume();
+    scene.pass(5_000);
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+
+    a.start();
+    assertThat(scene.awaitInSync(c, 5_000)).isTrue();
+  }
+
+  @Test
+  void aPausedProcessAndAClockThatIsSetForwardWaitForNobody() {
+    pauseCAndKillA();
+    b.host.clockErrorMillis += 3_600_000;
+    c.process().orElseThrow().resume();
+    scene.pass(5_000);
+
+    assertThat(scene.read(b)).isEmpty();
+  }
+
+  /// Here the hypervisor gives the machine the time that it has missed, as if it had been running.
+  @Test
+  @KnownBug("lacks what was saved before")
+  void aRevertThatEvenTheMachinesOwnClockHidesGivesNoOldAnswer() {
     saveOnTwoHomesAndStopThem();
     scene.restartWith(c, earlierC);
     scene.pass(5_000);
@@ -186,6 +237,18 @@ class OldDisksTest {
 
     assertThat(scene.awaitInSync(newcomer, 5_000)).isTrue();
     assertThat(scene.awaitInSync(a, 5_000)).isTrue();
+  }
+
+  private void revertC() {
+    c.host.stoodStillMillis += scene.world.time.nowMicros() / EventQueue.MILLI - snapshotMillis;
+    scene.restartWith(c, earlierC);
+    scene.pass(5_000);
+  }
+
+  private void pauseCAndKillA() {
+    c.process().orElseThrow().pause();
+    a.crash(true);
+    scene.pass(10_000);
   }
 
   private SimServer blackOutDuringAMove() {

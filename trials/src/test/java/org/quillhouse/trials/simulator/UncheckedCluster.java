@@ -175,7 +175,7 @@ final class UncheckedCluster {
                   heapBytes,
                   Map.of(),
                   NodeSettings.LARGE_AUDIENCE,
-                  ClusterIdentity.NONE),
+                  ClusterIdentity.NONE, true),
               new NodePorts(
                   process,
                   random.fork(),

@@ -42,6 +42,7 @@ public final class Cluster {
   private final Owner owner;
   private final Peers peers;
   private final ShardTable shards;
+  private final RevertDetector revertDetector;
 
   public Cluster(
       NodeContext context,
@@ -53,6 +54,11 @@ public final class Cluster {
     this.owner = owner;
     peers = new Peers(context, commit, network, this);
     shards = new ShardTable(context, commit, placementStore, this);
+    revertDetector = new RevertDetector(context, commit, shards::onMachineMayBeReverted);
+  }
+
+  public RevertDetector revertDetector() {
+    return revertDetector;
   }
 
   public Peers peers() {

@@ -51,7 +51,7 @@ public final class DiskHistory {
   /// Call it just before a running node begins a new incarnation.
   void endIncarnation() {
     // A write that is under way may yet be told to peers.
-    add(new DiskProgress(commit.incarnation(), Long.MAX_VALUE));
+    add(commit.begunProgress());
   }
 
   private void add(DiskProgress ended) {

@@ -164,10 +164,19 @@ public final class ShardTable {
   /// A story is being taken off this disk, which is to its shard what a lost disk is. So the node
   /// goes on as a new incarnation, and nobody counts its earlier votes any more (R15).
   public void onStoryLost(Shard shard) {
+    goOnAsNewIncarnation(shard::onStoryLost);
+  }
+
+  /// Disk and memory may both be from an earlier time, and so lack what this node voted for (R16).
+  void onMachineMayBeReverted() {
+    goOnAsNewIncarnation(() -> shards.forEach(Shard::onMachineMayBeReverted));
+  }
+
+  private void goOnAsNewIncarnation(Runnable voidClaims) {
     rollbacksBeingRecorded++;
     noteLostDisk();
     cluster.owner().closeNodes();
-    shard.onStoryLost();
+    voidClaims.run();
     diskHistory.endIncarnation();
     commit.beginIncarnation(
         DiskHistory.nextAfter(commit.incarnation(), context), () -> rollbacksBeingRecorded--);

@@ -161,6 +161,11 @@ public final class NodeContext {
     }
 
     @Override
+    public long machineMillis() {
+      return realClock.machineMillis();
+    }
+
+    @Override
     public long epochMillis() {
       return realClock.epochMillis();
     }

@@ -16,6 +16,7 @@ import org.quillhouse.sync.quota.Limit;
 /// @param heapBytes all the memory that the node has
 /// @param limits those that differ from their defaults
 /// @param largeAudience from this many readers, a story's broadcasts are batched
+/// @param restoresSnapshots whether this machine may ever be put back from a snapshot (R16)
 public record NodeSettings(
     Member self,
     Shards shards,
@@ -25,6 +26,7 @@ public record NodeSettings(
     long heapBytes,
     Map<Limit, Long> limits,
     int largeAudience,
-    ClusterIdentity identity) {
+    ClusterIdentity identity,
+    boolean restoresSnapshots) {
   public static final int LARGE_AUDIENCE = 10;
 }

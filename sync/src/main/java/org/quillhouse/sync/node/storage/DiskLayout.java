@@ -44,7 +44,8 @@ public final class DiskLayout {
     COPIED_FOLDER,
     JOINING,
     NEVER_VOTED,
-    UNVERIFIED_FOLDER
+    UNVERIFIED_FOLDER,
+    PEER_CLOCKS
   }
 
   /// How far a shard's mark can be trusted (R16). The order is part of the format.
@@ -111,6 +112,15 @@ public final class DiskLayout {
           out.writeVarint(number);
           out.writeVarint(incarnation);
           out.writeBoolean(wasEmpty);
+        });
+  }
+
+  public static Disk.Put peerClocks(String peer, ClockPair pair) {
+    return put(
+        fact(Fact.PEER_CLOCKS, peer),
+        out -> {
+          out.writeLong(pair.ownMillis());
+          ValueCodecs.writeClocks(out, pair.theirs());
         });
   }
 

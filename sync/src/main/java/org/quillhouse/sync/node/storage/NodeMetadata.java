@@ -26,6 +26,7 @@ public final class NodeMetadata {
   private boolean unverifiedFolder;
   private List<Member> members = List.of();
   private final Map<String, DiskProgress> peerProgress = new TreeMap<>();
+  private final Map<String, ClockPair> peerClocks = new TreeMap<>();
   private final Map<Integer, Placement> placements = new HashMap<>();
   private final Map<Integer, Long> markedIn = new HashMap<>();
   private final Map<Integer, DiskLayout.Mark> marks = new HashMap<>();
@@ -69,6 +70,10 @@ public final class NodeMetadata {
   /// How far each peer's disk had got when this node last heard of it (R11).
   public Map<String, DiskProgress> peerProgress() {
     return Collections.unmodifiableMap(peerProgress);
+  }
+
+  public Map<String, ClockPair> peerClocks() {
+    return Collections.unmodifiableMap(peerClocks);
   }
 
   /// Empty while the shard has its first placement.
@@ -130,6 +135,8 @@ public final class NodeMetadata {
       case NEVER_VOTED -> neverVoted.add(Integer.valueOf(name));
       case MEMBERS -> members = ValueCodecs.readList(in, ValueCodecs::readMember);
       case PEER_PROGRESS -> peerProgress.put(name, ValueCodecs.readProgress(in));
+      case PEER_CLOCKS ->
+          peerClocks.put(name, new ClockPair(in.readLong(), ValueCodecs.readClocks(in)));
       case PLACEMENT -> placements.put(Integer.valueOf(name), ValueCodecs.readPlacement(in));
       case COMPLETE -> {
         marks.put(Integer.valueOf(name), DiskLayout.Mark.values()[in.readInt()]);

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.storage;
 
+import org.quillhouse.sync.protocol.ClockReading;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -63,6 +64,7 @@ class DataFolderFormatTest {
           DiskLayout.put(
               DiskLayout.fact(fact, SHARD), out -> ValueCodecs.writePlacement(out, PLACEMENT));
       case NEVER_VOTED -> DiskLayout.put(DiskLayout.fact(fact, SHARD), _ -> {});
+      case PEER_CLOCKS -> DiskLayout.peerClocks("n2", new ClockPair(300, new ClockReading(-1, 1L << 40)));
       case LOST_DISK -> DiskLayout.lostDisk();
       case COPIED_FOLDER -> DiskLayout.copiedFolder();
       case UNVERIFIED_FOLDER -> DiskLayout.unverifiedFolder();

@@ -27,6 +27,9 @@ public final class SimHost {
   public @Nullable Listener listener;
   public long clockErrorMillis;
 
+  /// How much time the machine has missed, by being suspended or reverted with its memory.
+  public long stoodStillMillis;
+
   /// A machine without power drops packets silently, and sends no reset.
   public boolean powered = true;
 

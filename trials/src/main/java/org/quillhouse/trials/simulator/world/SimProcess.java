@@ -30,6 +30,11 @@ public final class SimProcess implements Clock {
   }
 
   @Override
+  public long machineMillis() {
+    return time.nowMicros() / EventQueue.MILLI - host.stoodStillMillis;
+  }
+
+  @Override
   public long epochMillis() {
     return EPOCH_MILLIS + host.clockErrorMillis + time.nowMicros() / EventQueue.MILLI;
   }
