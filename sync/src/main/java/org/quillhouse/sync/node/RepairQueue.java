@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node;
 
+import org.quillhouse.sync.node.replica.HeapBudget;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -11,29 +12,26 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
 
-/// Copies stories from peers for `AntiEntropy`, a few at a time for the whole node, so that
-/// refilling a disk leaves room for keystrokes. A story that somebody opens does not come through
-/// here, and so does not wait.
+/// Copies stories from peers for `AntiEntropy`, a bounded number at a time for the whole node. What
+/// a complete home has missed goes ahead of a shard that is copied whole. A story that somebody
+/// opens does not come through here, and so does not wait.
 final class RepairQueue {
-  private static final int STORIES_AT_ONCE = 32;
+  /// Copies must match within five seconds. Each story is handed between threads about a dozen
+  /// times, which is slow on a busy machine unless many stories go together.
+  private static final int STORIES_AT_ONCE = 256;
 
-  /// The limit for a complete home. It lacks only a little of each story, and must have it within
-  /// five seconds. Each story is handed between threads about a dozen times, which is slow on a
-  /// busy machine unless many stories go together.
-  private static final int MISSED_STORIES_AT_ONCE = 256;
+  /// The limit for whole stories while memory is short, since they are then probably large.
+  private static final int FEW_STORIES = 32;
 
   private static final class CopyRequest {
     final String peer;
-    final int atOnce;
     final BooleanSupplier isWanted;
     final Consumer<Boolean> done;
     int left;
     boolean failed;
 
-    CopyRequest(
-        String peer, int atOnce, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
+    CopyRequest(String peer, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
       this.peer = peer;
-      this.atOnce = atOnce;
       this.isWanted = isWanted;
       this.done = done;
       this.left = left;
@@ -44,22 +42,25 @@ final class RepairQueue {
 
   private final NodeContext context;
   private final StoryCache stories;
-  private final Queue<Job> waiting = new ArrayDeque<>();
+  private final HeapBudget heapBudget;
+  private final Queue<Job> missed = new ArrayDeque<>();
+  private final Queue<Job> whole = new ArrayDeque<>();
   private final CoalescingTimer starting;
   private int underWay;
 
-  RepairQueue(NodeContext context, StoryCache stories) {
+  RepairQueue(NodeContext context, StoryCache stories, HeapBudget heapBudget) {
+    this.heapBudget = heapBudget;
     this.context = context;
     this.stories = stories;
     this.starting = new CoalescingTimer(context.clock(), this::startMore);
   }
 
   int backlog() {
-    return waiting.size() + underWay;
+    return missed.size() + whole.size() + underWay;
   }
 
   boolean isBehind() {
-    return waiting.size() > STORIES_AT_ONCE;
+    return missed.size() + whole.size() > FEW_STORIES;
   }
 
   /// Tells `done` whether this node's disk now has all that `peer` has of the stories.
@@ -73,15 +74,20 @@ final class RepairQueue {
       done.accept(true);
       return;
     }
-    int atOnce = complete ? MISSED_STORIES_AT_ONCE : STORIES_AT_ONCE;
-    var request = new CopyRequest(peer, atOnce, isWanted, done, ids.size());
-    ids.forEach(story -> waiting.add(new Job(request, story)));
+    var request = new CopyRequest(peer, isWanted, done, ids.size());
+    ids.forEach(story -> (complete ? missed : whole).add(new Job(request, story)));
     starting.runSoon();
   }
 
+  private boolean mayStartOne() {
+    boolean isWhole = missed.isEmpty();
+    return !(isWhole && whole.isEmpty())
+        && underWay < (isWhole && heapBudget.isShort() ? FEW_STORIES : STORIES_AT_ONCE);
+  }
+
   private void startMore() {
-    while (!waiting.isEmpty() && underWay < waiting.element().request().atOnce) {
-      Job job = waiting.remove();
+    while (mayStartOne()) {
+      Job job = (missed.isEmpty() ? whole : missed).remove();
       underWay++;
       whileWanted(
           job,

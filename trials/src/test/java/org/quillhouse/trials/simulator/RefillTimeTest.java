@@ -13,20 +13,32 @@ import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 /// Promise 7 for a node that has lost its disk, when neither processors nor network are short.
 class RefillTimeTest {
   private static final int LAPTOPS = 12;
-  private static final int STORIES_EACH = 500;
 
   @Test
-  @KnownBug("until the empty disk has 6,000 one-line stories")
   void anEmptyDiskIsRefilledWithinFiveSeconds() {
+    assertThat(millisToRefill(500, 10))
+        .as("the milliseconds until the empty disk has 6,000 one-line stories")
+        .isLessThan(5_000);
+  }
+
+  /// On a busy machine, each read or write waits for several threads to get a turn.
+  @Test
+  void aFewHundredStoriesAreRefilledWithinFiveSecondsThoughEachStepIsSlow() {
+    assertThat(millisToRefill(50, 50))
+        .as("the milliseconds until the empty disk has 600 one-line stories")
+        .isLessThan(5_000);
+  }
+
+  private static int millisToRefill(int storiesEach, int diskMillis) {
     var cluster = new UncheckedCluster(3, 512 << 20);
-    cluster.diskMillis = 10;
+    cluster.diskMillis = diskMillis;
     for (int i = 0; i < LAPTOPS; i++) {
       Laptop laptop = cluster.laptop("u" + i, cluster.servers.get(i % 3), true);
       var stories = new ArrayList<OpenStory>();
-      for (int j = 0; j < STORIES_EACH; j++) {
+      for (int j = 0; j < storiesEach; j++) {
         laptop.machine.open("s" + i + "-" + j, stories::add, _ -> {});
       }
-      cluster.millisUntil(() -> stories.size() == STORIES_EACH);
+      cluster.millisUntil(() -> stories.size() == storiesEach);
       stories.forEach(story -> story.insert(0, "Guilty."));
       cluster.millisUntil(() -> stories.stream().allMatch(story -> story.unsaved() == 0));
       laptop.machine.stop(() -> {});
@@ -35,10 +47,7 @@ class RefillTimeTest {
 
     Node node = cluster.wipe(cluster.servers.get(1)).node;
 
-    assertThat(
-            cluster.millisUntil(
-                () -> node.isReady() && node.shards().stream().allMatch(ShardStatus::vouches)))
-        .as("the milliseconds until the empty disk has 6,000 one-line stories")
-        .isLessThan(5_000);
+    return cluster.millisUntil(
+        () -> node.isReady() && node.shards().stream().allMatch(ShardStatus::vouches));
   }
 }

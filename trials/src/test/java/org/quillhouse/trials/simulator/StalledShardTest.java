@@ -69,7 +69,6 @@ class StalledShardTest {
 
   /// One disk is lost. `a` and `d` are complete, alive and connected.
   @Test
-  @KnownBug(STALLED)
   void aNodeThatRejoinsWithAQuarantineNeedsNoOperator() {
     SimServer guest = scene.spareBeside(a);
     quarantineOnlyAtC(guest);

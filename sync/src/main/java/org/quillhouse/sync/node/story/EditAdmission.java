@@ -400,7 +400,7 @@ final class EditAdmission {
   private int firstUnacceptable(MeasuredParts parts) {
     Edit first = parts.edits().getFirst();
     int different = replica.firstDifference(parts);
-    if (different >= 0 || !replica.quarantined().contains(first.author())) {
+    if (different >= 0 || !story.equivocations.refuses(first.author())) {
       return different;
     }
     int firstNew = Math.max(first.number(), replica.count(first.author()));
