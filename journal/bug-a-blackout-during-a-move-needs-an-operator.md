@@ -1,23 +1,29 @@
-# A blackout during a move needs an operator
+# A blackout during a move needed an operator
 
-This is open. It loses nothing and gives no wrong answer.
+A newcomer now finishes its copy after a blackout, from all three old homes. It stays open for a node
+that rejoins with an old copy, and loses nothing.
 
-**How it shows.** Every node loses power while a newcomer is still copying a shard. All come back
-with their disks, and that shard answers "not now" until `cluster recover --trust-copy`, which
-`status` names. Shards that were not moving need nothing.
+**How it showed.** Every node lost power while a newcomer was copying a shard. All came back with their
+disks, and that shard answered "not now" until `cluster recover --trust-copy`.
 
 **Cause.** [After a reboot](bug-a-restored-snapshot-gave-old-text.md) a home waits for both other
-homes to be complete. The newcomer is not, and may not copy from homes that may be old.
+homes to be complete. The newcomer was not, and could not copy from homes that may be old. It had also
+forgotten that it was a newcomer, since its own disk might be a snapshot.
 
-A newcomer that reboots also stops counting the former home as a source. If another home is dead or
-damaged just then, the shard needs `cluster recover`, as after two lost disks. In 813 simulated runs
-with blackouts, in which a power cut counted as a reboot, 7 stalled even after `--trust-copy`. None
-gave a wrong answer.
+**Fix.** It keeps that fact, marked as in doubt, until two old homes say that
+[it was never complete](bug-two-copies-need-an-operator.md). It then needs both other homes to be
+trusted, or else all three old homes. If its own disk is the snapshot, the two other homes have
+everything. If one of theirs is, it has its own votes and two good sources.
 
-**Why it is not mended yet.** If the newcomer had lost its disk, and one home were a snapshot, the
-wait would be right. Telling the two cases apart needs a new claim, "my own votes, unless I am a
-snapshot", and the model has no state for a reboot in which to check it. It has not been attempted.
+**Not taken.** Copying from all three without that word is wrong, by reasoning. A snapshot of a newcomer that was
+complete since would take over the former home's stale quarantine or pledge.
 
-**Tests.** `OldDisksTest.aBlackoutDuringAMoveNeedsNoOperator` is expected to fail. The test after it
-shows that the command brings everything back. `aRebootedNewcomerAndOneLostDiskNeedNoOperator` is
-expected to fail too, and the test after it shows that the same scene passes without the reboot.
+**Still open.** A node that rejoins with something of the shard judges its old pledges and quarantines by
+what its sources lack, and a snapshot may lack anything. So it does not rely on unverified homes. And a
+newcomer that loses power between registering and writing its mark cannot be told from a snapshot of a
+complete one. That takes one round trip and one fsync. Both need `--trust-copy`, which `status` names.
+
+**Tests.** `OldDisksTest.aBlackoutDuringAMoveNeedsNoOperator` and `NewcomerRecordTest`, in which
+`aBlackoutWhileANodeRejoinsNeedsNoOperator` is expected to fail.
+
+**Cost.** An unverified home claims nothing until it has met another, like one that has only restarted.

@@ -27,7 +27,7 @@ though no story would open there. It now names the command that ends the wait (`
 run it, since the copy may be an old one. And `status` did not name a former home that had rebooted,
 though a newcomer was waiting for it (`OldDisksTest`).
 
-**Still open:** [two snapshots](bug-two-snapshots-give-old-text.md), and
+**Still open in part:** [two snapshots](bug-two-snapshots-give-old-text.md), and
 [a blackout during a move](bug-a-blackout-during-a-move-needs-an-operator.md).
 
 **Tests.** `OldDisksTest`, `DataFolderTest.afterARebootTheStoreMayBeASnapshot` and

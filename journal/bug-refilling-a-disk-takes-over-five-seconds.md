@@ -1,15 +1,29 @@
-# Refilling a disk takes over five seconds (open)
+# Refilling a disk took over five seconds for a few hundred stories
 
-**How it shows.** An empty disk needed 6.6 and 7.4 s for 10,000 one-line stories, with nobody typing.
-Reads and saves go on meanwhile, on the other two homes.
+An empty disk now copies up to 256 stories at a time. It had copied four *buckets* at a time from each
+peer, and on most desks a bucket has one story.
 
-**Cause.** Each story is loaded, subscribed to and written by itself, 32 at a time. On the simulator's
-clock, with disks of 2 ms and no cost for work, that alone takes 2.8 s for 10,000 and 6.4 s for 25,000.
-We take the rest to be the processors. Since a disk can hold more than any network carries in five
-seconds, no fix can cover every size.
+**How it showed.** Under load, a few hundred stories took 5.2 to 7.5 s. An idle cluster needed 6.6 and
+7.4 s for 10,000 one-line stories. Reads and saves went on meanwhile, on the other two homes.
 
-**Test.** `RefillTimeTest`, which is expected to fail.
+**Cause.** Each bucket waits about a dozen times for a disk, a thread or the network, and on a busy
+machine each wait is long. Only a complete home was allowed 128 buckets. An earlier try with 256 stories
+at a time showed no gain, since the four buckets never supplied that many. The comparison that
+[ends a round](bug-newcomer-missed-a-pledge.md) was suspected, and is not the cause.
 
-**What failed.** With 256 stories at a time, two runs took 5.3 and 7.8 s, in turn with the two above
-on a machine that was busy with other work. That shows no gain, and it would take more from keystrokes.
-Copying a shard's keys in bulk was not tried.
+| On the simulator's clock, s | 600 stories, 50 ms for a disk | 6,000 stories, 10 ms for a disk |
+| --- | --: | --: |
+| Before | 22.8 | 10.6 |
+| Before, without that comparison | 22.9 | 10.6 |
+| After | 1.4 | 1.3 |
+
+**Fix.** Every home lists 128 buckets at a time unless stories are queueing. What a complete home has
+missed goes ahead of a shard that is copied whole, and only 32 whole stories go together while memory is short.
+
+**What is left.** The processors and the network must carry the copy. A disk can hold more than any
+network carries in five seconds, so no fix can cover every size.
+
+**Test.** `RefillTimeTest`.
+
+**Cost.** A refill or a move takes more of the processors while it lasts, and so more from keystrokes.
+Not measured.

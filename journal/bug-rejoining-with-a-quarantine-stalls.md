@@ -1,20 +1,22 @@
-# Open: a node that rejoins with a quarantine needs an operator after one lost disk
+# A node that rejoined with a quarantine needed an operator after one lost disk
 
-This is open. It loses nothing and gives no wrong answer, but the shard answers "not now" until an
-operator runs `cluster recover`.
+Such a node now takes an author's steps in spite of its quarantine, if all its intact sources offer the
+same. It has cast no vote since it joined, so that is no more than an empty disk would do.
 
-**How it shows.** C rejoins a shard that it has not deleted, with an old quarantine of an author. That
-author's unsaved steps are on A and on D, which C replaces. B loses its disk before C has copied.
+**How it showed.** C rejoined a shard that it had not deleted, with an old quarantine of an author. That
+author's unsaved steps were on A and on D, which C replaced. B lost its disk before C had copied. In the
+simulator's seed 21008531, at 8c8e7de8, C rejoined with a rival content and gave it up while it copied.
 
-The quarantine need not be old. In the simulator's seed 21008531, at 8c8e7de8, C rejoined with a rival
-content and gave it up while it copied. That was the only failure in over 12,000 fresh seeds, so a change
-that reshuffles the suite's seeds may meet it.
+**The cause.** C could not go without the steps, which three votes may have saved. It did not take them
+either, because of the quarantine. A and D did not vote together any more, so they could not save them.
 
-**The cause.** C cannot go without the steps, which three votes may have saved. It does not take them
-either, because of the quarantine. A and D do not vote together any more, so they cannot save them.
+**The fix.** `Equivocations.waiveIfSourcesAgree`. It needs two intact sources, and each must have more of
+the author and have offered the same next step. If they differ further on, C drops the steps from there,
+and may then go without them. The quarantine itself stays.
 
-**A fix that is left to try.** A former home finishes its handover and deletes the shard before it
-asks to join, unless a home is silent. That makes the case rarer, and does not remove it.
-[The other options](disputes.md#what-is-left) were reasoned, and none was built.
+**Not taken.** Deleting the shard before asking to join makes the case rarer, and does not remove it.
 
-**The test.** `StalledShardTest.aNodeThatRejoinsWithAQuarantineNeedsNoOperator` is expected to fail.
+**The tests.** `StalledShardTest.aNodeThatRejoinsWithAQuarantineNeedsNoOperator`. The fix rests on
+`NewcomerRecordTest.anUncleanNewcomerCastsNoVoteUntilItIsComplete`.
+
+**The cost.** The story's subscriptions to that node are opened again once.

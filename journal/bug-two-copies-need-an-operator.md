@@ -1,17 +1,31 @@
-# Open: two complete copies need an operator when a newcomer and a home are lost
+# Two complete copies needed an operator when a newcomer and a home were lost
 
-This is open. It loses nothing and gives no wrong answer, but the shard answers "not now" until an
-operator runs `cluster recover`.
+The old homes now record how far a newcomer may have got, before it gets there. So two of them can
+show that it never voted, and the shard goes on without its disk.
 
-**How it shows.** D is granted C's slot. Before it has copied anything, D and B lose their disks, or
-die for good. A and C are complete and alive. After a minute the shard still answers "not now".
+**How it showed.** D was granted C's slot. Before it had copied anything, D and B lost their disks, or
+died for good. A and C were complete and alive, and the shard answered "not now" until `cluster recover`.
 
-**The cause.** A and C cannot tell that D never voted. If it had, B and D might have saved an edit
+**The cause.** A and C could not tell that D never voted. If it had, B and D might have saved an edit
 alone, and a read from A and C would be old.
 
-**A fix that is left to try.** A source fsyncs that it has been one, before its first proof to a
-newcomer. If neither A nor C has, they promise never to be one, and cancel the move. That is a new
-rule for placements, which needs the model first. If one has been a source, no fix exists.
+**The fix.** The newest home *registers* with its sources, two of the three old homes, before its first vote, and
+again before its mark (`Registration`, `NewcomerRecord`). Any two of the three include one that knows.
 
-**The tests.** `StalledShardTest.aSlotThatWentToADeadNewcomerIsTakenBackWithoutAnOperator` and
-`aWipedNewcomerAndAWipedHomeRefillFromTwoCompleteCopies` are expected to fail.
+- If two complete old homes say that it never voted, any disk of D may copy from C.
+- If D is dead, and neither C nor one other has heard from it, C takes the slot back without the third
+  home. Once both have that placement D can never register, so C has its mark back.
+- The same record lets a shard return from [a blackout](bug-a-blackout-during-a-move-needs-an-operator.md).
+
+If D has voted, B and D are two lost disks, and no fix exists. If the dead D's slot is given to a third
+node of its rack and not to C, the shard still waits for B.
+
+**A fault in this fix**, which the model found in 29 steps. At first any two old homes' records counted.
+A helped C to take the slot back, saved an edit with it, and lost its disk. Its empty disk then confirmed
+D's registration, and was refilled from B and D without the edit.
+
+**The tests.** The first two in `StalledShardTest`, and `OldDisksTest.aRebootedNewcomerAndOneLostDiskNeedNoOperator`.
+`NewcomerRecordTest` has the cases that must wait. [The model](model.md) has the rule as `records`.
+
+**The cost.** A round trip and an fsync before a newcomer's first vote in a shard, and before its mark.
+Two new messages, and two new facts on disk. Not measured.

@@ -20,6 +20,8 @@ The README's known issues say which are still open.
 - [A story whose log needed over 5/8 of the heap did not load](bug-large-log-never-loaded.md)
 - [Open: two complete copies need an operator when a newcomer and a home are lost](bug-two-copies-need-an-operator.md)
 - [Open: a node that rejoins with a quarantine needs an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
+- [Two complete copies needed an operator when a newcomer and a home were lost](bug-two-copies-need-an-operator.md)
+- [A node that rejoined with a quarantine needed an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bug-clone-waits-for-the-third-home.md)
 
 ## Damaged and old disks
@@ -37,6 +39,9 @@ The README's known issues say which are still open.
 - [A machine that was reverted with its memory went unnoticed](bug-a-machine-reverted-with-its-memory.md)
 - [Two snapshots that no peer can detect give old text](bug-two-snapshots-give-old-text.md) (open)
 - [A blackout during a move needs an operator](bug-a-blackout-during-a-move-needs-an-operator.md) (open)
+- [A machine that was reverted with its memory went unnoticed](bug-a-machine-reverted-with-its-memory.md) (open if its clock hides it)
+- [Two snapshots that no peer can detect give old text](bug-two-snapshots-give-old-text.md) (open if restored in place)
+- [A blackout during a move needed an operator](bug-a-blackout-during-a-move-needs-an-operator.md) (open for a node that rejoins)
 
 ## ZooKeeper and membership
 
@@ -168,7 +173,7 @@ The README's known issues say which are still open.
 - [Repeated cuts made a laptop wait up to 17 s for a dead node](bug-cuts-made-a-laptop-wait-17-s-for-a-dead-node.md)
 - [A flood of reads kept editors from saving in big stories](bug-a-flood-of-reads-kept-editors-out-of-big-stories.md)
 - [One user's flood of reads got colleagues' reads of big stories 503](bug-a-flood-of-reads-kept-others-from-reading.md)
-- [Refilling a disk takes over five seconds (open)](bug-refilling-a-disk-takes-over-five-seconds.md)
+- [Refilling a disk took over five seconds for a few hundred stories](bug-refilling-a-disk-takes-over-five-seconds.md)
 - [Backlogs take over five seconds on busy processors (open)](bug-backlogs-take-over-five-seconds-on-busy-processors.md)
 
 ## Search

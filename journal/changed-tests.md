@@ -256,3 +256,12 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Awaits a second reader |
 | In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](bug-a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | Awaits a second reader |
 | `EquivocationAndLostDiskTest` gave a lone node the first content, which [it now refuses](bug-revoked-users-edits-saved.md). A fourth node, which is no home of the story, runs beside it for that step, and the offer is repeated. The assertions are the same. | Awaits a second reader. |
+
+## Newcomers, reverts and refills
+
+| Change | Verdict |
+| --- | --- |
+| `InterruptedMovesTest.giveUpANewcomerAndLoseAHome` staged a stall with a newcomer that had never voted, which [no longer stalls](bug-two-copies-need-an-operator.md). The newcomer now registers first. The three tests' assertions are the same. | Awaits a second reader. |
+| `OldDisksTest.aFormerHomeThatRebooted…` relied on the stall after a blackout. One home now stays down until the newcomer is in sync. | Awaits a second reader. |
+| `OldDisksTest.aMachineRevertedWithItsMemory…` now takes the machine's clock back too. Its old scene is `aRevertThatEvenTheMachinesOwnClockHides…`, which is still expected to fail. | Awaits a second reader. |
+| The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. | Awaits a second reader. |

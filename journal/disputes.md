@@ -95,15 +95,7 @@ One objection has a price where a snapshot is restored unnoticed, which is outsi
 rolled-back home can take other content and object, and then both good disks drop what was shown
 (`model read forger rollback no_seal`, in 11 steps).
 
-The newcomer's stall remains for a node that rejoins a shard which it has not yet deleted, since its
-quarantine may be from before. It cannot go without the steps, which three votes may have saved, nor
-take them, since it may have voted for others. It is the price of closing the stale read. No seed
-has met it, and `StalledShardTest` stages it. Three ways to remove it were reasoned, and none built:
-
-| Option | Verdict |
-| --- | --- |
-| Delete the shard before rejoining | While the newcomer is dead, this disk may hold one of only two copies. |
-| Pledge what both sources have | It may have voted for Y and restarted, and the silent home may have pledged Y. |
-| Rejoin only once the two homes that stay have its quarantines, with those authors' steps saved | Probably sound, if "saved" is on their disks, which a log does not record. It needs a model with two moves. |
+A node that rejoins a shard which it has not yet deleted could stall in the same way, since its
+quarantine may be from before. It now [takes the steps if its sources agree](bug-rejoining-with-a-quarantine-stalls.md).
 
 A clone still [waits for the third home](forged-ids.md#a-clone-waits-for-the-third-home).

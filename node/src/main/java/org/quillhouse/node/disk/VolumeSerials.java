@@ -14,7 +14,8 @@ import java.util.TreeSet;
 /// A cloud restores a snapshot as a new volume. That has the same bytes and inodes, but another
 /// serial number, which a power cut never gives a disk. So it shows a copy where the seal cannot.
 final class VolumeSerials {
-  private static final List<String> FILES = List.of("wwid", "serial", "device/wwid", "device/serial");
+  private static final List<String> FILES =
+      List.of("wwid", "serial", "device/wwid", "device/serial");
 
   private VolumeSerials() {}
 
@@ -32,7 +33,9 @@ final class VolumeSerials {
 
   /// One disk of a mirror may be changed, so only a volume with none of the same disks is another.
   static boolean areOtherDisks(String before, String now) {
-    return !before.isEmpty() && !now.isEmpty() && now.lines().noneMatch(before.lines().toList()::contains);
+    return !before.isEmpty()
+        && !now.isEmpty()
+        && now.lines().noneMatch(before.lines().toList()::contains);
   }
 
   private static void collect(Path device, Set<String> serials) throws IOException {

@@ -191,7 +191,8 @@ final class DataFolderTest {
   /// Starts on a logical volume that has a partition of each of these disks.
   private boolean isTakenForACopyOn(String... serials) throws IOException {
     Path sys = Files.createTempDirectory(dir, "sys");
-    Path members = Files.createDirectories(MountIdentity.blockDeviceOf(store, sys).resolve("slaves"));
+    Path members =
+        Files.createDirectories(MountIdentity.blockDeviceOf(store, sys).resolve("slaves"));
     for (String serial : serials) {
       Path partition = Files.createDirectories(sys.resolve(serial).resolve("p1"));
       Files.writeString(partition.resolve("partition"), "1\n");

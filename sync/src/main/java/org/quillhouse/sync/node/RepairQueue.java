@@ -1,6 +1,5 @@
 package org.quillhouse.sync.node;
 
-import org.quillhouse.sync.node.replica.HeapBudget;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -9,6 +8,7 @@ import java.util.function.Consumer;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
 

@@ -244,6 +244,19 @@ public sealed interface Reply {
 
   record StoryDigest(String story, long digest) {}
 
+  /// The stage of the shard's newest home that is on this node's disk.
+  ///
+  /// @param completeness of this node's own replica, which says how far the record can be trusted
+  /// @param undoesUnusedMove whether the newest home has taken its slot back from a newcomer that
+  ///   was still `JOINED` here
+  record Registered(
+      int shard,
+      long placement,
+      NewcomerStage stage,
+      Completeness completeness,
+      boolean undoesUnusedMove)
+      implements ToNode {}
+
   /// This complete home has on its disk all that the asker has of the shard.
   record Holds(int shard, long placement) implements ToNode {}
 }

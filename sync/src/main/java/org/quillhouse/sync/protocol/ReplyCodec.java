@@ -6,7 +6,6 @@ import static org.quillhouse.sync.protocol.ValueCodecs.readList;
 import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
 import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
-import org.quillhouse.sync.protocol.Reply.Clocks;
 import java.util.Arrays;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Shards;
@@ -16,6 +15,7 @@ import org.quillhouse.sync.protocol.Reply.Archived;
 import org.quillhouse.sync.protocol.Reply.AudienceSize;
 import org.quillhouse.sync.protocol.Reply.Busy;
 import org.quillhouse.sync.protocol.Reply.Chunk;
+import org.quillhouse.sync.protocol.Reply.Clocks;
 import org.quillhouse.sync.protocol.Reply.Differs;
 import org.quillhouse.sync.protocol.Reply.Edits;
 import org.quillhouse.sync.protocol.Reply.Elsewhere;
@@ -40,6 +40,7 @@ import org.quillhouse.sync.protocol.Reply.Progress;
 import org.quillhouse.sync.protocol.Reply.Quarantined;
 import org.quillhouse.sync.protocol.Reply.Receipt;
 import org.quillhouse.sync.protocol.Reply.Refused;
+import org.quillhouse.sync.protocol.Reply.Registered;
 import org.quillhouse.sync.protocol.Reply.Rejected;
 import org.quillhouse.sync.protocol.Reply.Reopen;
 import org.quillhouse.sync.protocol.Reply.Report;
@@ -256,6 +257,13 @@ public final class ReplyCodec {
         out.writeString(story);
         out.writeVarint(laptops);
       }
+      case Registered registered -> {
+        begin(out, 44, registered.shard());
+        out.writeLong(registered.placement());
+        out.writeVarint(registered.stage().ordinal());
+        out.writeVarint(registered.completeness().ordinal());
+        out.writeBoolean(registered.undoesUnusedMove());
+      }
       case Holds(int shard, long placement) -> {
         begin(out, 40, shard);
         out.writeLong(placement);
@@ -341,6 +349,13 @@ public final class ReplyCodec {
           case 41 -> new Started(in.readString(), in.readVarint());
           case 42 -> new Quarantined(in.readInt(), in.readAuthor(), in.readInt());
           case 43 -> new Clocks(in.readVarint(), ValueCodecs.readClocks(in));
+          case 44 ->
+              new Registered(
+                  readShard(in),
+                  in.readLong(),
+                  readEnum(in, NewcomerStage.values()),
+                  readEnum(in, Completeness.values()),
+                  in.readBoolean());
           case 48 -> new SignedOff(in.readInt());
           case 50 -> new AudienceSize(in.readString(), in.readInt());
           case 54 -> new Progress(in.readInt(), in.readVarint(), false);

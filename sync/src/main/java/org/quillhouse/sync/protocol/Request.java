@@ -127,6 +127,10 @@ public sealed interface Request {
   /// Asks for a [Reply.Listing].
   record ListBucket(int shard, int bucket) implements FromNode {}
 
+  /// Asks an old home to record that the newest may reach `stage`, and to say [Reply.Registered].
+  /// With `JOINED` it only asks what has been recorded.
+  record Register(int shard, long placement, NewcomerStage stage) implements FromNode {}
+
   /// A former home asks a home to take all that it has of a shard, and then to say [Reply.Holds].
   record Handover(int shard, long placement) implements FromNode {}
 }

@@ -4,7 +4,6 @@ import static org.quillhouse.sync.protocol.ValueCodecs.readList;
 import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
 import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
-import org.quillhouse.sync.protocol.Request.TellClocks;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.protocol.Request.Announce;
 import org.quillhouse.sync.protocol.Request.AskForPledges;
@@ -27,7 +26,9 @@ import org.quillhouse.sync.protocol.Request.Pace;
 import org.quillhouse.sync.protocol.Request.Ping;
 import org.quillhouse.sync.protocol.Request.Probe;
 import org.quillhouse.sync.protocol.Request.Quarantine;
+import org.quillhouse.sync.protocol.Request.Register;
 import org.quillhouse.sync.protocol.Request.ShardDigest;
+import org.quillhouse.sync.protocol.Request.TellClocks;
 import org.quillhouse.sync.protocol.Request.TellSaved;
 import org.quillhouse.sync.protocol.Request.TellSignedOff;
 import org.quillhouse.sync.protocol.Request.Upload;
@@ -146,6 +147,11 @@ public final class RequestCodec {
         begin(out, 36, shard);
         out.writeVarint(bucket);
       }
+      case Register(int shard, long placement, var stage) -> {
+        begin(out, 43, shard);
+        out.writeLong(placement);
+        out.writeVarint(stage.ordinal());
+      }
       case Handover(int shard, long placement) -> {
         begin(out, 37, shard);
         out.writeLong(placement);
@@ -190,6 +196,9 @@ public final class RequestCodec {
           case 40 -> new Quarantine(in.readInt(), in.readAuthor());
           case 41 -> new Forward(in.readInt(), in.readBytes(), readList(in, ByteReader::readLong));
           case 42 -> new TellClocks(ValueCodecs.readClocks(in));
+          case 43 ->
+              new Register(
+                  readShard(in), in.readLong(), ValueCodecs.readEnum(in, NewcomerStage.values()));
           case 47 -> new TellSignedOff(in.readString());
           case 49 -> new Editor(in.readInt(), in.readString());
           case 50 -> new CountAudience(in.readString());

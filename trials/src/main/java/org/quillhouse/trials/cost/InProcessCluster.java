@@ -78,7 +78,8 @@ final class InProcessCluster implements Clock, NodeListener {
                   heapBytes,
                   limits,
                   NodeSettings.LARGE_AUDIENCE,
-                  ClusterIdentity.NONE, true),
+                  ClusterIdentity.NONE,
+                  true),
               new NodePorts(
                   this,
                   new SplittableRandom(names.size()),

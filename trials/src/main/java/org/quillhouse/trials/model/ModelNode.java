@@ -38,7 +38,8 @@ final class ModelNode {
 
   ModelNode() {}
 
-  ModelNode(BitPacker in) {
+  /// One that is not running has only a disk.
+  ModelNode(BitPacker in, boolean isRunning) {
     content = in.take(2);
     pledged = in.takeFlag();
     quarantined = in.takeFlag();
@@ -48,15 +49,20 @@ final class ModelNode {
     copied = mark > 1;
     rebooted = mark > 2;
     askedToJoin = in.takeFlag();
-    knowsSaved = in.takeFlag();
-    inSync = in.takeFlag();
-    caughtUpWith = in.take(4);
+    if (isRunning) {
+      knowsSaved = in.takeFlag();
+      inSync = in.takeFlag();
+      caughtUpWith = in.take(4);
+    }
   }
 
-  void packInto(BitPacker out) {
+  void packInto(BitPacker out, boolean isRunning) {
     int mark = !complete ? 0 : !copied ? 1 : !rebooted ? 2 : 3;
     out.put(content, 2).put(pledged).put(quarantined).put(placement, 2).put(mark, 2);
-    out.put(askedToJoin).put(knowsSaved).put(inSync).put(caughtUpWith, 4);
+    out.put(askedToJoin);
+    if (isRunning) {
+      out.put(knowsSaved).put(inSync).put(caughtUpWith, 4);
+    }
   }
 
   /// Whether it may be replacing a lost disk, and so must not choose between two contents.

@@ -11,6 +11,31 @@ final class ModelState {
   static final int C = 2;
   static final int D = 3;
 
+  /// The stages of D that an old home can have on record (R13). One with no record says the first.
+  static final int MAY_BE_COMPLETE = 0;
+
+  static final int MAY_VOTE = 1;
+  static final int JOINED = 2;
+
+  /// What D knows of the disk with which it asked to join.
+  enum Joining {
+    SURE,
+    IN_DOUBT,
+    NEVER_COMPLETE,
+    /// This is another disk, but the old homes have said that D never voted.
+    UNCLEAN
+  }
+
+  private static final Joining[] JOININGS = Joining.values();
+
+  /// For `RECORDS`: what A, B and C have on disk of D.
+  final int[] records = new int[3];
+
+  /// Whether D's sources record that it may be complete, and not just that it may vote.
+  boolean isFinishing;
+
+  Joining joining;
+
   final ModelNode[] nodes = new ModelNode[4];
 
   /// The contents that anybody has been shown as saved.
@@ -70,8 +95,10 @@ final class ModelState {
   ModelState(long packedNodes, long packedRest) {
     var in = new BitPacker(packedNodes);
     for (int node = A; node <= D; node++) {
-      nodes[node] = new ModelNode(in);
+      nodes[node] = new ModelNode(in, true);
     }
+    joining = JOININGS[in.take(2)];
+    isFinishing = in.takeFlag();
     in = new BitPacker(packedRest);
     shown = in.take(2);
     placement = in.take(2);
@@ -86,7 +113,10 @@ final class ModelState {
     readPlacement = in.take(2);
     reportedNothing = in.take(4);
     losses = in.take(2);
-    original = new ModelNode(in);
+    for (int home = A; home <= C; home++) {
+      records[home] = in.take(2);
+    }
+    original = new ModelNode(in, false);
     witnesses = in.take(4);
     isOriginalBack = in.takeFlag();
     metByOriginal = in.take(4);
@@ -130,8 +160,9 @@ final class ModelState {
   long packNodes() {
     var out = new BitPacker(0);
     for (ModelNode node : nodes) {
-      node.packInto(out);
+      node.packInto(out, true);
     }
+    out.put(joining.ordinal(), 2).put(isFinishing);
     return out.word();
   }
 
@@ -142,7 +173,10 @@ final class ModelState {
     out.put(pledgeRequests, 6);
     out.put(guestPlacement, 2).put(guestVotes, 4).put(guestPledges, 4);
     out.put(reading).put(readPlacement, 2).put(reportedNothing, 4).put(losses, 2);
-    original.packInto(out);
+    for (int stage : records) {
+      out.put(stage, 2);
+    }
+    original.packInto(out, false);
     out.put(witnesses, 4).put(isOriginalBack).put(metByOriginal, 4);
     boolean atGuest = staleAtGuest && contains(guestVotes, victim);
     boolean atD = staleAtD && contains(nodes[D].caughtUpWith, victim);

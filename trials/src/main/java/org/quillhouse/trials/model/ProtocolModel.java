@@ -7,6 +7,9 @@ import static org.quillhouse.trials.model.ModelState.A;
 import static org.quillhouse.trials.model.ModelState.B;
 import static org.quillhouse.trials.model.ModelState.C;
 import static org.quillhouse.trials.model.ModelState.D;
+import static org.quillhouse.trials.model.ModelState.JOINED;
+import static org.quillhouse.trials.model.ModelState.MAY_BE_COMPLETE;
+import static org.quillhouse.trials.model.ModelState.MAY_VOTE;
 import static org.quillhouse.trials.model.ModelState.contains;
 import static org.quillhouse.trials.model.ModelState.homesAt;
 import static org.quillhouse.trials.model.ModelState.replacedAt;
@@ -27,14 +30,17 @@ import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
+import static org.quillhouse.trials.model.Scenario.Feature.NO_DOUBT;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
+import static org.quillhouse.trials.model.Scenario.Feature.NO_REGISTERING;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.REBOOT;
+import static org.quillhouse.trials.model.Scenario.Feature.RECORDS;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
@@ -52,6 +58,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.quillhouse.trials.model.ModelState.Joining;
 
 /// The rules, as the steps that are possible in each state, and the promises that must hold in all.
 ///
@@ -149,6 +157,11 @@ final class ProtocolModel {
     }
     if (scenario.has(MOVE)) {
       move(state, steps);
+    }
+    if (scenario.has(RECORDS)) {
+      register(state, steps);
+      reviewJoining(state, steps);
+      reviewReturn(state, steps);
     }
     if (scenario.has(REBASE)) {
       rebase(state, steps);
@@ -269,7 +282,7 @@ final class ProtocolModel {
     boolean ignoresUnsaved = self.isCopying() && !trusts(state, home, peer);
     if (other.content != NOTHING
         && self.content == NOTHING
-        && !self.quarantined
+        && (!self.quarantined || waivesQuarantine(state, home, other.content))
         && !ignoresUnsaved) {
       steps.automatic(
           "%s logs what %s has", home, peer, next -> next.nodes[home].content = other.content);
@@ -328,6 +341,15 @@ final class ProtocolModel {
     }
   }
 
+  /// An unclean newcomer has cast no vote, so it takes what two intact sources have. In the code no
+  /// third may differ either, but that one may be silent.
+  private boolean waivesQuarantine(ModelState state, int home, int content) {
+    return state.nodes[home].isCopying()
+        && state.nodes[home].votesProvisionally()
+        && !isCleanNewcomer(state, home)
+        && countIntactSources(state, home, it -> state.nodes[it].content == content) >= 2;
+  }
+
   /// The home that was replaced is a guest now, and forwards a laptop's Y without storing it.
   private void takeForwardedOffer(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
@@ -363,7 +385,7 @@ final class ProtocolModel {
         && mayCopyFrom(state, home, peer)
         && (other.inSync
             || other.isSource()
-            || (other.complete && self.copied)
+            || (other.complete && reliesOnOldDisks(state, home))
             || (hasOwnVotes(state, peer) && scenario.has(TRUST_OWN_VOTES)));
   }
 
@@ -375,7 +397,7 @@ final class ProtocolModel {
   /// A clean newcomer takes nothing unsaved, pledged or not, until it has two intact sources.
   private boolean isTooEarly(ModelState state, int home) {
     return state.nodes[home].isCopying()
-        && isCleanNewcomer(state, home)
+        && (isCleanNewcomer(state, home) || (home == D && state.joining == Joining.IN_DOUBT))
         && countIntactSources(state, home, _ -> true) < 2;
   }
 
@@ -393,7 +415,10 @@ final class ProtocolModel {
 
   /// Whether `node` was replaced before it was complete, and has the disk with which it joined.
   private static boolean hasOwnVotes(ModelState state, int node) {
-    return isReplaced(state, node) && node == D && state.nodes[D].votesProvisionally();
+    return isReplaced(state, node)
+        && node == D
+        && state.nodes[D].votesProvisionally()
+        && state.joining != Joining.NEVER_COMPLETE;
   }
 
   /// Whether C has taken its slot back from a node that has only its own votes, and may use those.
@@ -402,7 +427,14 @@ final class ProtocolModel {
   }
 
   private static boolean isCleanNewcomer(ModelState state, int node) {
-    return state.nodes[node].votesProvisionally() && (node == D || state.rejoinedEmpty);
+    return state.nodes[node].votesProvisionally()
+        && (node == D ? state.joining != Joining.UNCLEAN : state.rejoinedEmpty);
+  }
+
+  /// Whether sources whose disks may be old count for `home`, which then needs all its sources.
+  private boolean reliesOnOldDisks(ModelState state, int home) {
+    return state.nodes[home].copied
+        || (scenario.has(RECORDS) && home == D && isCleanNewcomer(state, D));
   }
 
   /// A disk that has been away keeps its pledges to itself until it is in sync.
@@ -556,7 +588,9 @@ final class ProtocolModel {
     ModelNode other = state.nodes[peer];
     boolean isOwnVotes = peer == D && reliesOnOwnVotes(state, home);
     boolean isGoodEnough =
-        self.complete ? other.complete || !self.copied : other.isSource() || isOwnVotes;
+        self.complete
+            ? other.complete || !self.copied
+            : other.isSource() || isOwnVotes || (other.complete && reliesOnOldDisks(state, home));
     boolean hasSameDigest = self.content == other.content && self.quarantined == other.quarantined;
     boolean hasSteps =
         (isOwnVotes && !scenario.has(TRUST_OWN_VOTES))
@@ -592,6 +626,10 @@ final class ProtocolModel {
             }
             if (next.original.complete && (home == next.victim || peer == next.victim)) {
               next.witnesses |= setOf(home == next.victim ? peer : home);
+            }
+            if (home == D && !self.complete && !scenario.has(NO_REGISTERING)) {
+              int stage = next.isFinishing ? MAY_BE_COMPLETE : MAY_VOTE;
+              next.records[peer] = Math.min(next.records[peer], stage);
             }
             next.nodes[home].caughtUpWith |= setOf(peer);
           });
@@ -637,14 +675,29 @@ final class ProtocolModel {
         && (node == state.victim || contains(state.knowOfRestart, node));
   }
 
+  private boolean hasEnoughSources(ModelState state, int home) {
+    ModelNode self = state.nodes[home];
+    int sources = self.caughtUpWith;
+    if (self.complete) {
+      return Integer.bitCount(sources & homesAt(self.placement)) >= (self.copied ? 2 : 1);
+    }
+    if (reliesOnOldDisks(state, home) && Integer.bitCount(sources) < 3) {
+      for (int peer = A; peer <= C; peer++) {
+        boolean isInDoubt =
+            state.nodes[peer].copied || (peer == C && state.joining != Joining.SURE);
+        sources &= isInDoubt ? ~setOf(peer) : ~0;
+      }
+    }
+    return Integer.bitCount(sources) >= (scenario.has(COPY_FROM_ONE) ? 1 : 2);
+  }
+
   private void becomeInSync(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
     int homes = Integer.bitCount(self.caughtUpWith & homesAt(self.placement));
-    int sources = Integer.bitCount(self.caughtUpWith);
-    boolean isEnough =
-        self.complete
-            ? homes >= (self.copied ? 2 : 1)
-            : sources >= (scenario.has(COPY_FROM_ONE) ? 1 : 2);
+    boolean isEnough = hasEnoughSources(state, home);
+    boolean isFree =
+        home != D || self.complete || !scenario.has(RECORDS) || scenario.has(NO_REGISTERING);
+    boolean mayComplete = isFree || state.isFinishing;
     boolean awaitsWitness = state.isOriginalBack && home == state.victim && !hasMetAWitness(state);
     boolean isDeaf =
         home == D && state.witnesses != 0 && state.victim != D && !contains(state.witnesses, D);
@@ -655,6 +708,7 @@ final class ProtocolModel {
             && (self.caughtUpWith & ~state.knowOfRestart) != 0;
     if (!self.inSync
         && isEnough
+        && mayComplete
         && !isUnknown
         && (!awaitsWitness || homes == 2)
         && (!isDeaf || scenario.has(DEAF_NEWCOMER))) {
@@ -663,14 +717,23 @@ final class ProtocolModel {
           home,
           next -> {
             ModelNode node = next.nodes[home];
+            if (node.copied) {
+              forgetRecord(next, home);
+            }
             node.inSync = true;
             node.complete = true;
             node.copied = false;
             node.caughtUpWith = 0;
             next.isReturning &= home != C;
+            if (home == D) {
+              forgetJoining(next);
+            }
           });
     }
-    if (!self.inSync && isEnough && isCleanNewcomer(state, home) && scenario.has(FORGER)) {
+    if (!self.inSync
+        && isEnough
+        && isCleanNewcomer(state, home)
+        && (scenario.has(FORGER) || scenario.has(RECORDS))) {
       steps.automatic(
           "%s is IN SYNC for this story alone",
           home,
@@ -679,8 +742,127 @@ final class ProtocolModel {
             next.nodes[home].caughtUpWith = 0;
           });
     }
-    if (self.inSync && !self.complete) {
-      steps.automatic("%s has copied the rest", home, next -> next.nodes[home].complete = true);
+    if (self.inSync && !self.complete && isFree) {
+      steps.automatic(
+          "%s has copied the rest",
+          home,
+          next -> {
+            next.nodes[home].complete = true;
+            if (home == D) {
+              forgetJoining(next);
+            }
+          });
+    }
+  }
+
+  // What the old homes record of the newcomer (R13).
+
+  /// A source's record is raised in the step in which D catches up with it. In the code that comes
+  /// later, but until then the source does not count.
+  private void register(ModelState state, Steps steps) {
+    ModelNode self = state.nodes[D];
+    if (self.placement != 1 || self.complete || scenario.has(NO_REGISTERING)) {
+      return;
+    }
+    if (!self.inSync && self.caughtUpWith == 0) {
+      steps.automatic("%s registers as complete", D, next -> next.isFinishing = true);
+    }
+    for (int each = A; self.inSync && each <= C; each++) {
+      int third = each;
+      if (countRecords(state, 1, it -> it != third && state.nodes[it].complete) == 2) {
+        steps.automatic(
+            "%s has copied the rest, and registered with all but %s",
+            D,
+            third,
+            next -> {
+              IntStream.rangeClosed(A, C)
+                  .filter(it -> it != third)
+                  .forEach(it -> forgetRecord(next, it));
+              next.nodes[D].complete = true;
+              forgetJoining(next);
+            });
+      }
+    }
+  }
+
+  private void reviewJoining(ModelState state, Steps steps) {
+    ModelNode self = state.nodes[D];
+    if (self.placement != 1
+        || self.complete
+        || (self.askedToJoin && state.joining != Joining.NEVER_COMPLETE)) {
+      return;
+    }
+    if (countRecords(state, 1, it -> showsNoVote(state, it)) >= 2) {
+      Joining joining = state.joining == Joining.SURE ? Joining.UNCLEAN : Joining.SURE;
+      steps.automatic("%s hears that it has never voted", D, next -> joinAgain(next, joining));
+    }
+    IntPredicate showsNoMark =
+        it -> state.nodes[it].complete && state.records[it] != MAY_BE_COMPLETE;
+    if (state.joining == Joining.IN_DOUBT
+        && (countRecords(state, 1, showsNoMark) >= 2 || scenario.has(NO_DOUBT))) {
+      steps.automatic(
+          "%s hears that it has never been complete",
+          D, next -> joinAgain(next, Joining.NEVER_COMPLETE));
+    }
+  }
+
+  private static void joinAgain(ModelState state, Joining joining) {
+    state.joining = joining;
+    state.nodes[D].askedToJoin = true;
+    state.nodes[D].inSync = false;
+    state.nodes[D].caughtUpWith = 0;
+  }
+
+  private void reviewReturn(ModelState state, Steps steps) {
+    if (state.isReturning
+        && state.records[C] == JOINED
+        && countRecords(state, 2, it -> showsNoVote(state, it)) > 0) {
+      steps.automatic(
+          "%s has its mark back, since D never voted",
+          C,
+          next -> {
+            next.nodes[C].complete = true;
+            next.nodes[C].caughtUpWith = 0;
+            next.isReturning = false;
+          });
+    }
+  }
+
+  private static boolean showsNoVote(ModelState state, int home) {
+    return state.nodes[home].isSource() && state.records[home] == JOINED;
+  }
+
+  private static int countRecords(ModelState state, int placement, IntPredicate test) {
+    int count = 0;
+    for (int home = A; home <= C; home++) {
+      count += state.nodes[home].placement == placement && test.test(home) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private static void forgetRecord(ModelState state, int node) {
+    if (node != D) {
+      state.records[node] = MAY_BE_COMPLETE;
+    }
+  }
+
+  private static void forgetJoining(ModelState state) {
+    state.joining = Joining.SURE;
+    state.isFinishing = false;
+  }
+
+  /// D has restarted, and after a reboot also doubts that its disk has all its votes.
+  private static void restartNewcomer(ModelState state, boolean hasRebooted) {
+    ModelNode self = state.nodes[D];
+    Joining was = state.joining;
+    forgetJoining(state);
+    if (hasRebooted || was == Joining.IN_DOUBT || was == Joining.NEVER_COMPLETE) {
+      boolean isClean =
+          !self.complete && was != Joining.UNCLEAN && (self.askedToJoin || was == Joining.IN_DOUBT);
+      state.joining = isClean ? Joining.IN_DOUBT : Joining.SURE;
+      self.askedToJoin = false;
+    } else {
+      state.joining = was;
     }
   }
 
@@ -770,10 +952,15 @@ final class ProtocolModel {
           });
     }
     ModelNode former = state.nodes[C];
+    boolean isUnusedMove =
+        former.placement == 1
+            && showsNoVote(state, C)
+            && countRecords(state, 1, it -> showsNoVote(state, it)) >= 2;
     if (scenario.has(MOVE_BACK)
         && state.placement == 1
-        && areComplete
-        && state.nodes[A].placement + state.nodes[B].placement + former.placement == 3) {
+        && ((areComplete
+                && state.nodes[A].placement + state.nodes[B].placement + former.placement == 3)
+            || isUnusedMove)) {
       steps.external(
           "%s asks for its slot back, and ZooKeeper grants it",
           C,
@@ -795,6 +982,7 @@ final class ProtocolModel {
           next -> {
             next.nodes[C] = new ModelNode();
             next.nodes[C].placement = 1;
+            forgetRecord(next, C);
           });
     }
   }
@@ -807,6 +995,9 @@ final class ProtocolModel {
           node,
           next -> {
             ModelNode self = next.nodes[node];
+            if (placement == 1 && node != D && self.complete && scenario.has(RECORDS)) {
+              next.records[node] = JOINED;
+            }
             if (placement == 2 && node == C) {
               next.isReturning = self.placement == 1 && self.isSource() && self.askedToJoin;
               self.restart();
@@ -836,10 +1027,13 @@ final class ProtocolModel {
           self.inSync = isInSyncAtOnce;
           next.isReturning &= node != C;
           self.copied |= scenario.has(RESTORES_SNAPSHOTS) && self.complete && !isInSyncAtOnce;
+          if (node == D) {
+            restartNewcomer(next, false);
+          }
         });
   }
 
-  /// A newcomer forgets that it asked to join, since its folder may be from before it voted.
+  /// A newcomer doubts that it asked to join, since its folder may be from before it voted.
   private void reboot(ModelState state, int node, Steps steps) {
     if (scenario.has(REBOOT)) {
       steps.external(
@@ -850,6 +1044,9 @@ final class ProtocolModel {
             self.restart();
             self.rebooted |= self.isSource();
             self.copied = self.complete;
+            if (node == D && scenario.has(RECORDS)) {
+              restartNewcomer(next, true);
+            }
             self.askedToJoin = false;
             next.isReturning &= node != C;
           });
@@ -871,6 +1068,16 @@ final class ProtocolModel {
           node, next -> replaceDisk(next, node, new ModelNode()));
     }
     ModelNode now = state.nodes[node];
+    if (scenario.has(ROLLBACK) && scenario.has(RECORDS) && node == D && now.placement == 1) {
+      steps.external(
+          "%s comes back with a SNAPSHOT from when it had just joined",
+          D,
+          next -> {
+            replaceDisk(next, D, new ModelNode());
+            next.nodes[D].placement = 1;
+            next.joining = Joining.IN_DOUBT;
+          });
+    }
     if (scenario.has(ROLLBACK) && now.complete) {
       for (int placement = 0; placement <= now.placement; placement++) {
         rollBack(node, NOTHING, false, placement, steps);
@@ -903,6 +1110,9 @@ final class ProtocolModel {
           withoutMark.andThen(next -> {
             next.nodes[node].complete = true;
             next.nodes[node].copied = isSeen;
+            if (placement == 1 && node != D && scenario.has(RECORDS)) {
+              next.records[node] = JOINED;
+            }
           }));
     }
   }
@@ -913,6 +1123,10 @@ final class ProtocolModel {
       state.original.restart();
     }
     state.nodes[node] = disk;
+    forgetRecord(state, node);
+    if (node == D) {
+      forgetJoining(state);
+    }
     for (ModelNode other : state.nodes) {
       // A copied folder starts its catch-up again when it reaches the new incarnation, so it cannot
       // add that to an earlier catch-up with the other home.

@@ -39,6 +39,9 @@ record Scenario(Set<Feature> features) {
     PUT_BACK,
     /// The `restoresSnapshots` setting, by which every start counts as one in a copied folder.
     RESTORES_SNAPSHOTS,
+    /// With `MOVE`: the old homes record how far D may have got, and it is relied on (R13). Without
+    /// it nobody does, which leaves only stalls.
+    RECORDS,
 
     // The rest each break one rule.
 
@@ -82,6 +85,10 @@ record Scenario(Set<Feature> features) {
     COPY_FROM_ONE,
     /// A newcomer whose folder is restored still copies from the home that it replaces (R11).
     REFILL_FROM_PREDECESSOR,
+    /// A newcomer does not wait for the old homes to record what it is about to do (R13).
+    NO_REGISTERING,
+    /// A newcomer that has rebooted goes on as one, though it may have been complete since (R16).
+    NO_DOUBT,
     /// Votes and reports count whatever their placement (R13).
     MIX_PLACEMENTS,
     /// A former home deletes the shard at once (R14).

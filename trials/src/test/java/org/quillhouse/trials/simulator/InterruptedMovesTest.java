@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -416,16 +417,18 @@ class InterruptedMovesTest {
     assertThat(staged).as("scenes staged").isPositive();
   }
 
-  /// B's slot goes to a newcomer that never gets to copy, and back to B. A dies before B is
-  /// complete.
+  /// B's slot goes to a newcomer that may have voted, for all that B knows, but is never complete.
+  /// It goes back to B, and A dies before B is complete.
   private static void giveUpANewcomerAndLoseAHome(ScriptedCluster scene) {
     SimServer newcomer = scene.spareBeside(scene.b);
     save(scene, scene.a, "not guilty");
     scene.join(newcomer, scene.b);
+    scene.cut(newcomer, scene.c);
+    scene.passUntil(() -> scene.recordedStage(scene.b) == NewcomerStage.JOINED);
+    scene.passUntil(() -> scene.recordedStage(scene.b) != NewcomerStage.JOINED);
     scene.partition(List.of(newcomer));
-    Placement second = requireNonNull(scene.world.cluster.placementStore.entries().get(SHARD));
-    nodeOf(scene.b).learn(second);
     scene.pass(3_000);
+    assertThat(nodeOf(newcomer).shards().get(SHARD).fit()).isFalse();
     scene.join(scene.b, newcomer);
     scene.a.crash(true);
     scene.pass(3_000);

@@ -5,7 +5,6 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
 import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
-import org.quillhouse.trials.simulator.world.EventQueue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.edit.Author;
@@ -13,6 +12,7 @@ import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
+import org.quillhouse.trials.simulator.world.EventQueue;
 
 /// R16 with the default settings. Only `a` and `c` have the verdict, and no other node hears of it.
 class OldDisksTest {
@@ -181,7 +181,6 @@ class OldDisksTest {
   }
 
   @Test
-  @KnownBug("it is still waiting")
   void aBlackoutDuringAMoveNeedsNoOperator() {
     blackOutDuringAMove();
 
@@ -200,7 +199,6 @@ class OldDisksTest {
 
   /// One disk is lost. `a` and `c` are complete, alive and connected.
   @Test
-  @KnownBug("it is still waiting")
   void aRebootedNewcomerAndOneLostDiskNeedNoOperator() {
     SimServer newcomer = stopANewcomer();
     scene.restartWith(b, new DurableState());
@@ -226,7 +224,8 @@ class OldDisksTest {
   @Test
   void aFormerHomeThatRebootedIsNamedAsWaitingForTheOperator() {
     SimServer newcomer = stopANewcomer();
-    List.of(a, b, c).forEach(this::restartAfterReboot);
+    a.crash(true);
+    List.of(b, c).forEach(this::restartAfterReboot);
     newcomer.start();
     scene.pass(5_000);
 
@@ -236,6 +235,7 @@ class OldDisksTest {
     }
 
     assertThat(scene.awaitInSync(newcomer, 5_000)).isTrue();
+    restartAfterReboot(a);
     assertThat(scene.awaitInSync(a, 5_000)).isTrue();
   }
 

@@ -11,6 +11,8 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.NodeMetadata;
+import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
@@ -141,6 +143,12 @@ final class ScriptedCluster {
 
   boolean isOnDisk(SimServer server, Author author) {
     return server.durableState().contentsOf(DiskLayout.storyPrefix(STORY)).count(author) > 0;
+  }
+
+  /// What the disk of `home` says of the newest home of the story's shard.
+  NewcomerStage recordedStage(SimServer home) {
+    return NodeMetadata.read(home.durableState().read(DiskLayout.factsPrefix()).iterator())
+        .newcomerStage(ScriptedWorld.SHARDS.of(STORY));
   }
 
   String read(SimServer server) {

@@ -31,7 +31,6 @@ class StalledShardTest {
 
   /// `a` and `c` are complete and alive, and `d` never voted.
   @Test
-  @KnownBug(STALLED)
   void aSlotThatWentToADeadNewcomerIsTakenBackWithoutAnOperator() {
     offer(a, "guilty");
     scene.pass(2_000);
@@ -51,7 +50,6 @@ class StalledShardTest {
   }
 
   @Test
-  @KnownBug(STALLED)
   void aWipedNewcomerAndAWipedHomeRefillFromTwoCompleteCopies() {
     offer(a, "guilty");
     scene.pass(2_000);

@@ -175,7 +175,8 @@ final class UncheckedCluster {
                   heapBytes,
                   Map.of(),
                   NodeSettings.LARGE_AUDIENCE,
-                  ClusterIdentity.NONE, true),
+                  ClusterIdentity.NONE,
+                  true),
               new NodePorts(
                   process,
                   random.fork(),

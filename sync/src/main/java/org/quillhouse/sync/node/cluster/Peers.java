@@ -48,6 +48,10 @@ public final class Peers {
     return members;
   }
 
+  boolean isOther(String name) {
+    return !name.equals(self.name()) && isMember(name);
+  }
+
   boolean isMember(String name) {
     return members.stream().anyMatch(member -> member.name().equals(name));
   }

@@ -12,7 +12,8 @@ package org.quillhouse.sync.node.cluster;
 /// ```
 ///
 /// A replica goes back to [#PARTIAL] if its disk turns out to be rolled back, or the node leaves
-/// the shard, and to [#UNVERIFIED] if its machine may have been reverted. The last four states have a mark on disk, so they are *complete*.
+/// the shard, and to [#UNVERIFIED] if its machine may have been reverted. The last four states have
+/// a mark on disk, so they are *complete*.
 enum ReplicaState {
   /// It may lack anything. As a home, it must copy from two sources that have lost nothing.
   PARTIAL,
@@ -57,7 +58,7 @@ enum ReplicaState {
           case RETURNING -> this == PARTIAL;
           case RECOVERING -> !isComplete();
           case RESTORED, UNVERIFIED -> isComplete();
-          case CATCHING_UP -> mayBeOld();
+          case CATCHING_UP -> mayBeOld() || this == RETURNING;
           case IN_SYNC -> !mayBeOld();
         };
   }

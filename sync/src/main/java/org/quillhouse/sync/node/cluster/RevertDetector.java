@@ -74,8 +74,8 @@ public final class RevertDetector {
     }
   }
 
-  /// `peer` read its clocks after a ping that was sent `agoMillis` ago. Going by when the ping left,
-  /// and in [#check] by when the answer came, means that no delay can pass for missed time.
+  /// `peer` read its clocks after a ping that was sent `agoMillis` ago. Going by when the ping
+  /// left, and in [#check] by when the answer came, means that no delay can pass for missed time.
   void note(String peer, ClockReading theirs, long agoMillis) {
     if (!isOn) {
       return;

@@ -13,6 +13,7 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.PlacementStore;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.protocol.Completeness;
+import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 
@@ -98,7 +99,7 @@ final class ShardMoves {
     if (!mayStillBeCopying(leaving, lostAfterMillis)) {
       needed.remove(leaving);
     }
-    if (!needed.stream().allMatch(this::isComplete)) {
+    if (!needed.stream().allMatch(this::isComplete) && !isUnusedMove(leaving, needed)) {
       needed.forEach(home -> cluster.peer(home).antiEntropy.inquire(shard));
     } else if (context.clock().nowMillis() >= proposeAtMillis) {
       proposeAtMillis = context.clock().nowMillis() + REPEAT_MILLIS;
@@ -218,6 +219,21 @@ final class ShardMoves {
     Peer peer = cluster.peer(home);
     boolean lost = peer.isSilent() && peer.silentMillis() >= lostAfterMillis;
     return present.replaced() != null && present.newest().name().equals(home) && !lost;
+  }
+
+  /// Whether this node's successor has been given up, and has registered neither here nor with one
+  /// of the homes that stay. This node and that home are then two complete copies, so the slot can
+  /// come back without the third.
+  private boolean isUnusedMove(String leaving, List<String> needed) {
+    Placement present = shard.placement();
+    if (needed.contains(leaving)
+        || !present.replace(leaving, context.name()).undoes(present)
+        || shard.newcomerRecord.stage() != NewcomerStage.JOINED
+        || shard.completeness() != Completeness.COMPLETE) {
+      return false;
+    }
+    shard.registration.ask();
+    return shard.registration.sayNeverVoted() > 0;
   }
 
   private boolean isFormerHome() {

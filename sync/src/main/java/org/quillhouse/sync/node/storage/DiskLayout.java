@@ -15,6 +15,7 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.protocol.DiskProgress;
+import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -45,7 +46,9 @@ public final class DiskLayout {
     JOINING,
     NEVER_VOTED,
     UNVERIFIED_FOLDER,
-    PEER_CLOCKS
+    PEER_CLOCKS,
+    NEWCOMER_STAGE,
+    JOINING_IN_DOUBT
   }
 
   /// How far a shard's mark can be trusted (R16). The order is part of the format.
@@ -115,6 +118,10 @@ public final class DiskLayout {
         });
   }
 
+  public static Disk.Put newcomerStage(int shard, NewcomerStage stage) {
+    return put(fact(Fact.NEWCOMER_STAGE, shard), out -> out.writeVarint(stage.ordinal()));
+  }
+
   public static Disk.Put peerClocks(String peer, ClockPair pair) {
     return put(
         fact(Fact.PEER_CLOCKS, peer),
@@ -152,7 +159,11 @@ public final class DiskLayout {
   /// more than an empty disk does (R11).
   public static List<Disk.Change> lostWrites() {
     return List.of(
-        lostDisk(), deleteAll(Fact.COMPLETE), deleteAll(Fact.JOINING), deleteAll(Fact.NEVER_VOTED));
+        lostDisk(),
+        deleteAll(Fact.COMPLETE),
+        deleteAll(Fact.JOINING),
+        deleteAll(Fact.NEVER_VOTED),
+        deleteAll(Fact.NEWCOMER_STAGE));
   }
 
   /// Moves a story's entries to where nothing reads or deletes them.

@@ -14,6 +14,7 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.protocol.DiskProgress;
+import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.text.codec.ByteReader;
 
@@ -34,6 +35,8 @@ public final class NodeMetadata {
   private final Map<Integer, Long> proposedIn = new HashMap<>();
   private final Set<Integer> proposedEmpty = new HashSet<>();
   private final Set<Integer> neverVoted = new HashSet<>();
+  private final Set<Integer> joiningInDoubt = new HashSet<>();
+  private final Map<Integer, NewcomerStage> newcomerStages = new HashMap<>();
 
   private NodeMetadata() {}
 
@@ -115,6 +118,16 @@ public final class NodeMetadata {
     return neverVoted.contains(shard);
   }
 
+  /// Whether the disk may have gone back to a snapshot since it asked to join (R16).
+  public boolean isJoiningInDoubt(int shard) {
+    return joiningInDoubt.contains(shard);
+  }
+
+  /// What this node, as one of the shard's old homes, has recorded of its newest (R13).
+  public NewcomerStage newcomerStage(int shard) {
+    return newcomerStages.getOrDefault(shard, NewcomerStage.COMPLETE);
+  }
+
   private void add(Disk.Entry entry) {
     var in = new ByteReader(entry.value());
     String name = DiskLayout.nameOf(entry.key());
@@ -133,6 +146,9 @@ public final class NodeMetadata {
         }
       }
       case NEVER_VOTED -> neverVoted.add(Integer.valueOf(name));
+      case JOINING_IN_DOUBT -> joiningInDoubt.add(Integer.valueOf(name));
+      case NEWCOMER_STAGE ->
+          newcomerStages.put(Integer.valueOf(name), NewcomerStage.values()[in.readInt()]);
       case MEMBERS -> members = ValueCodecs.readList(in, ValueCodecs::readMember);
       case PEER_PROGRESS -> peerProgress.put(name, ValueCodecs.readProgress(in));
       case PEER_CLOCKS ->

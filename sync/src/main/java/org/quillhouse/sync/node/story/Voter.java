@@ -40,7 +40,7 @@ final class Voter {
     if (shard.isInSync()
         || (!shard.isUncleanNewcomer()
             && shard.isEnoughToBeInSync(story.upstreams.copiedFrom())
-            && shard.prepareToVote())) {
+            && shard.prepareToVote(story.upstreams.copiedFrom()))) {
       inSync = true;
       announceAll();
     }

@@ -1,6 +1,5 @@
 package org.quillhouse.sync.node.storage;
 
-import org.quillhouse.sync.protocol.ClockReading;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -15,7 +14,9 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout.Fact;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
+import org.quillhouse.sync.protocol.ClockReading;
 import org.quillhouse.sync.protocol.DiskProgress;
+import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.sync.protocol.ValueCodecs;
 
 class DataFolderFormatTest {
@@ -63,8 +64,10 @@ class DataFolderFormatTest {
       case PLACEMENT ->
           DiskLayout.put(
               DiskLayout.fact(fact, SHARD), out -> ValueCodecs.writePlacement(out, PLACEMENT));
-      case NEVER_VOTED -> DiskLayout.put(DiskLayout.fact(fact, SHARD), _ -> {});
-      case PEER_CLOCKS -> DiskLayout.peerClocks("n2", new ClockPair(300, new ClockReading(-1, 1L << 40)));
+      case NEWCOMER_STAGE -> DiskLayout.newcomerStage(SHARD, NewcomerStage.VOTING);
+      case NEVER_VOTED, JOINING_IN_DOUBT -> DiskLayout.put(DiskLayout.fact(fact, SHARD), _ -> {});
+      case PEER_CLOCKS ->
+          DiskLayout.peerClocks("n2", new ClockPair(300, new ClockReading(-1, 1L << 40)));
       case LOST_DISK -> DiskLayout.lostDisk();
       case COPIED_FOLDER -> DiskLayout.copiedFolder();
       case UNVERIFIED_FOLDER -> DiskLayout.unverifiedFolder();

@@ -283,7 +283,8 @@ public final class SimCluster {
                 // Most runs have too few laptops for any batching, so a quarter of them batch
                 // sooner.
                 checksumKey % 4 == 0 ? 2 : NodeSettings.LARGE_AUDIENCE,
-                ClusterIdentity.NONE, true));
+                ClusterIdentity.NONE,
+                true));
     servers.put(member.name(), server);
     return server;
   }

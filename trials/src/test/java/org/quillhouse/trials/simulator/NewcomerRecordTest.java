@@ -1,0 +1,228 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
+import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
+import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
+import static org.quillhouse.trials.simulator.ScriptedWorld.SHARDS;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.DurableState;
+
+/// R13. `d` takes the place of `c`. What it may have done decides when the shard may go on without
+/// its disk, and `StalledShardTest` has the cases in which it has done nothing.
+class NewcomerRecordTest {
+  private static final int SHARD = SHARDS.of(STORY);
+
+  /// A story that no source can give, so that a newcomer is never complete while they list it.
+  private static final String NEIGHBOUR =
+      IntStream.iterate(0, i -> i + 1)
+          .mapToObj(i -> "story-" + i)
+          .filter(id -> SHARDS.of(id) == SHARD)
+          .findFirst()
+          .orElseThrow();
+
+  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
+  private final SimServer a = scene.a;
+  private final SimServer b = scene.b;
+  private final SimServer c = scene.c;
+  private final SimServer d = scene.spareBeside(c);
+
+  @Test
+  void aWipedNewcomerThatHadVotedDoesNotCopyFromTheHomeThatItReplaces() {
+    joinAndVote();
+    saveOnlyOnBAndD();
+    scene.world.oracle.onTwoDisksLost();
+    List.of(b, d).forEach(home -> scene.restartWith(home, new DurableState()));
+    List.of(a, c).forEach(SimServer::start);
+    scene.pass(10_000);
+
+    assertThat(scene.read(a)).isEqualTo(NOT_NOW);
+  }
+
+  @Test
+  void aSlotIsNotTakenBackFromADeadNewcomerThatHadVoted() {
+    joinAndVote();
+    saveOnlyOnBAndD();
+    List.of(a, c).forEach(SimServer::start);
+
+    for (int i = 0; i < 50; i++) {
+      scene.pass(200);
+      nodeOf(c).proposeJoin(SHARD, d.name(), 0);
+    }
+
+    assertThat(scene.read(a)).isEqualTo(NOT_NOW);
+  }
+
+  @Test
+  void afterABlackoutANewcomerThatHadVotedNeedsNoOperator() {
+    joinAndVote();
+    saveOnlyOnBAndD();
+
+    List.of(a, b, c, d).forEach(this::reboot);
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
+  @ParameterizedTest(name = "the snapshot is of the newcomer: {0}")
+  @ValueSource(booleans = {false, true})
+  void afterABlackoutThreeDisksWaitForTheFourthSinceOneMayBeASnapshot(boolean isNewcomer) {
+    joinAndVote();
+    SimServer restored = isNewcomer ? d : b;
+    DurableState snapshot = restored.durableState().copy();
+    removeNeighbour(snapshot);
+    saveOnlyOnBAndD();
+    restored.replaceDisk(snapshot);
+
+    List.of(a, c, restored).forEach(this::reboot);
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isEqualTo(NOT_NOW);
+  }
+
+  @Test
+  void aRebootedNewcomerThatHadVotedNeedsTheOperatorsWordIfAnotherDiskIsLost() {
+    joinAndVote();
+    saveOnlyOnBAndD();
+    scene.restartWith(b, new DurableState());
+    List.of(a, c).forEach(SimServer::start);
+    reboot(d);
+    scene.pass(5_000);
+    assertThat(scene.read(a)).isEqualTo(NOT_NOW);
+    assertThat(nodeOf(d).shards().get(SHARD).copied()).isTrue();
+
+    nodeOf(d).trustCopy();
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
+  /// Once it has been complete, `c` may have pledges and quarantines that its slot went without.
+  @Test
+  void aSnapshotOfANewcomerThatWasCompleteSinceIsNoNewcomer() {
+    scene.partition(List.of(scene.spareBeside(a), scene.spareBeside(b)));
+    scene.join(d, c);
+    DurableState snapshot = d.durableState().copy();
+    scene.cut(c, d);
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
+    scene.world.cluster.servers().forEach(server -> server.crash(true));
+    scene.partition();
+    d.replaceDisk(snapshot);
+
+    List.of(a, b, c, d).forEach(this::reboot);
+
+    assertThat(scene.awaitInSync(d, 10_000)).isFalse();
+  }
+
+  /// If it did, and were replaced, its successor would need its pledges, which may be stale (R5).
+  @Test
+  void anUncleanNewcomerCastsNoVoteUntilItIsComplete() {
+    rejoinWithoutHavingDeleted(true);
+    scene.read(c);
+    scene.partition(List.of(a, c));
+
+    Author author = scene.offer(a, "guilty");
+    scene.pass(5_000);
+
+    assertThat(nodeOf(c).shards().get(SHARD).fit()).isFalse();
+    assertThat(scene.isSaved(author)).isFalse();
+  }
+
+  @Test
+  @KnownBug("it is still waiting")
+  void aBlackoutWhileANodeRejoinsNeedsNoOperator() {
+    rejoinWithoutHavingDeleted(false);
+    c.crash(true);
+    List.of(a, b).forEach(home -> nodeOf(home).learn(scene.granted()));
+    scene.pass(1_000);
+    List.of(a, b).forEach(home -> home.crash(true));
+
+    List.of(a, b, c, d).forEach(this::reboot);
+    scene.pass(10_000);
+
+    assertThat(scene.read(a)).as("it is still waiting").isNotEqualTo(NOT_NOW);
+  }
+
+  /// `c` asks for its slot back from `d`, which is complete. It has not been able to hand over.
+  private void rejoinWithoutHavingDeleted(boolean neverCompletes) {
+    scene.offer(a, "Verdict: ");
+    scene.pass(2_000);
+    scene.cut(c, d);
+    scene.join(d, c);
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
+    scene.pass(1_000);
+    if (neverCompletes) {
+      addNeighbour(a, b, d);
+    }
+    assertThat(nodeOf(c).shards().get(SHARD).stored()).isTrue();
+    d.crash(true);
+    scene.pass(2_000);
+    scene.join(c, d);
+    if (neverCompletes) {
+      scene.pass(2_000);
+    }
+    scene.partition();
+  }
+
+  private void joinAndVote() {
+    addNeighbour(a, b, c);
+    scene.join(d, c);
+    scene.pass(1_000);
+    assertThat(scene.read(d)).isEmpty();
+    scene.pass(1_000);
+    assertThat(nodeOf(d).shards().get(SHARD).fit()).isFalse();
+  }
+
+  /// Leaves all four down, and no longer keeps `d` from finishing.
+  private void saveOnlyOnBAndD() {
+    scene.partition(List.of(b, d));
+    Author author = scene.offer(d, "guilty");
+    scene.pass(2_000);
+    assertThat(scene.isSaved(author)).isTrue();
+    scene.hangUp();
+    for (SimServer home : List.of(a, b, c, d)) {
+      home.crash(true);
+      removeNeighbour(home.durableState());
+    }
+    scene.partition();
+  }
+
+  private void addNeighbour(SimServer... homes) {
+    for (SimServer home : homes) {
+      home.crash(false);
+      home.durableState()
+          .apply(
+              List.of(
+                  DiskLayout.digest(SHARDS, NEIGHBOUR, 42),
+                  DiskLayout.put(brokenKey(), out -> out.writeVarint(5))));
+      home.start();
+    }
+    scene.pass(3_000);
+  }
+
+  private static void removeNeighbour(DurableState disk) {
+    disk.apply(
+        List.of(
+            new Disk.Delete(DiskLayout.digestKey(SHARDS, NEIGHBOUR)),
+            new Disk.Delete(brokenKey())));
+  }
+
+  private static byte[] brokenKey() {
+    return DiskLayout.batch(NEIGHBOUR, DiskLayout.Section.PLEDGED, 0);
+  }
+
+  private void reboot(SimServer server) {
+    server.durableState().markedAsRebooted();
+    server.start();
+  }
+}
