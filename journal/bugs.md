@@ -41,6 +41,7 @@ The README's known issues say which are still open.
 - [A blackout during a move needs an operator](bug-a-blackout-during-a-move-needs-an-operator.md) (open)
 - [A machine that was reverted with its memory went unnoticed](bug-a-machine-reverted-with-its-memory.md) (open if its clock hides it)
 - [Two snapshots that no peer can detect give old text](bug-two-snapshots-give-old-text.md) (open if restored in place)
+- [After a reboot, late news of an old rollback voided a good mark](bug-a-reboot-let-old-news-void-a-mark.md)
 - [A blackout during a move needed an operator](bug-a-blackout-during-a-move-needs-an-operator.md) (open for a node that rejoins)
 
 ## ZooKeeper and membership

@@ -262,6 +262,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | `InterruptedMovesTest.giveUpANewcomerAndLoseAHome` staged a stall with a newcomer that had never voted, which [no longer stalls](bug-two-copies-need-an-operator.md). The newcomer now registers first. The three tests' assertions are the same. | Awaits a second reader. |
+| `RecoverDuringMoveTest` staged its stall in the same way. One old home now has on record that the newcomer may have voted. | Awaits a second reader. |
 | `OldDisksTest.aFormerHomeThatRebooted…` relied on the stall after a blackout. One home now stays down until the newcomer is in sync. | Awaits a second reader. |
 | `OldDisksTest.aMachineRevertedWithItsMemory…` now takes the machine's clock back too. Its old scene is `aRevertThatEvenTheMachinesOwnClockHides…`, which is still expected to fail. | Awaits a second reader. |
 | The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. | Awaits a second reader. |

@@ -30,7 +30,6 @@ import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
 import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
-import static org.quillhouse.trials.model.Scenario.Feature.NO_DOUBT;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_REGISTERING;
@@ -798,8 +797,7 @@ final class ProtocolModel {
     }
     IntPredicate showsNoMark =
         it -> state.nodes[it].complete && state.records[it] != MAY_BE_COMPLETE;
-    if (state.joining == Joining.IN_DOUBT
-        && (countRecords(state, 1, showsNoMark) >= 2 || scenario.has(NO_DOUBT))) {
+    if (state.joining == Joining.IN_DOUBT && countRecords(state, 1, showsNoMark) >= 2) {
       steps.automatic(
           "%s hears that it has never been complete",
           D, next -> joinAgain(next, Joining.NEVER_COMPLETE));
@@ -999,6 +997,10 @@ final class ProtocolModel {
               next.records[node] = JOINED;
             }
             if (placement == 2 && node == C) {
+              if (self.copied && scenario.has(RECORDS)) {
+                // The code keeps each proof's claim, and here it would now pass for a trusted one.
+                next.nodes[D].caughtUpWith &= ~setOf(C);
+              }
               next.isReturning = self.placement == 1 && self.isSource() && self.askedToJoin;
               self.restart();
               self.complete = false;

@@ -87,8 +87,6 @@ record Scenario(Set<Feature> features) {
     REFILL_FROM_PREDECESSOR,
     /// A newcomer does not wait for the old homes to record what it is about to do (R13).
     NO_REGISTERING,
-    /// A newcomer that has rebooted goes on as one, though it may have been complete since (R16).
-    NO_DOUBT,
     /// Votes and reports count whatever their placement (R13).
     MIX_PLACEMENTS,
     /// A former home deletes the shard at once (R14).

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
-import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.trials.simulator.actors.SimCluster;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.actors.World;
@@ -40,14 +39,12 @@ final class Operator {
     REBOOT_AND_LOST_DISK("operator: a reboot and a lost disk"),
     GIVEN_UP_NEWCOMER("operator: a lost disk after a newcomer was given up"),
     RIVALS("operator: a lost disk and rival placements"),
-    /// `OldDisksTest.aBlackoutDuringAMoveNeedsNoOperator`.
+    /// `NewcomerRecordTest.aBlackoutWhileANodeRejoinsNeedsNoOperator`.
     REBOOT_DURING_MOVE("open bug: a reboot during a move"),
-    /// `OldDisksTest.aRebootedNewcomerAndOneLostDiskNeedNoOperator`.
+    /// The same bug: such a newcomer cannot count the former home as a source.
     REBOOTED_NEWCOMER("open bug: a rebooted newcomer and a lost disk"),
-    /// `StalledShardTest.aSlotThatWentToADeadNewcomerIsTakenBackWithoutAnOperator`.
-    SLOT_TO_LOST_DISK("open bug: a slot went to a lost disk"),
-    /// `StalledShardTest.aNodeThatRejoinsWithAQuarantineNeedsNoOperator`.
-    REJOINED_WITH_QUARANTINE("open bug: a node rejoined with a quarantine");
+    /// The newcomer's disk and another are lost, and the old homes cannot show that it never voted.
+    SLOT_TO_LOST_DISK("operator: a slot went to a lost disk, and another was lost");
 
     final String coverageKey;
 
@@ -166,8 +163,6 @@ final class Operator {
       return Optional.of(Cause.SLOT_TO_LOST_DISK);
     } else if (newcomer.rebootedWhileCopying.contains(shard)) {
       return Optional.of(Cause.REBOOTED_NEWCOMER);
-    } else if (cluster.hasRejoined(placement) && hasQuarantine(newcomer, shard)) {
-      return Optional.of(Cause.REJOINED_WITH_QUARANTINE);
     }
     return Optional.empty();
   }
@@ -242,12 +237,6 @@ final class Operator {
     return views.values().stream()
         .map(view -> view.get(placement.shard()).placement())
         .anyMatch(it -> it.number() == placement.number() && !it.equals(placement));
-  }
-
-  private boolean hasQuarantine(SimServer server, int shard) {
-    return storiesOf(shard)
-        .map(story -> server.durableState().read(DiskLayout.storyPrefix(story)))
-        .anyMatch(entries -> !DiskLayout.quarantined(entries).isEmpty());
   }
 
   private void look() {

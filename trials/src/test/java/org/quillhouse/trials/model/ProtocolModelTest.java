@@ -20,12 +20,14 @@ import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
+import static org.quillhouse.trials.model.Scenario.Feature.NO_REGISTERING;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.REBOOT;
+import static org.quillhouse.trials.model.Scenario.Feature.RECORDS;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
@@ -67,6 +69,7 @@ class ProtocolModelTest {
         arguments(Scenario.of(FORGER, MOVE, REBASE, EARLY_REBASE), TWICE_SAVED),
         arguments(Scenario.of(READ, WIPE, COPY_FROM_ONE), ONE_COPY),
         arguments(Scenario.of(READ, MOVE, ROLLBACK, REFILL_FROM_PREDECESSOR), ONE_COPY),
+        arguments(Scenario.of(MOVE, RECORDS, WIPE, NO_REGISTERING), ONE_COPY),
         arguments(Scenario.of(READ, MOVE, MIX_PLACEMENTS), OLD_READ),
         arguments(Scenario.of(READ, MOVE, WIPE, DELETE_EARLY), LOST),
         // Only an operator can tell a reboot from a snapshot while another disk is lost (R16).

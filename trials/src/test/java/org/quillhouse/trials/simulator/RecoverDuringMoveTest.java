@@ -7,6 +7,8 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
@@ -74,6 +76,13 @@ class RecoverDuringMoveTest {
     List.of(b, d).forEach(home -> home.crash(true));
     List.of(a, c).forEach(home -> nodeOf(home).learn(scene.granted()));
     scene.pass(1_000);
+    // If `a` and `c` both knew that `d` has never voted, the shard would need no operator (R13).
+    a.crash(false);
+    a.durableState()
+        .apply(
+            List.of(
+                DiskLayout.newcomerStage(ScriptedWorld.SHARDS.of(STORY), NewcomerStage.VOTING)));
+    a.start();
     List.of(b, d).forEach(home -> scene.restartWith(home, new DurableState()));
     scene.partition();
     scene.pass(3_000);

@@ -103,8 +103,8 @@ public final class DiskLayout {
     return mark(shard, Mark.RESTORED, 0);
   }
 
-  public static Disk.Put markUnverified(int shard) {
-    return mark(shard, Mark.UNVERIFIED, 0);
+  public static Disk.Put markUnverified(int shard, long incarnation) {
+    return mark(shard, Mark.UNVERIFIED, incarnation);
   }
 
   /// Records that this incarnation has asked to join the shard by the placement `number`.

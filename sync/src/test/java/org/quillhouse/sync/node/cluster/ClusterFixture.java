@@ -166,6 +166,11 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     start();
   }
 
+  void rebootWithMarkFrom(long incarnation) {
+    facts.add(DiskLayout.unverifiedFolder());
+    restartWithMarkFrom(incarnation);
+  }
+
   void restartInCopiedFolder() {
     facts.add(DiskLayout.copiedFolder());
     restart();

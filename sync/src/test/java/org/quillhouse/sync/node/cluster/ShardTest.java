@@ -155,6 +155,18 @@ class ShardTest {
   }
 
   @Test
+  void soDoesAMarkAfterAReboot() {
+    long marked = ClusterFixture.INCARNATION - 5;
+    node.rebootWithMarkFrom(marked);
+
+    node.cluster().shards().checkDisk("d", new DiskProgress(marked - 1, 9));
+    assertThat(node.shard().state()).isEqualTo(ReplicaState.UNVERIFIED);
+
+    node.cluster().shards().checkDisk("e", new DiskProgress(ClusterFixture.INCARNATION - 1, 9));
+    assertThat(node.shard().isComplete()).isFalse();
+  }
+
+  @Test
   void twoLostDisksWaitForAnOperator() {
     startEmptyAndConnect();
     node.b.matches(Completeness.COMPLETE);

@@ -59,6 +59,7 @@ public final class MessageFormatter {
     boolean routine =
         reply instanceof Reply.Pong
             || reply instanceof Reply.Heartbeat
+            || reply instanceof Reply.Clocks
             || reply instanceof Reply.Summaries;
     return routine ? "" : reply.toString();
   }
