@@ -266,3 +266,10 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `OldDisksTest.aFormerHomeThatRebooted…` relied on the stall after a blackout. One home now stays down until the newcomer is in sync. | Awaits a second reader. |
 | `OldDisksTest.aMachineRevertedWithItsMemory…` now takes the machine's clock back too. Its old scene is `aRevertThatEvenTheMachinesOwnClockHides…`, which is still expected to fail. | Awaits a second reader. |
 | The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. | Awaits a second reader. |
+
+## The independent check's judge
+
+| Change | Verdict |
+| --- | --- |
+| Promise 7 needs a match that was answered within 5 s, where 7 s passed if no later poll differed. A sign-off in `tooLate` must reach every customer. | Meant to be stricter. Awaits a second reader. |
+| Embargoes are compared with what nodes' clocks read, since [three rounds](promise-checks.md#browsers-sign-ins-clocks-disks-and-upgrades) set them wrong. | Meant to be the same while clocks are right. Awaits a second reader. |

@@ -3,12 +3,12 @@
 A reviewer who wrote none of the product repeats one check of [the promises](../docs/promises.md),
 against their wording at dde8ae29, and every run is recorded here. At dde8ae29 no run lost a saved
 edit, but **promises 7, 15, 19 and 25 were broken**. At 8c8e7de8 one run of a larger check broke none.
-Two later runs show that a refilling disk is still too slow for promise 7.
+Three later runs show that a refilling disk is still too slow for promise 7.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
 or a mix, while 200 laptops type, scripts PUT, editors sign off and two wire systems poll. It records
-what clients send and get back, and judges that record. A full run has 38 rounds (29 at dde8ae29), and ends by
+what clients send and get back, and judges that record. A full run has 48 rounds (29 at dde8ae29), and ends by
 restoring a backup. A seed fixes the order of faults but not their timing. No seed was rerun to make
 it pass. [An earlier check](independent-check.md) used other drivers.
 
@@ -27,7 +27,8 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | dde8ae29 | 2101 | 6 | 29 | 198,317 | 67 | 4.7 | 19, 25 |
 | 8c8e7de8 | 2102 | 6 | 38 | 290,605 | 68 | 3.3 | none |
 | 0a3bc8d3 | 2103 | 6 | 38 | 284,324 | 72 | 7.5 | 7, 25 |
-| 3add8f22 | 2104 | 6 | 38 | 288,889 | 76 | 5.2 | none by the judge, but 7 was very likely missed |
+| 3add8f22 | 2104 | 6 | 38 | 288,889 | 76 | 5.2 | 7, by the mended judge |
+| 497a4536 | 2201 | 6 | 38 | 296,128 | 77 | 5.1 | 7, by the mended judge |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -183,7 +184,75 @@ It was run once. Laptops typed 398 keys a second in the calm round, and all 2,53
 - 25 held in all 1,536 cases, which include a round of `lone-witness`. It also did with seed 2102, before
   the fix, so the run alone does not prove the fix.
 
+## Seed 2201, at 497a4536
+
+The run took 859 s, and **broke promise 7 once in 3,554 cases**. It was run once. Laptops typed 391 keys
+a second in the calm round, and all 2,641 refusals were retryable.
+
+- In `states-and-comments`, a refilling home lacked a story when asked at 4.88 s, and had it at 5.09 s,
+  with the cores 82% busy. `forgery` took 4.98 s for the same reason. This is
+  [the slow refill](bug-refilling-a-disk-takes-over-five-seconds.md).
+- The judge again passed it. **It now counts only a match that was answered within five seconds**, and so
+  fails this record and that of seed 2104. Polls are 40 ms apart just before the limit.
+- No PUT, revocation or archive needed one of the documented limits to excuse it. The slowest save
+  took 0.5 s in an outage, and 1.1 s under attack. 509 of 2,395 lists and searches said `partial`, and
+  none of 33 in the calm round.
+- Six of 3,153 sign-offs were named in `tooLate`. Four went to every customer, and two to nobody, which
+  the frozen promise allows. Nodes now vote on such a sign-off, so **the judge no longer allows it**.
+- A dead node's shards took 72 s to move, with `--replace-after 20s`. It hosted ZooKeeper. When a second
+  host restarted, the move stopped, and the whole wait began again. Promise 15 names no time.
+
+## Browsers, sign-ins, clocks, disks and upgrades
+
+[Ten rounds](../trials/promises/README.md#browsers-sign-ins-clocks-and-disks) were added after seed 2201. No limit,
+timing or workload of the earlier rounds was eased. **No full run has had them yet.** These short runs had 8
+to 24 laptops, on cores that other work kept 83 to 100% busy. So they say little about the five seconds.
+
+| Commit | Seed | Nodes | Rounds | Promises broken |
+| --- | --: | --: | --: | --- |
+| 497a4536 | 1 | 3 | 4 | 7: a refill after `upgrade` took 11.4 s |
+| 497a4536 | 1 | 3 | 4 | 5, by the driver, which did not count some of its own edits |
+| 497a4536 | 2 | 3 | 6 | none |
+| b5f1d778 | 4 | 3 | 6 | 7: that refill took 12.0 s |
+| b5f1d778 | 5 | 3 | 6 | 9, by a wrong rule of the driver: see below |
+| fb53cbfd | 2202 | 6 | 12 | 7: that refill took 6.1 s. 16, by the driver: see below. |
+| d69b271f | 2203 | 6 | 16 | 7: that refill took 9.6 s |
+
+- **The refill after `upgrade` missed the five seconds in all four runs.** Every node has just restarted then,
+  and the time counts from the moment that the empty one listens. There were only a few hundred small stories.
+- The driver first required every key to go beside the character left of the caret. But a caret on a deleted
+  character stays there, and colleagues' words can come in before it. The rule now holds only after the
+  user has typed or gone to the end.
+- Eight tokens were accepted 50 ms after they expired. Those tries had run on into the next round, and
+  went to nodes whose clocks were 124 ms slow. They now end within their own round.
+- Four more runs did not finish. Two were mistakes in driving Chromium. In the other two a browser was killed within
+  seconds of signing in, and did not show its story. The one that was looked at asked for a new sign-in,
+  since Chromium writes local storage late. The driver now waits for that write.
+- In seed 2203, browsers made 804 edits, and no delete took an unchosen character. That is too few to rule
+  out a bug that shows once in a thousand. All 11 sign-offs in `tooLate` went to every customer.
+
+**Each new judgement was seen to fail** on a bug that was planted in a copy of the product:
+
+| Planted bug | Promise reported |
+| --- | --- |
+| The editor does not check what a delete takes | 8 |
+| A page says "Saved" while offline | 1 and 12 |
+| Half of the marks are hidden | 27 |
+| One spike does not count | 29 |
+| A thread is resolved despite an unseen reply | 30 |
+| A user gets the lowest role of their groups | 23 |
+| A stolen code is accepted | 23 |
+| Connections outlive their tokens by 3 s | 16 |
+| A revocation allows for no difference of clocks | 22 |
+| A cursor keeps the time of a fast clock | 19 |
+| The log is not fsynced | 1 and 17 |
+
+The first was missed until the browsers met at the end of the story more often. Earlier forms of the second
+and the tenth were missed too, and by reading they changed nothing that a client sees. Nothing was planted
+for `upgrade`, `clocks-jump` or `hostile-in-an-outage`, which use the earlier judgements. `--doctor` caught
+each of its 79 spoilings in at least one of the records of seeds 2201 to 2203. None of those has every round.
+
 ## What no run checked
 
-Promises 23 (signing in) and 27 (marks), anything in a browser, a missing fsync, wrong clocks, upgrades
+An upgrade between two releases, near-simultaneous changes for promise 27, any browser but Chromium,
 and the full size. [The check's README](../trials/promises/README.md#what-it-cannot-see) has the whole list.
